@@ -36,7 +36,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [failover.md](failover.md): twins, hedging, and who gets a role
 - [admission.md](admission.md): who gets a 429, and telling a surge from a flood
 - [needless-429s.md](needless-429s.md): cold peers, analysts who arrive one by one, and a query that was judged twice
-- [one-admission-rule.md](one-admission-rule.md): load reports that cost no frames, a crowd that is learned, and look-ups first
+- [one-admission-rule.md](one-admission-rule.md): load reports that cost no frames, two limits on the expected wait, and look-ups first
 - [ablation.md](ablation.md): what each mechanism is worth when it alone is switched off
 - [failure-detector.md](failure-detector.md): seven classes made into one state machine, with the same traces
 - [outbound-only.md](outbound-only.md): sites that cannot be dialled, and why they are still replicas and witnesses

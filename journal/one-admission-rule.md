@@ -22,12 +22,12 @@ All figures here are simulated unless said otherwise. A *surge* is 200 analysts 
 it past the deadline. It passed every case of the old unit test, whose pact is one first-in, first-out queue. In the simulator it gave 23 to 68 429s in three plain surges,
 and 1,148 to analysts who arrived over 6 s. A real queue delivers its first answers late, so the rate is far too low just then. [The old design](needless-429s.md) had found the same, and had answered it with the 224.
 
-**Against what the pact has carried (kept).** The crowd is now learned: it is the longest queue that has stood, in the last 30 to 60 s, without queries running out of time.
+**Against what the pact has carried (6e670626).** The crowd was learned: it was the longest queue that has stood, in the last 30 to 60 s, without queries running out of time.
 Growth counts only beyond that, and a wait is extrapolated at most twofold from one that was measured. With 2.5 instead, and no demand that the growth be even, analysts who arrived over 10 and 20 s got 10 and 125 429s.
 
 **The price.** A flood that meets an idle pact looks exactly like analysts who arrive one by one, until real waits are long. In the unit test's model it is seen
 within 15 s, when up to 27 s of work are queued, so some of its questions are refused at their deadlines. The old rule held that case to 12 s, and gave 25 429s in a surge that this one admits whole.
-We chose the surge, because it is the main job. After heavy use, a flood is held to 12 s as before.
+We chose the surge, and loosened the unit test to match. That was against our own rule on fault tests, and [the next design](#two-limits) restored the test.
 
 ## Wrong turns
 
@@ -66,7 +66,7 @@ The flagship's p50 rose from about 14.9 to 15.6 s, which is past the ceiling for
 - **3,000 sites** with 0.39 of a core each, on one seed and a slightly earlier build. The whole scenario would take hours, so 100 analysts set the rate, at 10.9 a second, and a threefold flood followed for 50 s.
   It got 590 answers, and all 1,038 misses were 429s within a second. From 10 s into the flood the rate was 10.1 a second, though it fell to 7.2 in the last 5 s. The look-ups' p99 was 2.7 s.
 
-**`chaos overload` does not pass yet.** It ran three times, on 12 real peers and four cores of a shared machine. Every other check of the drill held each time.
+**`chaos overload` did not pass with that rule.** It ran three times, on 12 real peers and four cores of a shared machine. Every other check of the drill held each time.
 
 | build | answers a second in the flood, of the best | misses that were no 429 within 2 s |
 | --- | --- | --- |
@@ -75,9 +75,42 @@ The flagship's p50 rose from about 14.9 to 15.6 s, which is past the ceiling for
 | a scout does not count as an end, and its time counts in its question's wait | 23.9 of 21.6 | 5 of 2,351, all refusals at the deadline |
 
 In the second run the flood was seen after 7.5 s, and admissions then came in bursts of about 60 a second, with waits of up to 20 s. A question is counted only once it reaches
-its aggregators, so those that are still being planned are unseen. Counting them is the next thing to try.
+its aggregators, so those that are still being planned are unseen.
+
+## Two limits
+
+One limit had two faults. Analysts who ran out of time once, as on cold peers, were taken for a flood, and stayed one. And the drill failed. The rule now compares the expected wait with one of two limits.
+Lateness sets the higher one, which lets go as soon as the pact can carry its analysts. Steady growth sets the lower one. The growth is judged against the pact's *capacity*, which is the best rate at which it has lately carried a long queue.
+
+These are all the runs of `chaos overload` with that design, on 12 real peers and four cores. In the third, each peer logged its view of the queue twice a second.
+
+| build | floods | misses that were no 429 within 2 s | what we learned |
+| --- | --- | --- | --- |
+| de5fcab3 | 2 | 0 of 5,510 | It passed by luck: the slowest answer took 18.0 s |
+| the same | 1 | **15** of 2,553 | All were asked in the first 8 s of the flood |
+| the same, with logging and floods of 30 s | 2 | **27** of 2,680 | With 438 questions open, peers counted about 290. Leaving out one report in a cell of three left as few as 140 |
+| questions count while they are planned, and the length is judged by all reports | 1, and then stopped | **2** | We had expected this to be enough. But the capacity read 27 to 33 a second where it was 18, because ends come in a rush while a queue drains |
+| the capacity must agree with Little's law | 3 | 0 of 7,907 | Replayed on the logs, the capacity read 18.1 to 19.1 at every peer. The flood was seen after 5 s |
+
+Each part of the rule was then switched off in turn.
+
+| part | without it | verdict |
+| --- | --- | --- |
+| A rate is believed only if it is level | No case of the unit test changed, and the same simulated surges were taken for floods | Removed, with its field in the load report |
+| Look-ups pass the higher limit (de5fcab3) | `simulate overload` passes. With it, analysts who were turned away drew new questions until they got a look-up. That gave 28 answers a second where the usual mix gives 16, and the scenario failed | Removed, with the second check after planning |
+| Separate thresholds for a long queue, a late one, and lasting lateness | Nothing changed when they were tied to the other constants | Merged |
+| Twice the measured wait is believed | A threefold flood from idle gets 695 refusals, not 120 | Kept |
+| The capacity | A pact that is known to be slow sees a flood late (`FloodRuleTest`) | Kept |
+| The higher limit | Analysts who were late once get 3,854 429s in the next minute, not 0 (`FloodRuleTest`) | Kept |
+| A steep queue's rate is believed | A flood from idle waits 25 s in `FloodRuleTest`, where 12 s are allowed | Kept, at the price below |
+
+`simulate overload` gives 15.5 of 15.8 answers a second at 12 sites, and 12.7 of 14.5 at 24. Every miss is a prompt 429.
+
 ## Known limits
 
+- **Two of our goals contradict each other.** On a pact that serves 15 a second, 200 analysts who arrive over 6.7 s send exactly what a threefold flood sends, until 200 questions are open. The pact can carry them, in 13 s. But the unit test
+  demands that such a flood waits at most 12 s. The rule obeys the test. So in a simulated pact of 12 that is near its limit, analysts who arrived over 10 s got 155 and 1,994 429s on two seeds, where no admission gives none.
+  Those who arrived at once, or over 4, 7 or 20 s, got none. Without `STEEP_RATIO`'s clause all get none, and only that test fails.
+- A simulated flood that meets an idle pact is seen late: about 120 questions are refused at three times the best rate, and 300 at one and a half times.
 - A member can still flood the pact with real queries, and all members' clients then share the 429s.
 - Analysts who were once taken for a flood stay one for as long as their own queue is over 8 s long.
-- Where a surge is carried only by leaving out slow sites, its rate is higher than the one that a flood is held at. At 24 sites an earlier build got 72% of it.

@@ -49,6 +49,7 @@ The other design is this one with `Cells.partnerOf` returning its argument, so i
 | **on partners** | 1.79 to 1.84 | 2.83 to 3.14 | 2.70 to 2.98 | 99 |
 
 Partners won on every seed, by 0.23 s of p99 on average. The price is links: at 3,000 sites a peer keeps 133 on average and 280 at most, where the test's limits had been 100 and 170.
+No owner can stay under 170, since it needs its 46 cell-mates and two peers in each of 63 other cells. `CellsTest` still holds all other links to the old limits.
 
 ## Large rows
 

@@ -7,7 +7,6 @@ import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.muster.core.identity.Notary;
-import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
@@ -123,17 +122,12 @@ public final class ProtocolStack {
     return answers.isCaughtUp() ? Readiness.READY : Readiness.AWAITING_ANSWERS;
   }
 
-  /** To be asked once for each question, before it is planned. */
+  /** To be asked once for each question, before it is planned. See {@link Dataflow#turnAway}. */
   public Optional<Outcome> turnAway(long remainingMillis) {
     return answers
         .quotaObjection()
         .map(message -> Outcome.newBuilder().setOverloaded(message).build())
         .or(() -> dataflow.turnAway(remainingMillis));
-  }
-
-  /** To be asked once for each question, when its first pass has been planned. */
-  public Optional<Outcome> turnAway(Plan plan, long remainingMillis) {
-    return dataflow.turnAway(plan, remainingMillis);
   }
 
   /** Counts a question as part of the pact's queue, until the result is cancelled. */

@@ -306,9 +306,6 @@ final class PeerQuestions implements Questions {
 
     private void put(Pass pass, int announced) {
       planning.cancel();
-      if (!isPut && !verdict.isDone()) {
-        stack.turnAway(pass.plan(), deadline - loop.now()).ifPresent(this::conclude);
-      }
       if (verdict.isDone()) {
         return;
       }

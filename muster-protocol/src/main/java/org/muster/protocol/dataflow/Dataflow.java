@@ -7,7 +7,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
@@ -108,25 +107,16 @@ public final class Dataflow {
 
   /** The outcome of a question that is not worth planning, since the pact is flooded. */
   public Optional<Outcome> turnAway(long remainingMillis) {
-    return overloadedUnless(context.admission().hasRoom(remainingMillis));
-  }
-
-  /** The outcome of a planned question that would wait in the pact's queue until it is too late. */
-  public Optional<Outcome> turnAway(Plan plan, long remainingMillis) {
-    return overloadedUnless(context.admission().hasRoom(plan, remainingMillis));
+    if (context.admission().hasRoom(remainingMillis)) {
+      return Optional.empty();
+    }
+    context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
+    return Optional.of(Roots.OVERLOADED);
   }
 
   /** Counts a question as part of the pact's queue while it is being planned. */
   public Cancellable countPlanning(Terms terms) {
     return context.admission().atAskingPeer(terms);
-  }
-
-  private Optional<Outcome> overloadedUnless(boolean hasRoom) {
-    if (hasRoom) {
-      return Optional.empty();
-    }
-    context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
-    return Optional.of(Roots.OVERLOADED);
   }
 
   /**

@@ -58,11 +58,7 @@ public final class SimulatedClients {
     waiting++;
     world.schedule(
         terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
-    Optional<Outcome> turnedAway =
-        asker
-            .stack()
-            .turnAway(terms.getDeadlineMillis())
-            .or(() -> asker.stack().turnAway(shape.plan(), terms.getDeadlineMillis()));
+    Optional<Outcome> turnedAway = asker.stack().turnAway(terms.getDeadlineMillis());
     if (turnedAway.isPresent()) {
       world.schedule(0, () -> ending.accept(read(turnedAway.get())));
       return;

@@ -3,7 +3,6 @@ package org.muster.protocol.dataflow.admission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.muster.core.plan.Plan;
 import org.muster.core.query.LookUps;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -107,11 +106,6 @@ public final class Admission {
   public boolean hasRoom(long remainingMillis) {
     review();
     return rule.admits(pact::views, remainingMillis);
-  }
-
-  /** For the asking peer: whether a question, whose first pass has this plan, would be in time. */
-  public boolean hasRoom(Plan plan, long remainingMillis) {
-    return rule.admitsToQueue(pact::views, remainingMillis) || LookUps.isLookUp(plan);
   }
 
   /**

@@ -99,16 +99,11 @@ final class FloodRule {
   }
 
   /**
-   * Whether a question of any kind may have a turn. In a flood that goes for look-ups too, which
-   * would otherwise take all the time that was meant for the queries in the queue.
+   * Whether a question with this much time left is admitted. A limit holds for look-ups too, which
+   * would otherwise take the time that was meant for the queries in the queue.
    */
   boolean admits(Supplier<List<Queue>> views, long remainingMillis) {
-    return flood.admits(views, remainingMillis);
-  }
-
-  /** Whether a query that must go through the queue, as all but look-ups must, will be in time. */
-  boolean admitsToQueue(Supplier<List<Queue>> views, long remainingMillis) {
-    return full.admits(views, remainingMillis);
+    return (isFlooded() ? flood : full).admits(views, remainingMillis);
   }
 
   /** Whether this wait is long, and would be too long after one more window of steady growth. */

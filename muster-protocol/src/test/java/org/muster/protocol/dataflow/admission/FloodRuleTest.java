@@ -247,8 +247,7 @@ class FloodRuleTest {
 
   private void ask() {
     review();
-    if (!rule.admits(pact::views, DEADLINE_MILLIS)
-        || !rule.admitsToQueue(pact::views, DEADLINE_MILLIS)) {
+    if (!rule.admits(pact::views, DEADLINE_MILLIS)) {
       turnedAway++;
       if (asksAgainWhenTurnedAway) {
         world.schedule(1_000, this::ask);
