@@ -60,7 +60,7 @@ public final class LocalPact implements AutoCloseable {
         memoryBytes);
   }
 
-  LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
+  public LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
     profiles = sites;
     workers =
         new Workers(
@@ -110,12 +110,18 @@ public final class LocalPact implements AutoCloseable {
 
   public String run(Plan plan, Layout layout) {
     Query query = Query.newBuilder().setPlan(plan).build();
+    return finish(query, seal(query), layout);
+  }
+
+  /** The rows that these merged contributions give, as JSON. */
+  public String finish(Query query, List<Bundle> seals, Layout layout) {
+    Plan plan = query.getPlan();
     Engine engine = engines.getFirst();
     List<List<Bundle>> inboxes = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       inboxes.add(new ArrayList<>());
     }
-    for (Bundle sealed : seal(query)) {
+    for (Bundle sealed : seals) {
       deliver(value(done -> engine.split(query, sealed, layout, done)), inboxes);
     }
     for (int stage = 1; stage < plan.getStagesCount() - 1; stage++) {
@@ -145,7 +151,7 @@ public final class LocalPact implements AutoCloseable {
     return merges.stream().map(Merged::rows).toList();
   }
 
-  Submission submission(int site, Query query) {
+  public Submission submission(int site, Query query) {
     Contribution contribution = contribute(site, query);
     if (contribution.hasFailure()) {
       throw new QueryException(contribution.getFailure());
@@ -158,7 +164,7 @@ public final class LocalPact implements AutoCloseable {
         profile.site(), profile.kind(), profile.region(), contribution.getRows().getBundle());
   }
 
-  Merged merge(Query query, List<Submission> cell) {
+  public Merged merge(Query query, List<Submission> cell) {
     return value(done -> engines.getFirst().merge(query, cell, done));
   }
 
