@@ -18,7 +18,8 @@ final class HintedQuestions {
     TWO_STEPS,
     FIRST_ROWS_OF_LEADERS,
     SELECTIVE_JOIN,
-    GLOBAL_VALUE
+    GLOBAL_VALUE,
+    CONTAINMENT
   }
 
   private final Random random;
@@ -44,6 +45,7 @@ final class HintedQuestions {
       case FIRST_ROWS_OF_LEADERS -> firstRowsOfLeaders();
       case SELECTIVE_JOIN -> selectiveJoin();
       case GLOBAL_VALUE -> globalValue();
+      case CONTAINMENT -> containment();
     };
   }
 
@@ -197,6 +199,22 @@ final class HintedQuestions {
                     "percentile_disc(0.7) WITHIN GROUP (ORDER BY %1$s)")
                 .formatted(value),
             pick(where(), "WHERE src_ip = '192.0.2.200'", "WHERE site = 'site-0001'"));
+  }
+
+  /** Either the addresses or the networks are few. Some networks are too wide to have a key. */
+  private String containment() {
+    String address = pick("src_ip", "dst_ip", "dst_ip");
+    String leaders = leaders(address, 1 + random.nextInt(3));
+    String listed =
+        "SELECT network FROM blocklist WHERE reason IN (%s)"
+            .formatted(pick("'host'", "'block'", "'host', 'block'", "'host', 'wide'", "'wide'"));
+    return pick(
+        "SELECT k, count(network) FROM (%s) l LEFT JOIN blocklist ON k <<= network GROUP BY 1"
+            .formatted(leaders),
+        "SELECT k, site, network FROM blocklist JOIN (%s) l ON network >>= k".formatted(leaders),
+        "SELECT site, count(*) FROM flows WHERE dst_ip <<= ANY (%s) GROUP BY 1".formatted(listed),
+        "SELECT ts, bytes, dst_ip FROM flows JOIN (%s) l ON dst_ip <<= network ORDER BY 1, 2, 3 LIMIT 3"
+            .formatted(listed));
   }
 
   private String key() {

@@ -110,7 +110,22 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
             Table.FIREWALL,
             firewall.toString(),
             Table.BLOCKLIST,
-            "network\n203.0.96.0/20\n203.0.%d.0/24\n2001:db8::/47\n192.0.2.0/24\n"
-                .formatted(112 + number)));
+            """
+            network,reason
+            203.0.96.0/20,
+            203.0.%1$d.0/24,
+            2001:db8::/47,
+            192.0.2.0/24,
+            e000:%2$d::%2$d/128,host
+            e000:%2$d::/32,block
+            10.0.0.0/%3$d,%4$s
+            e000:%5$d::/31,wide
+            """
+                .formatted(
+                    112 + number,
+                    number,
+                    15 + number % 2,
+                    number % 2 == 0 ? "wide" : "block",
+                    number / 2 * 2)));
   }
 }

@@ -99,3 +99,10 @@ SELECT l.src_ip, count(«DISTINCT b.site¦b.network») FROM (SELECT src_ip FROM 
 WITH w AS (SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) > «1¦2»)
 SELECT b.network, count(«DISTINCT f.src_ip¦*»), «count(DISTINCT b.site)¦sum(bytes)» FROM flows f JOIN w «USING (src_ip)¦ON w.src_ip = f.dst_ip»
   JOIN blocklist b ON f.src_ip <<= b.network GROUP BY 1;
+
+# sites counted below a join: Group by .*: .*max\(coalesce\(sum\(1\)
+SELECT «K=b.network¦b.network¦b.network, f.proto¦b.network, b.reason¦masklen(b.network)¦f.src_ip», count(DISTINCT b.site) «¦¦FILTER (WHERE b.reason IS NULL)¦FILTER (WHERE f.proto = 6)»,
+  «count(DISTINCT f.src_ip)¦min(b.added_at)¦max(f.bytes), count(DISTINCT b.reason)¦count(*)¦max(masklen(b.network) + f.packets)»
+  FROM flows f «JOIN¦JOIN¦JOIN¦LEFT JOIN» blocklist b ON f.src_ip <<= b.network «¦¦¦AND f.site <> b.site» GROUP BY «K»;
+SELECT «K=f.src_ip¦f.src_ip¦f.src_ip, w.action¦f.src_ip, f.dst_port¦w.action», count(DISTINCT f.site), «count(DISTINCT w.site)¦max(w.ts)¦sum(f.bytes)»
+  FROM flows f JOIN firewall w ON w.src_ip = f.src_ip «¦¦AND w.dst_port < f.dst_port» GROUP BY «K»;

@@ -28,11 +28,11 @@ import org.muster.peer.policy.AnnouncedRows;
 import org.muster.peer.policy.Charges;
 import org.muster.peer.policy.Resource;
 import org.muster.sql.Planner;
-import org.muster.sql.cost.Cost;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.filter.FilterPlanner;
+import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.reference.ResultRows;
@@ -69,6 +69,9 @@ public final class HuntBenchmark {
   private static final Layout LAYOUT = Layout.newBuilder().setPartitions(1).build();
   private static final Duration DEADLINE = Duration.ofSeconds(20);
 
+  /** Takes about the same hints for a few sites as the standard planner does for thousands. */
+  private static final PassPlanner KEEN = new PassPlanner(Margins.STANDARD, 10_000, 0.15);
+
   /** The median, the largest and the smallest of the first twelve sites. */
   private static final List<Integer> ASKERS = List.of(0, 4, 9);
 
@@ -79,8 +82,8 @@ public final class HuntBenchmark {
     KB,
     SITE_MS,
     LATER_MS,
-    /** The estimate for the slowest reducers at full size. */
-    REDUCE_S,
+    /** The estimate for an idle pact of full size. */
+    WAIT_S,
     DISCLOSED
   }
 
@@ -202,7 +205,7 @@ public final class HuntBenchmark {
     Pass pass = firstPass(sql, estimator);
     // A threshold is shared out among the sites, so it must be planned for those that are here.
     if (pass instanceof Pass.Scout
-        && firstPass(sql, new CostEstimator(own, sites)) instanceof Pass.Scout forTheseSites) {
+        && new Planner().firstPass(sql, NOW, new CostEstimator(own, sites), KEEN) instanceof Pass.Scout forTheseSites) {
       pass = forTheseSites;
     }
     bill.add(Figure.QUESTIONS, 1);
@@ -237,9 +240,7 @@ public final class HuntBenchmark {
     }
     Query query = building.build();
     bill.add(Figure.PASSES, 1);
-    estimator.estimate(plan, NOW).reducers().stream()
-        .map(Cost.Step::seconds)
-        .forEach(seconds -> bill.add(Figure.REDUCE_S, seconds));
+    bill.add(Figure.WAIT_S, estimator.estimate(plan, NOW).waitSeconds());
     if (TooExpensive.check(plan, NOW, estimator, DEADLINE).isPresent()) {
       bill.notes.add("TOO EXPENSIVE");
       return "[]";

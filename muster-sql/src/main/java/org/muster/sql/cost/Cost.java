@@ -83,9 +83,12 @@ public record Cost(
    * own work, the fixed costs and the wait for the reducers converted to rows.
    */
   public double price() {
-    return FIXED_PRICE
-        + perSite.rows()
-        + priceOfWork()
+    return FIXED_PRICE + priceOfWork() + priceOfRows();
+  }
+
+  /** The part of the price that is for the rows which the sites send, and for reducing them. */
+  public double priceOfRows() {
+    return perSite.rows()
         + ROWS_PER_SECOND_OF_REDUCING * reducers.stream().mapToDouble(Step::seconds).sum();
   }
 

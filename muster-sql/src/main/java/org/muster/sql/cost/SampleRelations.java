@@ -223,6 +223,12 @@ final class SampleRelations {
       // A hint holds few keys, though they tend to be the commonest.
       return outlook.unknownSelectivity / 10;
     }
+    if (test.getOperator() == Operator.OR) {
+      return 1
+          - test.getArgumentsList().stream()
+              .mapToDouble(part -> 1 - guessSelectivity(part.getCall(), expressions))
+              .reduce(1, (one, other) -> one * other);
+    }
     boolean equality = test.getOperator() == Operator.EQUAL || test.getOperator() == Operator.IN;
     if (equality && expressions.compute(test.getArguments(0)).meaning() == Meaning.SITE) {
       return Math.min(1, (test.getArgumentsCount() - 1.0) / setting.sites);

@@ -184,24 +184,12 @@ record JoinPlacer(Shipping shipping, Node.Join join, PlacedTree left, PlacedTree
     }
     Keyed networks = Keyed.of(right, List.of(test.argument(1)));
     Variable network = networks.keys.getFirst();
-    Term isIpv4 =
-        Terms.test(
-            Operator.EQUAL,
-            Apply.of(Operator.FAMILY, SqlType.INTEGER, network),
-            Constant.integer(4));
-    Term narrow =
-        Terms.test(
-            Operator.GREATER_OR_EQUAL,
-            Apply.of(Operator.MASKLEN, SqlType.INTEGER, network),
-            Terms.choose(
-                isIpv4,
-                Constant.integer(Prefixes.IPV4_BITS),
-                Constant.integer(Prefixes.IPV6_BITS)));
+    Term wide = Terms.isWiderThan(network, Prefixes.IPV4_BITS, Prefixes.IPV6_BITS);
     List<Variable> columns = networks.rows.node().outputs();
     List<Node.Union.Branch> branches =
         Stream.of(
-                sendRight(networks.rows, networks.route(true, false), narrow),
-                sendRight(networks.rows, Shipping.BROADCAST, Terms.not(narrow)))
+                sendRight(networks.rows, networks.route(true, false), Terms.not(wide)),
+                sendRight(networks.rows, Shipping.BROADCAST, wide))
             .map(part -> new Node.Union.Branch(part.node(), List.<Term>copyOf(columns)))
             .toList();
     return joined(addresses, new PlacedTree(new Node.Union(columns, branches), Where.PARTITIONS));

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.passes.Monotonicity.Floor;
+import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Equality;
 import org.muster.sql.tree.Node;
@@ -28,10 +29,49 @@ import org.muster.sql.tree.Variety;
  * Bloom join. The hint is the buckets of the small side's keys. The second pass computes that side
  * again, and the proof is that the hint holds each of its keys.
  *
+ * <p>Where the join tests whether an address is in a network, the key of both is their first bits.
+ * A network that is wider than that has no key.
+ *
  * @param target the join, or a sort with a limit that reads it
  */
-record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> smallKey)
-    implements Hint {
+record JoinKeysHint(Node target, Sides sides, Key largeKey, Key smallKey) implements Hint {
+  /**
+   * What the rows of one side have in common with their matches.
+   *
+   * @param isAbsent true for a row that may have matches with any key
+   */
+  record Key(List<Term> terms, Term isAbsent) {
+    /** Few networks on any blocklist are wider than these. */
+    private static final int IPV4_BITS = 16;
+
+    private static final int IPV6_BITS = 32;
+
+    static Key ofAddress(Term address) {
+      Term prefix =
+          Apply.of(
+              Operator.SUBNET,
+              SqlType.CIDR,
+              address,
+              Constant.integer(IPV4_BITS),
+              Constant.integer(IPV6_BITS));
+      return new Key(List.of(prefix), Constant.FALSE);
+    }
+
+    static Key ofNetwork(Term network) {
+      return new Key(
+          ofAddress(network).terms, Terms.isWiderThan(network, IPV4_BITS, IPV6_BITS));
+    }
+
+    boolean mayBeAbsent() {
+      return !isAbsent.equals(Constant.FALSE);
+    }
+
+    /** The test, or else that the key is absent. */
+    Term absentOr(Term test) {
+      return mayBeAbsent() ? Terms.or(List.of(isAbsent, test)) : test;
+    }
+  }
+
   /** A side that keeps its first rows is scouted with twice as many, and this many more. */
   private static final int SPARE_ROWS = 4;
 
@@ -51,9 +91,34 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
         small.add(sides.largeIsLeft() ? pair.right() : pair.left());
       }
     }
-    return large.isEmpty() || sides.small().contains(JoinKeysHint::mayVary)
-        ? Optional.empty()
-        : Optional.of(new JoinKeysHint(target, sides, large, small));
+    if (sides.small().contains(JoinKeysHint::mayVary)) {
+      return Optional.empty();
+    }
+    return large.isEmpty()
+        ? sides.join().conditions().stream()
+            .flatMap(condition -> ofContainment(target, sides, condition).stream())
+            .findFirst()
+        : Optional.of(
+            new JoinKeysHint(
+                target, sides, new Key(large, Constant.FALSE), new Key(small, Constant.FALSE)));
+  }
+
+  private static Optional<JoinKeysHint> ofContainment(Node target, Sides sides, Term condition) {
+    List<Term> arguments = condition.argumentsOf(Operator.IP_IN);
+    if (arguments.isEmpty()) {
+      return Optional.empty();
+    }
+    Key address = Key.ofAddress(arguments.getFirst());
+    Key network = Key.ofNetwork(arguments.getLast());
+    if (!Buckets.suit(address.terms) || !Buckets.suit(network.terms)) {
+      return Optional.empty();
+    }
+    if (sides.spans(arguments.getFirst(), arguments.getLast())) {
+      return Optional.of(new JoinKeysHint(target, sides, address, network));
+    }
+    return sides.spans(arguments.getLast(), arguments.getFirst())
+        ? Optional.of(new JoinKeysHint(target, sides, network, address))
+        : Optional.empty();
   }
 
   /**
@@ -89,12 +154,18 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
   public List<Probe> probes(Margins margins, int buckets) {
     Node keys = likelyKeys(margins, buckets);
     Variable bucket = keys.outputs().getFirst();
-    return List.of(new Probe(Subtrees.largest(keys, bucket, mostFindings(margins)), bucket));
+    Probe found = new Probe(Subtrees.largest(keys, bucket, mostFindings(margins)), bucket);
+    if (!smallKey.mayBeAbsent()) {
+      return List.of(found);
+    }
+    // The findings are sorted and then cut off, so the one that rules the hint out goes first.
+    Node keyless = Subtrees.ifAny(Subtrees.optimized(sides.small()), smallKey.isAbsent);
+    return List.of(new Probe(keyless, Constant.integer(0)), found);
   }
 
   /** An optimized tree of the distinct buckets that the small side is likely to need. */
   Node likelyKeys(Margins margins, int buckets) {
-    Term bucket = Buckets.of(smallKey, buckets);
+    Term bucket = Buckets.of(smallKey.terms, buckets);
     return ofLeaders(sides.small(), bucket, margins)
         .orElseGet(() -> Subtrees.optimized(distinct(loosened(sides.small(), margins), bucket)));
   }
@@ -165,8 +236,9 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
   @Override
   public Optional<Followed> follow(
       Node rewritten, List<List<Integer>> findings, Margins margins, int buckets) {
-    List<Integer> keys = findings.getFirst();
-    if (keys.size() > margins.joinKeys()) {
+    List<Integer> keys = findings.getLast();
+    boolean lacksKeys = smallKey.mayBeAbsent() && !findings.getFirst().isEmpty();
+    if (lacksKeys || keys.size() > margins.joinKeys()) {
       return Optional.empty();
     }
     Node join = rewritten;
@@ -174,14 +246,14 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
       join = join.inputs().getFirst();
     }
     Sides now = sides.in(join);
-    Node large =
-        firstOfEachKey(new Node.Filter(now.large(), Buckets.among(largeKey, buckets, keys)));
+    Term mayMatch = largeKey.absentOr(Buckets.among(largeKey.terms, buckets, keys));
+    Node large = firstOfEachKey(new Node.Filter(now.large(), mayMatch));
     return Optional.of(
         new Followed(
             withJoin(rewritten, _ -> now.withLarge(large)),
             Subtrees.ifAny(
                 Subtrees.optimized(now.small()),
-                Terms.not(Buckets.among(smallKey, buckets, keys)))));
+                smallKey.absentOr(Terms.not(Buckets.among(smallKey.terms, buckets, keys))))));
   }
 
   /**
@@ -192,7 +264,8 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
     if (!(target instanceof Node.Sort sort)
         || !sides.join().kind().needsMatch()
         || !(sides.largeIsLeft() || sides.join().kind() == Node.Join.Kind.INNER)
-        || sides.join().conditions().size() != largeKey.size()) {
+        || sides.join().conditions().stream().anyMatch(test -> test.is(Operator.IP_IN))
+        || sides.join().conditions().size() != largeKey.terms.size()) {
       return large;
     }
     List<Order> order = sort.order();
@@ -204,7 +277,7 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
       return large;
     }
     Map<Variable, Term> partition = new LinkedHashMap<>();
-    largeKey.forEach(term -> Terms.assign(partition, term));
+    largeKey.terms.forEach(term -> Terms.assign(partition, term));
     Node first =
         Ranking.keep(
             large.extend(partition),
@@ -217,7 +290,7 @@ record JoinKeysHint(Node target, Sides sides, List<Term> largeKey, List<Term> sm
 
   @Override
   public List<List<Integer>> example() {
-    return List.of(List.of());
+    return smallKey.mayBeAbsent() ? List.of(List.of(), List.of()) : List.of(List.of());
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -45,7 +44,8 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
   /** However long the scan, sending more rows than this would hold up the thin links for longer. */
   private static final double MOST_FOR_WORK = 30_000;
 
-  private static final double SHARE_FOR_FURTHER_HINT = 0.5;
+  /** Each hint must save this share of that, since it is one more proof that can fail. */
+  private static final double SHARE_FOR_PROOF = 0.5;
 
   /** With less of the budget for disclosure left, a scout must save twice the usual rows. */
   private static final double LOW_BUDGET = 0.6;
@@ -128,7 +128,7 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
 
   /**
    * Decides what one query leaves to the sites that own a host. Then goes through it from the top,
-   * and takes each hint that saves more than a pass costs.
+   * and takes each hint that is worth its proof. Together they must save more than a pass costs.
    */
   private final class Choice {
     private final Question question;
@@ -137,6 +137,9 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
     private final Plan onePass;
     private final Supplier<Cost> onePassCost;
     private final List<Hint> hints = new ArrayList<>();
+
+    /** What those hints take off the price. */
+    private double saved;
 
     Choice(Question question, UnaryOperator<Plan> checking) {
       this(question, checking, ImmutableSet.of(), question.plain());
@@ -184,10 +187,11 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
 
     /** Empty if no hint pays. */
     Optional<Series> series() {
-      if (rowsPerPass < Double.POSITIVE_INFINITY) {
+      if (rowsPerPass < Double.POSITIVE_INFINITY && onePassCost.get().priceOfRows() > rowsPerPass) {
         visit(question.query().root());
       }
-      if (hints.isEmpty()) {
+      if (hints.isEmpty()
+          || saved - Math.min(costOfScout(hints).priceOfWork(), MOST_FOR_WORK) <= rowsPerPass) {
         return Optional.empty();
       }
       // A ranking of so many groups is dear to scout twice, so it gets more candidates at once.
@@ -228,22 +232,16 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
       Optional<RankingHint> ranking =
           Leaders.at(node)
               .map(leaders -> new RankingHint(leaders, question.estimator().sites()))
-              .filter(hint -> hint.mayHelp() && pays(hint, () -> rowsFor(Subtrees.asQuery(node))));
-      if (ranking.isPresent()) {
-        hints.add(ranking.get());
+              .filter(RankingHint::mayHelp);
+      if (ranking.isPresent() && takes(ranking.get(), priceOfRows(Subtrees.asQuery(node)))) {
         return;
       }
       Node below = belowLimit(node);
       for (Sides sides : Sides.of(below)) {
-        Optional<Hint> hint =
-            JoinKeysHint.of(node, sides)
-                .filter(keys -> pays(keys, () -> hasFewKeys(keys) ? rowsOfLarge(sides) : 0))
-                .map(Hint.class::cast)
-                .or(
-                    () ->
-                        RangeHint.of(sides).filter(range -> pays(range, () -> rowsOfLarge(sides))));
-        if (hint.isPresent()) {
-          hints.add(hint.get());
+        Optional<JoinKeysHint> keys = JoinKeysHint.of(node, sides);
+        Optional<? extends Hint> range = RangeHint.of(sides);
+        if ((keys.isPresent() && takes(keys.get(), hasFewKeys(keys.get()) ? priceOfLarge(sides) : 0))
+            || (range.isPresent() && takes(range.get(), priceOfLarge(sides)))) {
           visit(sides.small());
           return;
         }
@@ -263,26 +261,28 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
     }
 
     /**
-     * The scout's rows are counted twice, since the second pass sends about as many again. Only the
-     * first hint adds a pass, with its work. A further one adds a proof that can fail.
+     * Takes the hint if it is worth its proof. Its scout's rows are counted twice, since the second
+     * pass sends about as many again.
      */
-    private boolean pays(Hint hint, DoubleSupplier rowsKeptHome) {
-      double least = hints.isEmpty() ? rowsPerPass : rowsPerPass * SHARE_FOR_FURTHER_HINT;
-      if (rowsInOnePass() <= least) {
+    private boolean takes(Hint hint, double priceOfRowsKeptHome) {
+      double gain = priceOfRowsKeptHome - 2 * costOfScout(List.of(hint)).priceOfRows();
+      if (!(gain > rowsPerPass * SHARE_FOR_PROOF)) {
         return false;
       }
-      Cost scout =
-          question.cost(
-              Series.of(question.query(), List.of(hint), margins, ownHosts, plan -> plan)
-                  .scoutingPlan());
-      double work = hints.isEmpty() ? Math.min(scout.priceOfWork(), MOST_FOR_WORK) : 0;
-      return rowsKeptHome.getAsDouble() - 2 * scout.perSite().rows() - work > least;
+      hints.add(hint);
+      saved += gain;
+      return true;
+    }
+
+    private Cost costOfScout(List<Hint> sought) {
+      return question.cost(
+          Series.of(question.query(), sought, margins, ownHosts, plan -> plan).scoutingPlan());
     }
 
     /** What the large side sends depends on what is done with the join, so the whole is planned. */
-    private double rowsOfLarge(Sides sides) {
+    private double priceOfLarge(Sides sides) {
       QueryTree query = question.query();
-      return rowsInOnePass() - rowsFor(query.withRoot(withoutLarge(query.root(), sides)));
+      return onePassCost.get().priceOfRows() - priceOfRows(query.withRoot(withoutLarge(query.root(), sides)));
     }
 
     @SuppressWarnings("ReferenceEquality") // A hint is about one place in the tree.
@@ -292,9 +292,9 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
           : node.mapInputs(input -> withoutLarge(input, sides));
     }
 
-    private double rowsFor(QueryTree tree) {
+    private double priceOfRows(QueryTree tree) {
       QueryTree optimized = Optimizer.optimize(Optimizer.simplify(tree));
-      return question.cost(Subtrees.distribute(optimized, List.of(), ownHosts)).perSite().rows();
+      return question.cost(Subtrees.distribute(optimized, List.of(), ownHosts)).priceOfRows();
     }
 
     private boolean hasFewKeys(JoinKeysHint hint) {

@@ -67,6 +67,7 @@ public final class Optimizer {
     node = once(node, new ExpandOrderStatistics());
     node = once(node, new SplitDistinctAggregates());
     node = once(node, new TestGroupsRatherThanRows());
+    node = once(node, new CountSitesBelowJoin());
     node = once(node, new PushAggregateThroughJoin());
     return query.withRoot(narrow(node, query.columns()));
   }

@@ -39,6 +39,17 @@ public final class Terms {
     return connect(Operator.OR, terms, Constant.FALSE);
   }
 
+  /** Whether the network has fewer bits than are given for its family. */
+  public static Term isWiderThan(Term network, int ipv4Bits, int ipv6Bits) {
+    Term isIpv4 =
+        test(
+            Operator.EQUAL, Apply.of(Operator.FAMILY, SqlType.INTEGER, network), Constant.integer(4));
+    return test(
+        Operator.LESS,
+        Apply.of(Operator.MASKLEN, SqlType.INTEGER, network),
+        choose(isIpv4, Constant.integer(ipv4Bits), Constant.integer(ipv6Bits)));
+  }
+
   public static Term not(Term term) {
     return test(Operator.NOT, term);
   }
