@@ -2,8 +2,8 @@ package org.muster.peer.policy;
 
 import java.util.EnumMap;
 import java.util.Map;
-import org.muster.core.query.Query;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Query;
 
 /** What the standard policy charges an asker. */
 public final class Charges {

@@ -5,14 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,12 +24,16 @@ import java.util.stream.IntStream;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Proofs;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
 import org.muster.engine.LocalPact;
 import org.muster.engine.SiteProfile;
+import org.muster.engine.rows.QueryException;
 import org.muster.peer.policy.AnnouncedRows;
 import org.muster.peer.policy.Charges;
 import org.muster.peer.policy.Resource;
+import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
@@ -42,13 +49,6 @@ import org.muster.testkit.questions.ShapeMix;
 import org.muster.testkit.synthetic.Feeder;
 import org.muster.testkit.synthetic.HuntQuestions;
 import org.muster.testkit.synthetic.LogDesign;
-import org.muster.core.query.Bundle;
-import org.muster.core.query.Layout;
-import org.muster.engine.rows.QueryException;
-import org.muster.protocol.dataflow.engine.Submission;
-import java.util.Arrays;
-import java.util.EnumSet;
-import java.lang.management.ThreadMXBean;
 
 /**
  * Plans the hunt's questions as a peer in a pact of 3,000 would, and runs the plans on a few
@@ -122,7 +122,8 @@ public final class HuntBenchmark {
 
   public static void main(String[] arguments) throws IOException, SQLException {
     int sites = Integer.parseInt(arguments[1]);
-    List<SiteProfile> profiles = IntStream.range(0, sites).mapToObj(HuntBenchmark::profile).toList();
+    List<SiteProfile> profiles =
+        IntStream.range(0, sites).mapToObj(HuntBenchmark::profile).toList();
     HuntQuestions hunt = new HuntQuestions(LOGS, FULL_SIZE);
     ShapeMix mix =
         new ShapeMix(
@@ -162,7 +163,10 @@ public final class HuntBenchmark {
       if (shape.matches(pattern) && Boolean.getBoolean("explain")) {
         explain(question.sql(), own);
       } else if (shape.matches(pattern)) {
-        ask(question.sql(), own, number < 0 ? new Bill() : bills.computeIfAbsent(shape, _ -> new Bill()));
+        ask(
+            question.sql(),
+            own,
+            number < 0 ? new Bill() : bills.computeIfAbsent(shape, _ -> new Bill()));
       }
     }
     Bill whole = new Bill();
@@ -205,7 +209,8 @@ public final class HuntBenchmark {
     Pass pass = firstPass(sql, estimator);
     // A threshold is shared out among the sites, so it must be planned for those that are here.
     if (pass instanceof Pass.Scout
-        && new Planner().firstPass(sql, NOW, new CostEstimator(own, sites), KEEN) instanceof Pass.Scout forTheseSites) {
+        && new Planner().firstPass(sql, NOW, new CostEstimator(own, sites), KEEN)
+            instanceof Pass.Scout forTheseSites) {
       pass = forTheseSites;
     }
     bill.add(Figure.QUESTIONS, 1);

@@ -20,7 +20,6 @@ import org.muster.sql.tree.Equality;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Node.Exchange.Route;
 import org.muster.sql.tree.Node.Join.Kind;
-import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Uniqueness;

@@ -58,8 +58,7 @@ record JoinKeysHint(Node target, Sides sides, Key largeKey, Key smallKey) implem
     }
 
     static Key ofNetwork(Term network) {
-      return new Key(
-          ofAddress(network).terms, Terms.isWiderThan(network, IPV4_BITS, IPV6_BITS));
+      return new Key(ofAddress(network).terms, Terms.isWiderThan(network, IPV4_BITS, IPV6_BITS));
     }
 
     boolean mayBeAbsent() {

@@ -240,7 +240,8 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
       for (Sides sides : Sides.of(below)) {
         Optional<JoinKeysHint> keys = JoinKeysHint.of(node, sides);
         Optional<? extends Hint> range = RangeHint.of(sides);
-        if ((keys.isPresent() && takes(keys.get(), hasFewKeys(keys.get()) ? priceOfLarge(sides) : 0))
+        if ((keys.isPresent()
+                && takes(keys.get(), hasFewKeys(keys.get()) ? priceOfLarge(sides) : 0))
             || (range.isPresent() && takes(range.get(), priceOfLarge(sides)))) {
           visit(sides.small());
           return;
@@ -282,7 +283,8 @@ public record PassPlanner(Margins margins, double rowsPerPass, double leastGain)
     /** What the large side sends depends on what is done with the join, so the whole is planned. */
     private double priceOfLarge(Sides sides) {
       QueryTree query = question.query();
-      return onePassCost.get().priceOfRows() - priceOfRows(query.withRoot(withoutLarge(query.root(), sides)));
+      return onePassCost.get().priceOfRows()
+          - priceOfRows(query.withRoot(withoutLarge(query.root(), sides)));
     }
 
     @SuppressWarnings("ReferenceEquality") // A hint is about one place in the tree.

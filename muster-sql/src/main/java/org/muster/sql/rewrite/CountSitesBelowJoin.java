@@ -13,9 +13,10 @@ import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.Variable;
 
 /**
- * Counts the distinct sites of one side of an inner join before joining, if the groups' keys include
- * all that the join reads of that side. A group then holds either all of the side's rows with those
- * keys, or none. The side sends rows that merge, where it would have sent each key with its site.
+ * Counts the distinct sites of one side of an inner join before joining, if the groups' keys
+ * include all that the join reads of that side. A group then holds either all of the side's rows
+ * with those keys, or none. The side sends rows that merge, where it would have sent each key with
+ * its site.
  */
 final class CountSitesBelowJoin implements Rule {
   @Override
@@ -71,7 +72,9 @@ final class CountSitesBelowJoin implements Rule {
 
   /** Below the join, a measure also sees the rows that have no match. */
   private static boolean canMove(Aggregation measure, Node side) {
-    return (measure.kind() == Kind.COUNT || measure.kind() == Kind.MIN || measure.kind() == Kind.MAX)
+    return (measure.kind() == Kind.COUNT
+            || measure.kind() == Kind.MIN
+            || measure.kind() == Kind.MAX)
         && measure.terms().stream()
             .allMatch(term -> term.readsOnly(side.outputs()) && Terms.cannotFail(term));
   }

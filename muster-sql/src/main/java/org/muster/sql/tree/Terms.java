@@ -43,7 +43,9 @@ public final class Terms {
   public static Term isWiderThan(Term network, int ipv4Bits, int ipv6Bits) {
     Term isIpv4 =
         test(
-            Operator.EQUAL, Apply.of(Operator.FAMILY, SqlType.INTEGER, network), Constant.integer(4));
+            Operator.EQUAL,
+            Apply.of(Operator.FAMILY, SqlType.INTEGER, network),
+            Constant.integer(4));
     return test(
         Operator.LESS,
         Apply.of(Operator.MASKLEN, SqlType.INTEGER, network),
