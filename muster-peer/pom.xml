@@ -12,6 +12,11 @@
   <artifactId>muster-peer</artifactId>
   <description>One running peer, with its servers, policy and configuration.</description>
 
+  <properties>
+    <!-- The group of the WebJars, which are npm's packages as jars. -->
+    <npm>org.webjars.npm</npm>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.muster</groupId>
@@ -106,6 +111,38 @@
         <targetPath>org/muster/peer/console</targetPath>
       </resource>
     </resources>
+    <plugins>
+      <plugin>
+        <!-- The console's libraries: Chart.js, and CodeMirror with the packages that it imports. All are under the
+             MIT licence. Only the files that a browser loads are kept, with each package's licence beside them.
+             The import map in the console's index.html names the same versions. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>generate-resources</phase>
+            <goals><goal>unpack</goal></goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem><groupId>${npm}</groupId><artifactId>chart.js</artifactId><version>4.5.1</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>codemirror__autocomplete</artifactId><version>6.20.3</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>codemirror__commands</artifactId><version>6.10.4</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>codemirror__language</artifactId><version>6.12.4</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>codemirror__state</artifactId><version>6.7.1</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>codemirror__view</artifactId><version>6.43.7</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>crelt</artifactId><version>1.0.7</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>lezer__common</artifactId><version>1.5.2</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>lezer__highlight</artifactId><version>1.2.3</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>marijn__find-cluster-break</artifactId><version>1.0.3</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>style-mod</artifactId><version>4.1.3</version></artifactItem>
+                <artifactItem><groupId>${npm}</groupId><artifactId>w3c-keyname</artifactId><version>2.2.8</version></artifactItem>
+              </artifactItems>
+              <includes>**/webjars/*/*/LICENSE*,**/webjars/*/*/index.js,**/dist/index.js,**/dist/chart.umd.min.js,**/src/index.js,**/src/style-mod.js</includes>
+              <outputDirectory>${project.build.outputDirectory}</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>

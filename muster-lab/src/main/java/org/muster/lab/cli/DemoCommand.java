@@ -14,6 +14,7 @@ import org.muster.lab.demo.Demo;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.TestPact;
+import org.muster.testkit.synthetic.LogDesign;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,7 +46,9 @@ public final class DemoCommand implements Callable<Integer> {
     TestPact founded =
         TestPact.found(
             Files.createTempDirectory("muster-demo-"),
-            PactDesign.of(sites).withLogs(PactDesign.DEFAULT_SCALE));
+            PactDesign.of(sites)
+                .withLogs(PactDesign.DEFAULT_SCALE, new LogDesign.TwoWay(0, 0))
+                .withDefaultPolicy(true));
     TestPact pact = keep ? founded.detached() : founded;
     // As a hook, so that Ctrl-C leaves nothing behind either.
     Thread cleaner = new Thread(() -> remove(pact));

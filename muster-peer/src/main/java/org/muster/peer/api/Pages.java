@@ -1,37 +1,89 @@
 package org.muster.peer.api;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
-import java.util.List;
+import java.io.IOException;
+import java.net.URL;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.peer.http.Exchange;
+import org.muster.peer.http.HttpException;
 
 /** Files from the jar that every peer serves without a token. They hold nothing of the site. */
 public final class Pages {
-  private static final List<String> SCRIPTS =
-      List.of(
-          "api", "chart", "compare", "dom", "editor", "health", "main", "map", "outcome", "table");
+  private static final String OWN_FILES = "/org/muster/peer";
+  private static final String LIBRARY_FILES = "/META-INF/resources";
+
+  /** No part of such a path starts with a dot, so it cannot lead out of its folder. */
+  private static final Pattern FILE = Pattern.compile("(?:/\\w[\\w.-]*){1,6}\\.(js|css|svg|md)");
+
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "js",
+          "text/javascript",
+          "css",
+          "text/css",
+          "svg",
+          "image/svg+xml",
+          "md",
+          "text/markdown");
+  private static final Pattern IMPORT_MAP =
+      Pattern.compile("<script type=\"importmap\">(.*?)</script>", Pattern.DOTALL);
 
   private Pages() {}
 
   public static void addTo(Routes routes) {
-    add(routes, "/openapi.yaml", "api/openapi.yaml", "application/yaml");
-    add(routes, "/", "console/index.html", "text/html");
-    addToConsole(routes, "console.css", "text/css");
-    addToConsole(routes, "icon.svg", "image/svg+xml");
-    addToConsole(routes, "cookbook.md", "text/markdown");
-    SCRIPTS.forEach(script -> addToConsole(routes, script + ".js", "text/javascript"));
-  }
-
-  private static void addToConsole(Routes routes, String file, String type) {
-    add(routes, "/console/" + file, "console/" + file, type);
-  }
-
-  private static void add(Routes routes, String path, String resource, String type) {
     routes.addOpen(
-        path,
-        exchange -> {
-          byte[] content =
-              Resources.toByteArray(Resources.getResource("org/muster/peer/" + resource));
-          exchange.reply(200, type + "; charset=utf-8", ByteString.copyFrom(content));
-        });
+        "/openapi.yaml",
+        exchange ->
+            exchange.reply(
+                200, "application/yaml; charset=utf-8", read(OWN_FILES, "/api/openapi.yaml")));
+    routes.addOpen("/", Pages::serveConsole);
+    routes.addOpenFolder("/console/", exchange -> serveFile(OWN_FILES, exchange));
+    routes.addOpenFolder("/webjars/", exchange -> serveFile(LIBRARY_FILES, exchange));
+  }
+
+  /**
+   * Serves the console's page, with a policy that lets it load only this peer's files. A browser
+   * takes an import map only as an inline script, so the policy names that one by its hash.
+   */
+  private static void serveConsole(Exchange exchange) throws HttpException, IOException {
+    ByteString page = read(OWN_FILES, "/console/index.html");
+    Matcher importMap = IMPORT_MAP.matcher(page.toStringUtf8());
+    checkState(importMap.find(), "The console's page has no import map");
+    String hash =
+        BaseEncoding.base64()
+            .encode(Hashing.sha256().hashString(importMap.group(1), UTF_8).asBytes());
+    exchange.replyPage(
+        page,
+        ("default-src 'self'; script-src 'self' 'sha256-%s'; object-src 'none'; base-uri 'none';"
+                + " form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'")
+            .formatted(hash));
+  }
+
+  private static void serveFile(String root, Exchange exchange) throws HttpException, IOException {
+    Matcher file = FILE.matcher(exchange.path());
+    if (!file.matches()) {
+      throw notFound(exchange.path());
+    }
+    exchange.reply(200, TYPES.get(file.group(1)) + "; charset=utf-8", read(root, file.group()));
+  }
+
+  private static ByteString read(String root, String path) throws HttpException, IOException {
+    URL resource = Pages.class.getResource(root + path);
+    if (resource == null) {
+      throw notFound(path);
+    }
+    return ByteString.copyFrom(Resources.toByteArray(resource));
+  }
+
+  private static HttpException notFound(String path) {
+    return new HttpException(404, "not_found", "The console has no file " + path + ".");
   }
 }

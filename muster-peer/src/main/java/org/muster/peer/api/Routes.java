@@ -51,6 +51,7 @@ public final class Routes implements RequestRouter {
   private final Caller.Directory callers;
   private final Map<String, Route> guarded = new LinkedHashMap<>();
   private final Map<String, Handler> open = new LinkedHashMap<>();
+  private final Map<String, Handler> openFolders = new LinkedHashMap<>();
 
   public Routes(Caller.Directory callers) {
     this.callers = callers;
@@ -82,11 +83,17 @@ public final class Routes implements RequestRouter {
     open.put(path, handler);
   }
 
+  /** Adds all the pages below a top-level folder, such as {@code /console/}, in the same way. */
+  void addOpenFolder(String folder, Handler handler) {
+    openFolders.put(folder, handler);
+  }
+
   @Override
   public Action route(HttpRequest head) throws HttpException {
     String path = new QueryStringDecoder(head.uri()).rawPath();
     String method = head.method().name();
-    Handler page = open.get(path);
+    String folder = path.substring(0, path.indexOf('/', 1) + 1);
+    Handler page = open.getOrDefault(path, openFolders.get(folder));
     if (page != null && method.equals("GET")) {
       return new Action(0, page);
     }

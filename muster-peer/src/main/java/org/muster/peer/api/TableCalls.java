@@ -17,6 +17,7 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
+import org.muster.sql.bind.FunctionNames;
 import org.muster.store.BadRowException;
 import org.muster.store.Receipt;
 
@@ -96,6 +97,7 @@ public final class TableCalls {
             .put("nullable", column.getType().getNullable());
       }
     }
+    FunctionNames.all().forEach(reply.putArray("functions")::add);
     return reply;
   }
 }

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
@@ -50,6 +51,11 @@ public final class Exchange {
     this.body = body;
     this.isLast = isLast;
     this.whenReplied = whenReplied;
+  }
+
+  /** Returns the request's path as it was sent, without its query. */
+  public String path() {
+    return new QueryStringDecoder(head.uri()).rawPath();
   }
 
   public Optional<String> header(String name) {
@@ -99,6 +105,13 @@ public final class Exchange {
 
   public void reply(int status, String contentType, ByteString content) {
     end(withHeaders(response(status, content), contentType));
+  }
+
+  /** Replies with HTML, under a content security policy of its own. */
+  public void replyPage(ByteString html, String securityPolicy) {
+    HttpResponse response = withHeaders(response(200, html), "text/html; charset=utf-8");
+    response.headers().set(HttpHeaderNames.CONTENT_SECURITY_POLICY, securityPolicy);
+    end(response);
   }
 
   private static HttpResponse response(int status, ByteString content) {

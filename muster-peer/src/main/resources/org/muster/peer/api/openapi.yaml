@@ -228,7 +228,7 @@ paths:
 
   /v1/tables:
     get:
-      summary: The tables and their columns.
+      summary: The tables, their columns, and the names of the functions.
       responses:
         "200":
           description: The same at every site.
@@ -236,8 +236,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [tables]
+                required: [tables, functions]
                 properties:
+                  functions: {type: array, items: {type: string}}
                   tables:
                     type: array
                     items:

@@ -1,6 +1,6 @@
 // Calls to the peer that served this page.
 
-/** The peer said no. `details` is the error object of its reply. */
+/** An error that the peer has replied with. `details` is the error object of its reply. */
 export class PeerError extends Error {
   constructor(details) {
     super(details.message);
@@ -27,18 +27,24 @@ export const token = {
   forget: () => [sessionStorage, localStorage].forEach((storage) => storage.removeItem("token")),
 };
 
-async function call(path, options = {}) {
+/** Makes a call with the token, and returns its response. Any status but a success throws a PeerError. */
+export async function call(path, options = {}) {
   const headers = { Authorization: `Bearer ${token.get()}`, ...options.headers };
   const response = await fetch(path, { ...options, headers });
   if (!response.ok) throw new PeerError((await response.json()).error);
   return response;
 }
 
-export const get = async (path) => (await call(path)).json();
+export const get = async (path, signal) => (await call(path, { signal })).json();
 
-export async function fetchAnswer(idOrLink) {
-  const id = idOrLink.trim().split("=").at(-1);
-  return parseAnswer(await (await call(`/v1/answers/${encodeURIComponent(id)}`)).text());
+export const send = async (method, path, body) => (await call(path, { method, body: JSON.stringify(body) })).json();
+
+export const savedQuestionPath = (name) => `/v1/saved-questions/${encodeURIComponent(name)}`;
+
+export const answerId = (idOrLink) => idOrLink.trim().split("=").at(-1);
+
+export async function fetchAnswer(id, signal) {
+  return parseAnswer(await (await call(`/v1/answers/${encodeURIComponent(id)}`, { signal })).text());
 }
 
 /** Aborting through the signal hangs up, which cancels the query across the pact. */

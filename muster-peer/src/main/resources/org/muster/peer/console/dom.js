@@ -1,5 +1,7 @@
-// Every node of the console is made here, and strings only ever become text nodes.
-// So nothing from a log or from another site can be taken for markup.
+// Making nodes, and passing events between the console's parts.
+//
+// Every node is made here, and strings only ever become text nodes. So nothing from a log or from another site can be
+// taken for markup. The page's content security policy also forbids `innerHTML` and its kin.
 
 export const byId = (id) => document.getElementById(id);
 
@@ -9,22 +11,23 @@ export function element(tag, properties = {}, ...children) {
   return node;
 }
 
-export function shape(tag, attributes, ...children) {
-  const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
-  node.append(...children);
-  return node;
-}
+export const button = (label, onclick, properties = {}) =>
+  element("button", { type: "button", onclick, ...properties }, label);
 
-export const count = (number) => number.toLocaleString("en");
+export const paragraph = (className, ...children) => element("p", { className }, ...children);
 
-/** Rounded down, so that only the whole reads as 100%. */
-export const percent = (part, whole) => Math.floor((1000 * part) / whole) / 10;
+/** Takes pairs of a value and its label. */
+export const select = (choices, properties) =>
+  element("select", properties, ...choices.map(([value, label]) => element("option", { value }, label)));
 
-export const share = (part, whole) => `${count(part)} of ${count(whole)} sites (${percent(part, whole)}%)`;
+/**
+ * Tells the other parts of an event, so that no two modules need to import each other.
+ *
+ * - `ask`, with SQL: the analyst has chosen a follow-up question.
+ * - `edited`: the question's text has changed.
+ * - `library`, perhaps with the name of a tab to show: the history, or a saved or standing question, has changed.
+ * - `appearance`: the theme or the time zone has changed.
+ */
+export const emit = (name, detail) => document.dispatchEvent(new CustomEvent(`muster-${name}`, { detail }));
 
-export function showDialog(heading, ...content) {
-  byId("dialog-heading").textContent = heading;
-  byId("dialog-body").replaceChildren(...content);
-  byId("dialog").showModal();
-}
+export const on = (name, listener) => document.addEventListener(`muster-${name}`, (event) => listener(event.detail));

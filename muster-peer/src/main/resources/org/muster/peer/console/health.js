@@ -1,8 +1,10 @@
 // This site's own state: a word in the header, and the details on request.
 
 import { get } from "./api.js";
-import { byId, count, element, showDialog } from "./dom.js";
-import { table } from "./table.js";
+import { table } from "./answer/table.js";
+import { byId, element } from "./dom.js";
+import { count } from "./format.js";
+import { showDialog } from "./widgets.js";
 
 const EVERY_MILLIS = 15_000;
 

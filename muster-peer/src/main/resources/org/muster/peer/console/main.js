@@ -1,57 +1,75 @@
-// Signs in, and follows links. `#token=…` and `#answer=…` stay in the browser: no server sees them.
+// The console's entry point. It signs in, and then starts the three parts of the page:
+//
+// - `question` is where a question is written and asked;
+// - `answer` shows what became of it;
+// - `library` lists the recipes, the saved and standing questions, and the earlier answers.
+//
+// What follows the `#` of a link, such as a token or an answer's ID, stays in the browser: no server sees it.
 
-import { fetchAnswer, get, token } from "./api.js";
-import { byId, element } from "./dom.js";
-import { cancel, startEditor } from "./editor.js";
+import { drawMap, learnMembers } from "./answer/map.js";
+import { answerId, get, token } from "./api.js";
+import { byId, element, emit } from "./dom.js";
+import { LOCAL_ZONE, zone } from "./format.js";
 import { watchHealth } from "./health.js";
-import { drawMap, learnMembers } from "./map.js";
-import { showAnswer, showVerdict } from "./outcome.js";
-
-const fragment = () => new URLSearchParams(location.hash.slice(1));
+import { firstRecipe, loadCookbook } from "./library/cookbook.js";
+import { startSaving } from "./library/saved.js";
+import { startLibrary } from "./library/sidebar.js";
+import { startWatching } from "./library/standing.js";
+import { answerLink, fragment } from "./navigation.js";
+import { followLocation, startAsking } from "./question/asking.js";
+import { editor } from "./question/editor.js";
+import { startLists } from "./question/lists.js";
+import { learnSchema } from "./question/sql.js";
+import { startTimePicker } from "./question/time-picker.js";
 
 async function enter() {
   try {
-    learnMembers((await get("/v1/members")).members);
+    const [{ members }, schema] = await Promise.all([get("/v1/members"), get("/v1/tables"), loadCookbook()]);
+    learnMembers(members);
+    learnSchema(schema);
   } catch (error) {
     byId("sign-in-error").textContent = token.get() ? error.message : "";
-    token.forget();
+    if (error.details?.code === "unauthorized") token.forget();
     byId("sign-in").hidden = false;
     byId("token").focus();
     return;
   }
   byId("sign-in").hidden = true;
   ["work", "health-button", "open", "sign-out"].forEach((id) => (byId(id).hidden = false));
-  drawMap();
+  editor.start(firstRecipe());
+  startAsking();
+  startTimePicker();
+  startLists();
+  startSaving();
+  startWatching();
+  startLibrary();
+  offerZones();
   watchHealth();
-  await startEditor();
-  window.onhashchange = followLink;
-  followLink();
+  drawMap();
+  followLocation();
 }
 
-function followLink() {
-  if (fragment().has("answer")) open(fragment().get("answer"));
-}
-
-async function open(idOrLink) {
-  cancel();
-  showVerdict("", "Fetching …");
-  try {
-    const answer = await fetchAnswer(idOrLink);
-    byId("sql").value = answer.sql;
-    showAnswer(answer);
-    history.replaceState(null, "", `#answer=${answer.id}`);
-  } catch (error) {
-    showVerdict("failed", "No answer", element("p", {}, error.message));
-  }
+function offerZones() {
+  const choice = byId("zone");
+  choice.append(...["UTC", LOCAL_ZONE].map((name) => element("option", { value: name }, `Times in ${name}`)));
+  choice.value = zone.get();
+  choice.hidden = LOCAL_ZONE === "UTC";
+  choice.onchange = () => {
+    zone.set(choice.value);
+    emit("appearance");
+  };
 }
 
 function applyTheme() {
   document.documentElement.style.colorScheme = localStorage.getItem("theme") ?? "";
+  emit("appearance");
 }
 
+const prefersDark = matchMedia("(prefers-color-scheme: dark)");
+prefersDark.onchange = applyTheme;
 byId("theme").onclick = () => {
-  const usual = matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light";
-  localStorage.setItem("theme", (localStorage.getItem("theme") ?? usual) === "dark" ? "light" : "dark");
+  const present = localStorage.getItem("theme") ?? (prefersDark.matches ? "dark" : "light");
+  localStorage.setItem("theme", present === "dark" ? "light" : "dark");
   applyTheme();
 };
 byId("sign-in").onsubmit = (event) => {
@@ -65,7 +83,8 @@ byId("sign-out").onclick = () => {
 };
 byId("open").onsubmit = (event) => {
   event.preventDefault();
-  open(byId("open-id").value);
+  location.assign(answerLink(answerId(byId("open-id").value)));
+  byId("open").reset();
 };
 
 if (fragment().has("token")) {

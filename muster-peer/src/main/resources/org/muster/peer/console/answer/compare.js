@@ -1,7 +1,8 @@
 // Two answers side by side. Coverage comes first: rows may differ only because the sites did.
 
-import { fetchAnswer } from "./api.js";
-import { count, element, share } from "./dom.js";
+import { answerId, fetchAnswer } from "../api.js";
+import { element } from "../dom.js";
+import { count, share } from "../format.js";
 import { table } from "./table.js";
 
 export function comparison(answer, earlierIds) {
@@ -11,18 +12,28 @@ export function comparison(answer, earlierIds) {
   const onsubmit = async (event) => {
     event.preventDefault();
     try {
-      result.replaceChildren(...differences(answer, await fetchAnswer(input.value)));
+      result.replaceChildren(...differences(answer, await fetchAnswer(answerId(input.value))));
     } catch (error) {
       result.replaceChildren(element("p", { role: "alert" }, error.message));
     }
   };
   const label = element("label", {}, "The other answer's ID or link ", input);
-  return element("div", {}, element("form", { className: "bar", onsubmit }, label, element("button", {}, "Compare")), result);
+  return element(
+    "div",
+    {},
+    element("form", { className: "bar", onsubmit }, label, element("button", {}, "Compare")),
+    result,
+  );
 }
 
 function differences(one, other) {
-  const summary = (name, { id, as_of, rows, manifest }) =>
-    [name, share(manifest.covered.length, manifest.members), as_of, rows.length, id];
+  const summary = (name, { id, as_of, rows, manifest }) => [
+    name,
+    share(manifest.covered.length, manifest.members),
+    as_of,
+    rows.length,
+    id,
+  ];
   const sites = siteDifferences(one.manifest, other.manifest);
   return [
     table(["answer", "covers", "as of", "rows", "ID"], [summary("this", one), summary("other", other)]),

@@ -1,0 +1,37 @@
+// The export menu. The peer writes each file, so the console and the command line give the same bytes.
+
+import { call } from "../api.js";
+import { element, paragraph } from "../dom.js";
+import { menuItem, reportingFailure, showMenu } from "../widgets.js";
+import { isAddress } from "./columns.js";
+
+export function showExports(anchor, answer) {
+  // A CSV file cannot say what it covers, so every file's name does.
+  const { covered, members } = answer.manifest;
+  const name = `muster-${covered.length}-of-${members}-sites-${answer.id}`;
+  const item = (label, extension, parameters) =>
+    menuItem(
+      label,
+      reportingFailure("The export failed", async () => {
+        const response = await call(`/v1/exports/${answer.id}?${new URLSearchParams(parameters)}`);
+        download(`${name}.${extension}`, await response.blob());
+      }),
+    );
+  const addressColumns = answer.columns.filter(isAddress).map((column) => column.name);
+  showMenu(
+    anchor,
+    ...addressColumns.flatMap((column) => [
+      item(`Blocklist of ${column}`, "txt", { format: "blocklist", column }),
+      item(`STIX 2.1 indicators of ${column}`, "stix.json", { format: "stix", column }),
+    ]),
+    item("CSV", "csv", { format: "csv" }),
+    menuItem("JSON, with the manifest", () => download(`${name}.json`, new Blob([answer.json]))),
+    addressColumns.length ? "" : paragraph("faint", "A blocklist or STIX needs a column of addresses."),
+  );
+}
+
+function download(name, blob) {
+  const href = URL.createObjectURL(blob);
+  element("a", { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}

@@ -1,0 +1,109 @@
+// What became of a question. Rows are only ever shown under what they cover.
+
+import { button, byId, element, on, paragraph } from "../dom.js";
+import { count, percent, plural, share, time, zone } from "../format.js";
+import { answerLink } from "../navigation.js";
+import { tabs } from "../widgets.js";
+import { chart } from "./chart.js";
+import { comparison } from "./compare.js";
+import { showExports } from "./exports.js";
+import { describeSite, drawMap, fillMap, whyMissing } from "./map.js";
+import { pivotingFrom } from "./pivots.js";
+import { table } from "./table.js";
+
+/** The IDs of the answers that this page has shown, to offer the last for comparison. */
+const shownIds = [];
+let redraw = null;
+
+on("appearance", () => redraw?.());
+
+export function hideOutcome() {
+  redraw = null;
+  byId("outcome").hidden = true;
+  document.title = "Muster";
+  drawMap();
+}
+
+/** Shows a headline in place of an answer. The tone is `whole`, `partial`, `failed` or empty. */
+export function showVerdict(tone, headline, ...details) {
+  redraw = null;
+  byId("outcome").hidden = false;
+  byId("answer").hidden = true;
+  byId("verdict").className = tone;
+  byId("verdict").replaceChildren(element("strong", {}, headline), ...details);
+}
+
+export function showRefusal({ message, members, reached }, askAgainWith) {
+  const enough = percent(reached, members);
+  showVerdict(
+    "failed",
+    `Refused: reached only ${share(reached, members)}`,
+    paragraph("", message),
+    reached ? button(`Ask again, and accept ${enough}%`, () => askAgainWith(enough), { id: "ask-again" }) : "",
+  );
+}
+
+export function showAnswer(answer, timing = "") {
+  const { covered, missing } = answer.manifest;
+  showCoverage(answer, timing);
+  drawMap([...covered, ...missing].map(({ site }) => site));
+  fillMap(new Set(covered.map(({ site }) => site)), missing, sitesInRows(answer));
+
+  const views = {
+    Rows: () => rowsAndChart(answer),
+    Manifest: () => manifestTable(answer.manifest),
+    Compare: () => comparison(answer, shownIds),
+  };
+  tabs(byId("tabs"), Object.keys(views), (name) => byId("view").replaceChildren(views[name]()))("Rows");
+
+  const copy = byId("copy-link");
+  copy.textContent = "Copy link";
+  copy.onclick = () =>
+    navigator.clipboard.writeText(byId("answer-link").href).then(() => (copy.textContent = "Copied"));
+  copy.hidden = !navigator.clipboard;
+  byId("export").onclick = () => showExports(byId("export"), answer);
+  byId("answer").hidden = false;
+  document.title = `${answer.columns.map(({ name }) => name).join(", ")} · Muster`;
+  shownIds.push(answer.id);
+  redraw = () => showAnswer(answer, timing);
+}
+
+function showCoverage({ id, as_of, rows, manifest: { members, covered, missing }, warnings = [], lists = [] }, timing) {
+  showVerdict(
+    missing.length ? "partial" : "whole",
+    `Covers ${share(covered.length, members)}; ${count(missing.length)} missing`,
+    paragraph(
+      "",
+      `${plural(rows.length, "row")}${timing}, exact over those sites as of ${time(as_of)} ${zone.get()}. `,
+      ...lists.map((list) => `It read the list ${list.name}, of ${plural(list.rows, "row")}. `),
+      "Answer ",
+      element("a", { id: "answer-link", href: answerLink(id) }, element("code", {}, id)),
+    ),
+    ...warnings.map(({ message }) => paragraph("warning", element("b", {}, "Warning: "), message)),
+  );
+}
+
+function sitesInRows({ columns, rows }) {
+  const index = columns.findIndex(({ name }) => name === "site");
+  return new Set(index < 0 ? [] : rows.map((row) => row[index]));
+}
+
+function rowsAndChart(answer) {
+  const rows = table(answer.columns, answer.rows, pivotingFrom(answer));
+  const none = answer.rows.length ? "" : paragraph("faint", "No covered site has a row that matches.");
+  return element("div", {}, element("div", { className: "rows-and-chart" }, rows, chart(answer) ?? ""), none);
+}
+
+function manifestTable({ covered, missing }) {
+  const row = (site, ...rest) => [site, describeSite(site).kind, describeSite(site).region, ...rest];
+  const timestamp = (name) => ({ name, type: "timestamp" });
+  return table(
+    ["site", "kind", "region", "state", "sequence", timestamp("newest record"), timestamp("retained from"), "snapshot"],
+    [
+      ...missing.map((entry) => row(entry.site, `MISSING: ${whyMissing(entry)}`, "", "", "", "")),
+      ...covered.map(({ site, masked, sequence, newest_record, retained_from, snapshot }) =>
+        row(site, masked ? "covered, masked" : "covered", sequence, newest_record, retained_from, snapshot),
+      ),
+    ],
+  );
+}

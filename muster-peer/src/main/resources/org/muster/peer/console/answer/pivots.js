@@ -1,0 +1,94 @@
+// Pivots: the follow-up questions that a click on an address or a network offers.
+
+import { get } from "../api.js";
+import { button, element, emit, paragraph } from "../dom.js";
+import { duration, HOUR } from "../format.js";
+import { describeRange } from "../question/time-picker.js";
+import { bucketFor, condition, readRange } from "../question/time-range.js";
+import { menuItem, showMenu } from "../widgets.js";
+import { isPseudonym } from "./columns.js";
+import { contextLabel } from "./context.js";
+
+/** Keeps the side that began a conversation. The cookbook explains it. */
+const BEGAN_IT = "NOT coalesce(reply, src_port < dst_port, false)";
+
+/** Returns a function that shows an address of the answer as a button. Its pivots keep the answer's time range. */
+export function pivotingFrom({ sql }) {
+  const range = readRange(sql) ?? { last: HOUR };
+  return (address) => {
+    const link = button(address, () => openMenu(link, address, range), { className: "address", ariaHasPopup: "true" });
+    return element("span", {}, link, contextLabel(address));
+  };
+}
+
+function openMenu(anchor, address, range) {
+  showMenu(
+    anchor,
+    element("h3", {}, element("code", {}, address)),
+    isPseudonym(address) ? realAddress(address) : paragraph("", contextLabel(address)),
+    paragraph("faint", describeRange(range)),
+    ...Object.entries(pivots(address, range)).map(([label, sql]) => menuItem(label, () => emit("ask", sql))),
+    navigator.clipboard ? menuItem("Copy", () => navigator.clipboard.writeText(address)) : "",
+  );
+}
+
+/** Returns a line that names the host behind a pseudonym. Only the host's own site can know it. */
+function realAddress(pseudonym) {
+  const line = paragraph("", "A masked host.");
+  get(`/v1/pseudonyms/${pseudonym}`).then(
+    ({ address }) => line.replaceChildren("This site's own host ", element("code", {}, address)),
+    (error) =>
+      error.details?.code === "not_found" && line.replaceChildren("A masked host. Only its own site can resolve it."),
+  );
+  return line;
+}
+
+function pivots(address, range) {
+  const isNetwork = address.includes("/");
+  const text = `'${address.replaceAll("'", "''")}'`;
+  const matches = `${isNetwork ? "<<=" : "="} ${text}`;
+  const inRange = condition("ts", range);
+  return {
+    "Which sites saw it": `SELECT site, kind, region, min(ts) AS first_seen, max(ts) AS last_seen,
+  sum(bytes) AS total_bytes, count(*) AS flows
+FROM flows JOIN sites USING (site)
+WHERE ${inRange} AND src_ip ${matches}
+GROUP BY site, kind, region ORDER BY flows DESC, site`,
+
+    "Its traffic over time": `SELECT time_bucket(INTERVAL '${duration(bucketFor(range))}', ts) AS bucket, kind,
+  sum(bytes) AS total_bytes, count(*) AS flows
+FROM flows JOIN sites USING (site)
+WHERE ${inRange} AND src_ip ${matches}
+GROUP BY 1, 2 ORDER BY 1, 2`,
+
+    "Ports that it called": `SELECT dst_port, proto, count(DISTINCT site) AS sites, count(*) AS flows
+FROM flows
+WHERE ${inRange} AND src_ip ${matches}
+  AND ${BEGAN_IT}
+GROUP BY dst_port, proto ORDER BY flows DESC, dst_port, proto LIMIT 50`,
+
+    "Hosts that it called": `SELECT site, dst_ip, count(*) AS flows, sum(bytes) AS total_bytes
+FROM flows
+WHERE ${inRange} AND src_ip ${matches}
+  AND ${BEGAN_IT}
+GROUP BY site, dst_ip ORDER BY total_bytes DESC, site, dst_ip LIMIT 50`,
+
+    "Hosts that called it": `SELECT site, src_ip, count(*) AS flows, sum(bytes) AS total_bytes
+FROM flows
+WHERE ${inRange} AND dst_ip ${matches}
+  AND ${BEGAN_IT}
+GROUP BY site, src_ip ORDER BY total_bytes DESC, site, src_ip LIMIT 50`,
+
+    [isNetwork ? "Its active addresses" : "Its neighbours in the subnet"]:
+      `SELECT src_ip, count(DISTINCT site) AS sites, count(*) AS flows
+FROM flows
+WHERE ${inRange}
+  AND src_ip <<= ${isNetwork ? text : `subnet(${text}, 24)`}
+GROUP BY src_ip ORDER BY flows DESC, src_ip LIMIT 100`,
+
+    "Sites that have not blocked it": `SELECT site, kind, region FROM sites s
+WHERE NOT EXISTS (
+  SELECT 1 FROM blocklist b WHERE b.site = s.site AND b.network >>= ${text})
+ORDER BY site`,
+  };
+}

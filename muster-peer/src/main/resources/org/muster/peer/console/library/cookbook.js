@@ -1,0 +1,35 @@
+// The recipes of docs/cookbook.md, which the peer serves as it is.
+
+import { element } from "../dom.js";
+import { editor } from "../question/editor.js";
+import { contains, item } from "./item.js";
+
+let recipes = [];
+
+/** A recipe is a third-level heading with a block of SQL. The second-level headings group them. */
+export async function loadCookbook() {
+  const text = await (await fetch("/console/cookbook.md")).text();
+  recipes = text.split(/^## /m).flatMap((section) =>
+    [...section.matchAll(/^### (.*)\n([^]*?)```sql\n([^]*?)\n```/gm)].map(([, name, description, sql]) => ({
+      group: section.split("\n")[0],
+      name,
+      description: description.trim(),
+      sql,
+    })),
+  );
+}
+
+export const firstRecipe = () => recipes[0].sql;
+
+export function recipeItems(search) {
+  const found = recipes.filter(({ name, description, sql }) => contains(search, name, description, sql));
+  return [...Map.groupBy(found, ({ group }) => group)].flatMap(([group, inGroup]) => [
+    element("h3", {}, group),
+    ...inGroup.map(({ name, description, sql }) => item({ title: description, onclick: () => use(sql) }, name)),
+  ]);
+}
+
+function use(sql) {
+  editor.setText(sql);
+  editor.focus();
+}

@@ -1,0 +1,152 @@
+// Standing questions: saved questions that the peer asks at an interval, reporting what changes.
+
+import { table } from "../answer/table.js";
+import { get, send } from "../api.js";
+import { button, byId, element, emit, paragraph, select } from "../dom.js";
+import { DAY, duration, HOUR, MINUTE, plural, share, time } from "../format.js";
+import { answerLink, savedLink } from "../navigation.js";
+import { editor } from "../question/editor.js";
+import { readRange } from "../question/time-range.js";
+import { closeDialog, dialogForm, field, reportingFailure, showDialog } from "../widgets.js";
+import { contains, item } from "./item.js";
+import { savingFields } from "./saved.js";
+
+const INTERVALS = [MINUTE, 5 * MINUTE, 15 * MINUTE, HOUR, DAY];
+const LIFETIMES = [7 * DAY, DAY, 30 * DAY];
+const ROWS_IN_EVENT = 5;
+
+const pathOf = (name) => `/v1/standing-questions/${encodeURIComponent(name)}`;
+
+export function startWatching() {
+  byId("watch").onclick = openForm;
+}
+
+function openForm() {
+  const { fields, save } = savingFields();
+  const durations = (lengths, id) =>
+    select(
+      lengths.map((millis) => [millis, duration(millis)]),
+      { id },
+    );
+  const every = durations(INTERVALS, "watch-every");
+  const lifetime = durations(LIFETIMES, "watch-lifetime");
+  const reports = select(
+    [
+      ["new", "new rows"],
+      ["changed", "new rows, and changed numbers"],
+    ],
+    { id: "watch-reports" },
+  );
+  const webhook = element("input", { id: "watch-webhook", type: "url", placeholder: "https://" });
+  const isFixed = readRange(editor.text())?.from !== undefined;
+
+  async function submit() {
+    await send("PUT", pathOf(await save()), {
+      every_ms: Number(every.value),
+      expires_in_ms: Number(lifetime.value),
+      only_new: reports.value === "new",
+      webhook: webhook.value || undefined,
+    });
+    emit("library", "Standing");
+  }
+
+  showDialog(
+    "Watch this question",
+    dialogForm(
+      "Save and watch",
+      submit,
+      paragraph("", "This peer asks the question at an interval. It reports rows, and also when too few sites answer."),
+      isFixed ? paragraph("notice", "The question's time range is fixed, so it will never see newer traffic.") : "",
+      ...fields,
+      element(
+        "div",
+        { className: "columns" },
+        field("Ask every", every),
+        field("Report", reports),
+        field("Expire after", lifetime),
+      ),
+      field(
+        "Webhook",
+        webhook,
+        "Optional. Without one, reports are only listed here. The operator must have allowed its address.",
+      ),
+    ),
+  );
+}
+
+export async function standingItems(search) {
+  const { standing_questions } = await get("/v1/standing-questions");
+  return standing_questions
+    .filter(({ name, analyst }) => contains(search, name, analyst))
+    .map((status) => {
+      const state = element("span", { className: `state ${status.state}` }, status.state);
+      const problem = status.problem ?? status.webhook_problem;
+      return item(
+        { onclick: reportingFailure(status.name, () => showDetails(status.name)) },
+        status.name,
+        element("span", {}, state, ` · every ${duration(status.paced_every_ms)}`),
+        lastResult(status),
+        problem && element("span", { className: "problem" }, problem),
+      );
+    });
+}
+
+function lastResult({ last_tick: tick }) {
+  if (!tick) return "Not asked yet";
+  return `${time(tick.as_of)}: ${tick.outcome === "unanswered" ? "no answer" : `${plural(tick.rows, "row")} from ${share(tick.covered, tick.members)}`}`;
+}
+
+async function showDetails(name) {
+  const status = await get(pathOf(name));
+  const change = (method, then) =>
+    reportingFailure(name, async () => {
+      await send(method, pathOf(name));
+      emit("library");
+      await then();
+    });
+  const slowed =
+    status.paced_every_ms > status.every_ms
+      ? `, which the sites' budgets slow to every ${duration(status.paced_every_ms)}`
+      : "";
+  showDialog(
+    name,
+    paragraph(
+      "",
+      `Asked for ${status.analyst} every ${duration(status.every_ms)}${slowed}. It expires at ${time(status.expires_at)}.`,
+    ),
+    paragraph("", `${lastResult(status)}.`),
+    status.webhook
+      ? paragraph("", `Reports go to ${status.webhook}, and ${status.undelivered} wait to be delivered.`)
+      : "",
+    ...[status.problem, status.webhook_problem].filter(Boolean).map((problem) => paragraph("problem", problem)),
+    element(
+      "div",
+      { className: "bar" },
+      element("a", { href: savedLink(name), onclick: closeDialog }, "Open the question"),
+      button(
+        "Renew",
+        change("POST", () => showDetails(name)),
+        { className: "first-on-right" },
+      ),
+      button("Stop watching", change("DELETE", closeDialog), { id: "stop-watching" }),
+    ),
+    element("h3", {}, status.events.length ? "Reports, newest first" : "No reports yet"),
+    ...status.events.map(report),
+  );
+}
+
+function report({ at, text, answer, columns, appeared = [], changed = [] }) {
+  const rows = [...appeared, ...changed].slice(0, ROWS_IN_EVENT);
+  return element(
+    "article",
+    {},
+    paragraph(
+      "faint",
+      time(at),
+      " ",
+      answer ? element("a", { href: answerLink(answer), onclick: closeDialog }, "Open the answer") : "",
+    ),
+    paragraph("", text),
+    rows.length ? table(columns, rows) : "",
+  );
+}

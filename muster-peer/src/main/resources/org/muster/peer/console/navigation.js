@@ -1,0 +1,22 @@
+// The page's address and the browser's history.
+//
+// Every answer has an entry of its own, `#answer=ID`, so Back and Forward go from answer to answer. A saved question
+// is at `#saved=NAME`. An entry with no fragment holds a question that has no answer yet, whose text is the entry's state.
+
+export const fragment = () => new URLSearchParams(location.hash.slice(1));
+
+export const answerLink = (id) => `#${new URLSearchParams({ answer: id })}`;
+
+export const savedLink = (name) => `#${new URLSearchParams({ saved: name })}`;
+
+/** Returns the text of the present entry's unanswered question, if it has one. */
+export const draft = () => history.state?.sql;
+
+/** Records a question that has no answer yet. It replaces another of that kind, and never an answer. */
+export function enterDraft(sql) {
+  if (location.hash) history.pushState({ sql }, "", "/");
+  else history.replaceState({ sql }, "", "/");
+}
+
+/** Turns the present draft's entry into that of its answer. */
+export const enterAnswer = (id) => history.replaceState(null, "", answerLink(id));

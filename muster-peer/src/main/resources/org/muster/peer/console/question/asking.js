@@ -1,0 +1,168 @@
+// Asks the question in the editor, opens what a link names, and cancels either.
+
+import { drawMap, fillMap, learnMembers } from "../answer/map.js";
+import { hideOutcome, showAnswer, showRefusal, showVerdict } from "../answer/outcome.js";
+import { ask, fetchAnswer, get, savedQuestionPath } from "../api.js";
+import { button, byId, element, emit, on, paragraph } from "../dom.js";
+import { share } from "../format.js";
+import { draft, enterAnswer, enterDraft, fragment } from "../navigation.js";
+import { chip, showDialog } from "../widgets.js";
+import { editor } from "./editor.js";
+import { attach, listsNamedIn } from "./lists.js";
+
+/** Aborts whatever is being asked or fetched. Only the newest of these may change the page. */
+let newest = new AbortController();
+
+/** The terms of a saved question for which the form has no field, such as `require_sites`. */
+let otherTerms = {};
+
+/** The saved question that was opened last. */
+let opened = null;
+
+export function startAsking() {
+  byId("question").onsubmit = (event) => {
+    event.preventDefault();
+    askPact();
+  };
+  byId("cancel").onclick = cancel;
+  byId("explain").onclick = explain;
+  byId("editor").addEventListener("focusout", () => location.hash || enterDraft(editor.text()));
+  document.onkeydown = ({ key, ctrlKey, metaKey, defaultPrevented }) => {
+    if (byId("dialog").open || byId("menu").matches(":popover-open")) return;
+    if (key === "Enter" && (ctrlKey || metaKey)) byId("question").requestSubmit();
+    if (key === "Escape" && !defaultPrevented) cancel();
+  };
+  window.onpopstate = followLocation;
+  on("ask", (sql) => {
+    editor.setText(sql);
+    byId("question").requestSubmit();
+  });
+}
+
+/** Returns the question on the page, as the body of `POST /v1/queries`. */
+export function currentQuestion() {
+  const sql = editor.text();
+  const tables = listsNamedIn(sql);
+  return {
+    ...otherTerms,
+    sql,
+    min_coverage: byId("coverage").valueAsNumber / 100,
+    deadline_ms: Math.round(byId("deadline").valueAsNumber * 1000),
+    ...(Object.keys(tables).length ? { tables } : {}),
+  };
+}
+
+/** Returns the name under which the text in the editor is saved, if it was opened from there and has not changed. */
+export const openedName = () => (opened?.question.sql === editor.text() ? opened.name : "");
+
+/** Shows what the page's address names: an answer, a saved question or a draft. It never asks the pact. */
+export async function followLocation() {
+  const signal = supersede();
+  const place = fragment();
+  hideOutcome();
+  try {
+    if (place.has("answer")) {
+      showVerdict("", "Fetching …");
+      const answer = await fetchAnswer(place.get("answer"), signal);
+      editor.setText(answer.sql);
+      showAnswer(answer);
+    } else if (place.has("saved")) {
+      opened = await get(savedQuestionPath(place.get("saved")), signal);
+      loadQuestion(opened.question);
+    } else {
+      editor.setText(draft() ?? editor.text());
+    }
+  } catch (error) {
+    if (!signal.aborted) showVerdict("failed", "This link cannot be opened", paragraph("", messageOf(error)));
+  }
+}
+
+function loadQuestion({ sql, min_coverage = 0.9, deadline_ms = 20_000, tables = {}, ...others }) {
+  editor.setText(sql);
+  byId("coverage").value = Number((100 * min_coverage).toPrecision(12));
+  byId("deadline").value = deadline_ms / 1000;
+  Object.entries(tables).forEach(([name, list]) => attach(name, list));
+  setOtherTerms(others);
+  editor.focus();
+}
+
+function setOtherTerms(terms) {
+  otherTerms = terms;
+  const text = JSON.stringify(terms);
+  const names = Object.keys(terms).join(", ");
+  byId("other-terms").replaceChildren(names && chip(`With ${names}`, text, () => setOtherTerms({})));
+}
+
+/** Aborts what is under way, and returns the signal for what follows it. */
+function supersede() {
+  newest.abort();
+  newest = new AbortController();
+  byId("cancel").hidden = true;
+  return newest.signal;
+}
+
+function cancel() {
+  if (byId("cancel").hidden) return;
+  supersede();
+  showVerdict("", "Cancelled across the pact");
+}
+
+async function askPact() {
+  const signal = supersede();
+  const question = currentQuestion();
+  const start = performance.now();
+  const seconds = () => (performance.now() - start) / 1000;
+  const reached = new Set();
+  const onProgress = (progress) => {
+    progress.newly_reached.forEach((site) => reached.add(site));
+    fillMap(reached, progress.missing);
+    const left = Math.max(0, Math.ceil(question.deadline_ms / 1000 - seconds()));
+    showVerdict("", `Reached ${share(progress.reached, progress.members)}; ${left} s left`);
+  };
+
+  showVerdict("", "Asking …");
+  enterDraft(question.sql);
+  byId("cancel").hidden = false;
+  try {
+    learnMembers((await get("/v1/members", signal)).members);
+    drawMap();
+    const answer = await ask(question, signal, onProgress);
+    enterAnswer(answer.id);
+    showAnswer(answer, ` in ${seconds().toFixed(2)} s`);
+    emit("library");
+  } catch (error) {
+    if (!signal.aborted) showFailure(error, reached);
+  } finally {
+    if (!signal.aborted) byId("cancel").hidden = true;
+  }
+}
+
+function showFailure(error, reached) {
+  if (error.details?.code === "refused") {
+    fillMap(reached, error.details.missing);
+    showRefusal(error.details, (percent) => {
+      byId("coverage").value = percent;
+      askPact();
+    });
+  } else if (error.details?.code === "too_expensive") {
+    const estimates = button("Show the estimates", explain, { id: "show-estimates" });
+    showVerdict("failed", "Too expensive: the pact was not asked", paragraph("", error.message), estimates);
+  } else {
+    showVerdict("failed", "No answer", paragraph("", messageOf(error)));
+    if (error.details?.line) editor.pointAt(error.details);
+  }
+}
+
+const messageOf = (error) => (error.details ? error.message : `The peer cannot be reached (${error.message}).`);
+
+async function explain() {
+  const plan = element("pre", { id: "plan" }, "Planning …");
+  showDialog("The plan, its cost, and what leaves each site", plan);
+  try {
+    const question = currentQuestion();
+    const { rows } = await ask({ ...question, sql: `EXPLAIN ${question.sql}`, min_coverage: 0 });
+    plan.textContent = rows.map((row) => row.join("  ")).join("\n");
+  } catch (error) {
+    plan.textContent = error.message;
+  }
+}

@@ -1,0 +1,106 @@
+// The SQL editor, which is CodeMirror.
+
+import { acceptCompletion, autocompletion } from "@codemirror/autocomplete";
+import { defaultKeymap, history, historyKeymap, isolateHistory } from "@codemirror/commands";
+import { bracketMatching, HighlightStyle, syntaxHighlighting } from "@codemirror/language";
+import { StateEffect, StateField } from "@codemirror/state";
+import { Decoration, EditorView, keymap, lineNumbers } from "@codemirror/view";
+import { tags } from "@lezer/highlight";
+import { byId, emit } from "../dom.js";
+import { language } from "./sql.js";
+
+// The colours are variables of console.css, so they follow the theme.
+const highlighting = HighlightStyle.define([
+  { tag: tags.keyword, color: "var(--keyword)", fontWeight: "600" },
+  { tag: tags.string, color: "var(--good)" },
+  { tag: tags.number, color: "var(--partial)" },
+  { tag: tags.macroName, color: "var(--link)" },
+  { tag: tags.comment, color: "var(--faint)", fontStyle: "italic" },
+]);
+
+const theme = EditorView.theme({
+  "&": { position: "absolute !important", inset: 0 },
+  "&.cm-focused": { outline: "none" },
+  ".cm-scroller": { font: "12.5px/1.55 var(--mono)" },
+  ".cm-content": { padding: "8px 0", caretColor: "var(--text)" },
+  ".cm-gutters": { border: "none", background: "none", color: "var(--faint)" },
+  ".cm-tooltip": { border: "1px solid var(--line)", borderRadius: "6px", background: "var(--card)" },
+  ".cm-tooltip.cm-tooltip-autocomplete > ul": { fontFamily: "var(--mono)", fontSize: "12.5px", maxHeight: "16em" },
+  ".cm-tooltip.cm-tooltip-autocomplete > ul > li": { padding: "3px 8px" },
+  ".cm-tooltip-autocomplete ul li[aria-selected]": { background: "var(--good)", color: "var(--card)" },
+  ".mistake": { textDecoration: "underline wavy var(--bad)", textUnderlineOffset: "3px" },
+});
+
+/** The place of an error that the peer has reported. It is underlined until the next edit. */
+const markMistake = StateEffect.define();
+const mistake = StateField.define({
+  create: () => Decoration.none,
+  update(marks, { effects, docChanged }) {
+    const place = effects.find((effect) => effect.is(markMistake))?.value;
+    if (place) return Decoration.set(Decoration.mark({ class: "mistake" }).range(place.from, place.to));
+    return docChanged ? Decoration.none : marks;
+  },
+  provide: (field) => EditorView.decorations.from(field),
+});
+
+let view;
+
+export const editor = {
+  start(text) {
+    view = new EditorView({
+      doc: text,
+      // In a shadow tree CodeMirror adopts its style sheet, whereas in the page it would add an inline one, which the
+      // content security policy forbids.
+      parent: byId("editor").attachShadow({ mode: "open" }),
+      extensions: [
+        language,
+        syntaxHighlighting(highlighting),
+        autocompletion({ icons: false }),
+        bracketMatching(),
+        history(),
+        lineNumbers(),
+        mistake,
+        theme,
+        // Ctrl+Enter asks the question, wherever the focus is.
+        keymap.of([
+          { key: "Tab", run: acceptCompletion },
+          { key: "Mod-Enter", run: () => true },
+          ...defaultKeymap,
+          ...historyKeymap,
+        ]),
+        EditorView.lineWrapping,
+        EditorView.contentAttributes.of({ "aria-label": "The question, in SQL" }),
+        EditorView.updateListener.of(({ docChanged }) => docChanged && emit("edited")),
+      ],
+    });
+    view.focus();
+  },
+
+  text: () => view.state.doc.toString(),
+
+  /** Replaces the whole text, as one step that Ctrl+Z undoes. */
+  setText(text) {
+    if (text === editor.text()) return;
+    view.dispatch({
+      changes: { from: 0, to: view.state.doc.length, insert: text },
+      annotations: isolateHistory.of("full"),
+    });
+  },
+
+  insert(text) {
+    view.dispatch(view.state.replaceSelection(text));
+    view.focus();
+  },
+
+  focus: () => view.focus(),
+
+  /** Underlines the word at a line and column, which count from 1, and puts the cursor there. */
+  pointAt({ line, column }) {
+    const { doc } = view.state;
+    if (doc.length === 0) return;
+    const from = Math.min(doc.line(Math.min(line, doc.lines)).from + column - 1, doc.length - 1);
+    const to = Math.max(view.state.wordAt(from)?.to ?? 0, from + 1);
+    view.dispatch({ selection: { anchor: from }, effects: markMistake.of({ from, to }), scrollIntoView: true });
+    view.focus();
+  },
+};

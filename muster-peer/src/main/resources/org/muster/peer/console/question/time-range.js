@@ -1,0 +1,84 @@
+// Reads and rewrites the time range in a question's text.
+//
+// The range is kept nowhere but in the SQL. So a saved question, a link and the command line all mean the same as the
+// console does. A range is `{last}`, which is a length that ends now, or `{from, to}`. All are in milliseconds.
+
+import { DAY, duration, HOUR, MINUTE, SECOND, UNITS } from "../format.js";
+
+const INTERVAL = String.raw`INTERVAL\s+'?(?<amount>\d+)'?\s*(?<unit>second|minute|hour|day)s?\b'?(?![\s\d]*\d|\s*[-+*/])`;
+const COLUMN = String.raw`(?<!\bNOT\s+)(?<![\w.])(?<column>(?:\w+\.)?ts)`;
+const RELATIVE = String.raw`>=?\s*now\(\)\s*-\s*${INTERVAL}`;
+const ABSOLUTE = String.raw`>=\s*'(?<from>[-\d :.]+)'\s+AND\s+\k<column>\s*<\s*'(?<to>[-\d :.]+)'`;
+const RANGE = new RegExp(String.raw`${COLUMN}\s*(?:${RELATIVE}|${ABSOLUTE})`, "gi");
+const BUCKET = new RegExp(
+  String.raw`time_bucket\(\s*${INTERVAL}|date_trunc\(\s*'(?<whole>second|minute|hour|day)'`,
+  "gi",
+);
+
+/** Lengths of time that suit a bucket, or the gap between an axis's labels. */
+const ROUND_LENGTHS = [
+  10 * SECOND,
+  30 * SECOND,
+  MINUTE,
+  2 * MINUTE,
+  5 * MINUTE,
+  10 * MINUTE,
+  30 * MINUTE,
+  HOUR,
+  3 * HOUR,
+  6 * HOUR,
+  12 * HOUR,
+  DAY,
+];
+const MOST_BUCKETS = 90;
+
+const intervalOf = ({ amount = 1, unit, whole }) => amount * UNITS[(unit ?? whole).toLowerCase()];
+const parseLiteral = (text) => Date.parse(`${text.replace(" ", "T")}${text.includes(":") ? "Z" : ""}`);
+const literal = (millis) =>
+  `'${new Date(millis)
+    .toISOString()
+    .replace("T", " ")
+    .replace(/(\.000)?Z/, "")}'`;
+const lengthOf = (range) => range.last ?? range.to - range.from;
+
+/** Returns the one range that the question reads. It is null if there is none, or if the question compares several. */
+export function readRange(sql) {
+  const ranges = [...sql.matchAll(RANGE)].map(({ groups }) =>
+    groups.from ? { from: parseLiteral(groups.from), to: parseLiteral(groups.to) } : { last: intervalOf(groups) },
+  );
+  const agree = new Set(ranges.map((range) => JSON.stringify(range))).size === 1;
+  const hasOtherBounds = /\bts\s*(<|>|BETWEEN\b)\s*=?\s*(now|'|TIMESTAMP)/i.test(sql.replace(RANGE, ""));
+  return agree && !hasOtherBounds && lengthOf(ranges[0]) > 0 ? ranges[0] : null;
+}
+
+/** Returns the question over another range. Buckets that fitted the old range are fitted to the new one. */
+export function withRange(sql, range) {
+  const fitting = bucketFor(readRange(sql));
+  return sql
+    .replace(RANGE, (...match) => condition(match.at(-1).column, range))
+    .replace(BUCKET, (text, ...match) =>
+      intervalOf(match.at(-1)) === fitting ? `time_bucket(INTERVAL '${duration(bucketFor(range))}'` : text,
+    );
+}
+
+/** Returns the SQL that holds a column to the range. */
+export function condition(column, { last, from, to }) {
+  return last
+    ? `${column} >= now() - INTERVAL '${duration(last)}'`
+    : `${column} >= ${literal(from)} AND ${column} < ${literal(to)}`;
+}
+
+/** Returns the range's start and end, for a question whose `now()` is given. */
+export const boundsOf = ({ last, from, to }, now) => (last ? { from: now - last, to: now } : { from, to });
+
+/** Returns the shortest round length that cuts a span into at most so many parts. */
+export const roundLength = (span, mostParts) =>
+  ROUND_LENGTHS.find((length) => span / length <= mostParts) ?? Math.ceil(span / mostParts / DAY) * DAY;
+
+export const bucketFor = (range) => roundLength(lengthOf(range), MOST_BUCKETS);
+
+/** Returns the length of the question's time buckets, or null if it has none or several. */
+export function readBucket(sql) {
+  const lengths = new Set([...sql.matchAll(BUCKET)].map(({ groups }) => intervalOf(groups)));
+  return lengths.size === 1 ? [...lengths][0] : null;
+}

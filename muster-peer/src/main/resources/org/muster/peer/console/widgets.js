@@ -1,0 +1,78 @@
+// The dialog, the menu and the tabs, which several parts of the console use.
+
+import { button, byId, element, paragraph } from "./dom.js";
+
+const MARGIN_PIXELS = 8;
+
+export function showDialog(heading, ...content) {
+  byId("dialog-heading").textContent = heading;
+  byId("dialog-body").replaceChildren(...content);
+  byId("dialog").showModal();
+}
+
+export const closeDialog = () => byId("dialog").close();
+
+/** Returns a form for a dialog. The dialog closes once `submit` has succeeded, and shows the error if it throws. */
+export function dialogForm(submitLabel, submit, ...fields) {
+  const problem = element("p", { role: "alert" });
+  const confirm = element("button", { id: "confirm", className: "primary" }, submitLabel);
+  const onsubmit = async (event) => {
+    event.preventDefault();
+    confirm.disabled = true;
+    try {
+      await submit();
+      closeDialog();
+    } catch (error) {
+      problem.textContent = error.message;
+    } finally {
+      confirm.disabled = false;
+    }
+  };
+  return element("form", { className: "fields", onsubmit }, ...fields, problem, confirm);
+}
+
+export const field = (label, input, hint = "") =>
+  element("label", {}, element("b", {}, label), input, hint && element("span", { className: "faint" }, hint));
+
+/** Returns a listener that runs an action, and reports its failure in the dialog. */
+export const reportingFailure = (heading, action) => () =>
+  action().catch((error) => showDialog(heading, paragraph("problem", error.message)));
+
+/** Opens the menu below its anchor, or as near to that as the window allows. */
+export function showMenu(anchor, ...content) {
+  const menu = byId("menu");
+  menu.replaceChildren(...content);
+  menu.showPopover();
+  const { left, bottom } = anchor.getBoundingClientRect();
+  const { clientWidth, clientHeight } = document.documentElement;
+  const fit = (wanted, size, room) => Math.max(0, Math.min(wanted, room - size - MARGIN_PIXELS));
+  menu.style.left = `${fit(left, menu.offsetWidth, clientWidth)}px`;
+  menu.style.top = `${fit(bottom + 4, menu.offsetHeight, clientHeight)}px`;
+  menu.querySelector("button")?.focus();
+}
+
+export const closeMenu = () => byId("menu").hidePopover();
+
+export function menuItem(label, action) {
+  const choose = () => {
+    closeMenu();
+    action();
+  };
+  return button(label, choose, { className: "menu-item" });
+}
+
+/** Fills a tab list, and returns a function that chooses a tab by its name. */
+export function tabs(list, names, onChoice) {
+  const choose = (name) => {
+    [...list.children].forEach((tab) => (tab.ariaSelected = tab.textContent === name));
+    onChoice(name);
+  };
+  list.replaceChildren(
+    ...names.map((name) => button(name, () => choose(name), { id: `tab-${name.toLowerCase()}`, role: "tab" })),
+  );
+  return choose;
+}
+
+/** Returns a small label for something that goes with the question, with a button that takes it off. */
+export const chip = (label, title, remove) =>
+  element("span", { className: "chip", title }, label, button("×", remove, { ariaLabel: `Remove ${label}` }));
