@@ -24,6 +24,21 @@ public final class Demo {
   /** With fewer, losing three sites would take coverage below what the question demands. */
   public static final int FEWEST_SITES = 12;
 
+  private static final Question CALLS_TO_BOTNETS =
+      Question.of(
+          """
+      WITH called AS (
+        SELECT site, dst_ip AS controller FROM flows f
+        WHERE ts >= now() - INTERVAL '15' MINUTE AND direction = 'outbound' AND NOT reply
+          AND EXISTS (SELECT 1 FROM blocklist b
+                      WHERE b.site = f.site AND b.reason = 'botnet' AND ip_in(f.dst_ip, b.network))
+        GROUP BY 1, 2)
+      SELECT f.site, src_ip, dst_ip, direction, reply, count(*) AS flows
+      FROM flows f JOIN called c ON c.site = f.site AND c.controller IN (src_ip, dst_ip)
+      WHERE ts >= now() - INTERVAL '15' MINUTE
+      GROUP BY 1, 2, 3, 4, 5 ORDER BY f.site, reply LIMIT 4""");
+  private static final Question RAW_LOGS = Question.of("SELECT ts, src_ip, dst_ip FROM flows");
+
   private final TestPact pact;
   private final PrintWriter out;
   private final boolean terminal;
@@ -51,7 +66,21 @@ public final class Demo {
     out.println(flagship.sql().indent(2));
     out.print(CoverageText.summary(ask(flagship)));
 
-    say("The same again, while we kill " + names(killed) + " and freeze " + names(paused) + ".");
+    say("The logs hold both sides of each conversation. Who has been talking to a known botnet?");
+    out.println(CALLS_TO_BOTNETS.sql().indent(2));
+    out.println(Format.TABLE.render(ask(CALLS_TO_BOTNETS)));
+    out.println("Each site shows its own hosts as pseudonyms, which only it can resolve.");
+
+    say("Every site has the default policy, so nobody can simply collect its logs.");
+    out.println(RAW_LOGS.sql().indent(2));
+    expectRefusal(RAW_LOGS, "A site released its whole log.");
+
+    say(
+        "The first question again, while we kill "
+            + names(killed)
+            + " and freeze "
+            + names(paused)
+            + ".");
     Answer answer = askThroughFailures();
     out.println(Format.TABLE.render(answer));
     out.println(CoverageText.summary(answer));
@@ -62,7 +91,9 @@ public final class Demo {
         .forEach(out::println);
 
     say("An analyst who insists on every site gets a refusal, never a partial answer.");
-    insistOnEverySite();
+    expectRefusal(
+        flagship.withMinCoverage(1).withDeadline(Duration.ofSeconds(5)),
+        "An answer claimed to cover dead sites.");
 
     say(
         "Now we kill "
@@ -107,14 +138,14 @@ public final class Demo {
     }
   }
 
-  private void insistOnEverySite() throws IOException {
+  private void expectRefusal(Question question, String otherwise) throws IOException {
     try {
-      ask(flagship.withMinCoverage(1).withDeadline(Duration.ofSeconds(5)));
+      ask(question);
     } catch (PeerException refusal) {
-      out.print(Errors.explain(refusal, flagship.sql()));
+      out.print(Errors.explain(refusal, question.sql()));
       return;
     }
-    throw new IOException("An answer claimed to cover dead sites. That is a bug in Muster.");
+    throw new IOException(otherwise + " That is a bug in Muster.");
   }
 
   private Answer ask(Question question) throws IOException {

@@ -38,17 +38,22 @@ export const field = (label, input, hint = "") =>
 export const reportingFailure = (heading, action) => () =>
   action().catch((error) => showDialog(heading, paragraph("problem", error.message)));
 
-/** Opens the menu below its anchor, or as near to that as the window allows. */
+/** Opens the menu below its anchor, or above it if there is more room. */
 export function showMenu(anchor, ...content) {
   const menu = byId("menu");
   menu.replaceChildren(...content);
   menu.showPopover();
-  const { left, bottom } = anchor.getBoundingClientRect();
+  const { left, top, bottom } = anchor.getBoundingClientRect();
   const { clientWidth, clientHeight } = document.documentElement;
-  const fit = (wanted, size, room) => Math.max(0, Math.min(wanted, room - size - MARGIN_PIXELS));
-  menu.style.left = `${fit(left, menu.offsetWidth, clientWidth)}px`;
-  menu.style.top = `${fit(bottom + 4, menu.offsetHeight, clientHeight)}px`;
-  menu.querySelector("button")?.focus();
+  const isBelow = clientHeight - bottom > top;
+  Object.assign(menu.style, {
+    left: "0",
+    top: isBelow ? `${bottom + 4}px` : "auto",
+    bottom: isBelow ? "auto" : `${clientHeight - top + 4}px`,
+    maxHeight: `${Math.max(top, clientHeight - bottom) - MARGIN_PIXELS}px`,
+  });
+  menu.style.left = `${Math.max(0, Math.min(left, clientWidth - menu.offsetWidth - MARGIN_PIXELS))}px`;
+  menu.querySelector("button")?.focus({ preventScroll: true });
 }
 
 export const closeMenu = () => byId("menu").hidePopover();

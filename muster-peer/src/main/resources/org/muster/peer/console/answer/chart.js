@@ -109,7 +109,7 @@ function rankingConfiguration({ names, series }) {
       ...commonOptions(series),
       indexAxis: "y",
       scales: {
-        x: { ticks: { callback: brief, maxRotation: 0 } },
+        x: { position: "top", ticks: { callback: brief, maxRotation: 0 } },
         y: { grid: { display: false }, ticks: { callback: shorten, autoSkip: false } },
       },
     },

@@ -1,4 +1,5 @@
-// The map of the pact: one mark for each site, by region, and below it the missing sites by their reason.
+// The map of the pact: its sites by region, and below them the missing sites by their reason.
+// A small pact has a mark for each site. A large one has a bar for each region, which shows the shares.
 
 import { button, byId, element } from "../dom.js";
 import { count, plural } from "../format.js";
@@ -7,10 +8,11 @@ import { table } from "./table.js";
 
 const STRANGER = { kind: "unknown", region: "unknown" };
 const NAMES_IN_SUMMARY = 3;
+const MOST_MARKS = 200;
+const STATES = ["named", "covered", "waiting", "missing"];
 
 let members = new Map();
-/** The regions on the map. Each has its sites, their marks, and a tally. */
-let regions = [];
+let sitesOnMap = [];
 let missingShown = "";
 
 export function learnMembers(list) {
@@ -21,16 +23,7 @@ export const describeSite = (site) => members.get(site) ?? STRANGER;
 
 /** Draws a blank map. An old answer's manifest need not name today's members, so the caller may say which to draw. */
 export function drawMap(sites = [...members.keys()]) {
-  regions = [...Map.groupBy(sites.toSorted(), (site) => describeSite(site).region)].sort().map(([name, inRegion]) => ({
-    name,
-    sites: inRegion,
-    marks: inRegion.map(() => element("i", { className: "mark" })),
-    tally: element("span", { className: "tally" }),
-  }));
-  byId("map").className = sites.length > 600 ? "large" : sites.length > 100 ? "medium" : "small";
-  byId("map").replaceChildren(
-    ...regions.flatMap(({ name, marks, tally }) => [element("span", {}, name), element("div", {}, ...marks), tally]),
-  );
+  sitesOnMap = sites.toSorted();
   fillMap(new Set(), []);
 }
 
@@ -44,32 +37,49 @@ export function drawMap(sites = [...members.keys()]) {
 export function fillMap(reached, missing, named = new Set()) {
   const reasons = new Map(missing.map(({ site, reason }) => [site, reason]));
   const stateOf = (site) =>
-    reasons.has(site) ? "missing" : named.has(site) ? "covered named" : reached.has(site) ? "covered" : "";
+    reasons.has(site) ? "missing" : named.has(site) ? "named" : reached.has(site) ? "covered" : "waiting";
+  const number = (sites, ...states) => sites.filter((site) => states.includes(stateOf(site))).length;
   const hasBegun = reached.size + missing.length > 0;
-  const covered = (sites) => sites.filter((site) => stateOf(site).startsWith("covered")).length;
-  const tallyOf = (sites) => (hasBegun ? `${count(covered(sites))}/` : "") + count(sites.length);
+  const tally = (sites) => (hasBegun ? `${count(number(sites, "covered", "named"))}/` : "") + count(sites.length);
+  const by = (property) => [...Map.groupBy(sitesOnMap, (site) => describeSite(site)[property])].sort();
 
-  for (const { sites, marks, tally } of regions) {
-    sites.forEach((site, index) => {
-      marks[index].className = `mark ${stateOf(site)}`;
-      marks[index].title = `${site} (${describeSite(site).kind}) ${reasons.get(site) ?? ""}`;
-    });
-    tally.textContent = tallyOf(sites);
-  }
-  const all = regions.flatMap(({ sites }) => sites);
-  const kinds = [...Map.groupBy(all, (site) => describeSite(site).kind)].sort();
-  byId("kinds").textContent = kinds.map(([kind, sites]) => `${kind}\u00a0${tallyOf(sites)}`).join(" · ");
+  const siteMark = (site) => mark(stateOf(site), `${site} (${describeSite(site).kind}) ${reasons.get(site) ?? ""}`);
+  const isLarge = sitesOnMap.length > MOST_MARKS;
+  byId("map").className = isLarge ? "bars" : "marks";
+  byId("map").replaceChildren(
+    ...by("region").flatMap(([region, sites]) => [
+      element("span", {}, region),
+      element(
+        "div",
+        {},
+        ...(isLarge ? STATES.map((state) => segment(state, number(sites, state))) : sites.map(siteMark)),
+      ),
+      element("span", { className: "tally" }, tally(sites)),
+    ]),
+  );
+  byId("kinds").textContent = by("kind")
+    .map(([kind, sites]) => `${kind}\u00a0${tally(sites)}`)
+    .join(" · ");
 
-  const key = (state, number, label) =>
-    element("span", {}, element("i", { className: `mark ${state}` }), `${count(number)} ${label} `);
-  const inRows = all.filter((site) => stateOf(site).endsWith("named")).length;
+  const key = (state, sites, label) => (sites ? element("span", {}, mark(state, ""), `${count(sites)} ${label} `) : "");
   byId("legend").replaceChildren(
-    hasBegun ? key("covered", covered(all), "covered") : key("", all.length, "members"),
-    inRows ? key("named", inRows, "in the rows") : "",
-    hasBegun ? key("missing", missing.length, "missing") : "",
+    key("covered", number(sitesOnMap, "covered", "named"), "covered"),
+    key("named", number(sitesOnMap, "named"), "in the rows"),
+    key("waiting", number(sitesOnMap, "waiting"), hasBegun ? "awaited" : "members"),
+    key("missing", missing.length, "missing"),
   );
   byId("map").ariaLabel = `A map of the pact: ${byId("legend").textContent}`;
   listMissing(missing);
+}
+
+const mark = (state, title) => element("i", { className: `mark ${state}`, title });
+
+/** Returns a part of a region's bar. It is never too thin to see, so that one missing site in a thousand shows. */
+function segment(state, sites) {
+  const part = mark(state, plural(sites, "site"));
+  part.hidden = sites === 0;
+  part.style.flexGrow = sites;
+  return part;
 }
 
 /** Gives each reason one line, which opens the list of its sites. Unchanged lines stay, so that they can be clicked during a query. */

@@ -15,7 +15,8 @@ export function startTimePicker() {
   showRange();
 }
 
-export const describeRange = ({ last, from, to }) => (last ? `Last ${duration(last)}` : timeSpan(from, to));
+export const describeRange = ({ last, from, to }) =>
+  last ? `Last ${duration(last).replace(/^1 /, "")}` : timeSpan(from, to);
 
 function showRange() {
   const range = readRange(editor.text());
