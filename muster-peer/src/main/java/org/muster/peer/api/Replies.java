@@ -35,7 +35,7 @@ public final class Replies {
                 });
   }
 
-  private static void report(Exchange exchange, Throwable trouble) {
+  static void report(Exchange exchange, Throwable trouble) {
     switch (trouble) {
       case CompletionException wrapper when wrapper.getCause() != null ->
           report(exchange, wrapper.getCause());

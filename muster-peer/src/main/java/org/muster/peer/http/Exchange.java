@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,16 @@ public final class Exchange {
     return Optional.ofNullable(head.headers().get(name));
   }
 
+  /** The first value of a parameter in the URL's query string. */
+  public Optional<String> parameter(String name) throws HttpException {
+    try {
+      return new QueryStringDecoder(head.uri())
+          .parameters().getOrDefault(name, List.of()).stream().findFirst();
+    } catch (IllegalArgumentException malformed) {
+      throw HttpException.badRequest("The URL is malformed: " + malformed.getMessage());
+    }
+  }
+
   /**
    * Returns the request's body. It can be read until the reply is sent, even if the client has
    * gone.
@@ -88,6 +99,15 @@ public final class Exchange {
     HttpResponse response = response(200, ByteString.copyFromUtf8(json.toString()));
     headers.forEach(response.headers()::set);
     end(withHeaders(response, JSON));
+  }
+
+  /** Replies with a file that a browser saves under this name. */
+  public void replyWithFile(String fileName, String contentType, ByteString content) {
+    HttpResponse response = response(200, content);
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=\"" + fileName + "\"");
+    end(withHeaders(response, contentType));
   }
 
   public void replyJson(ByteString json) {

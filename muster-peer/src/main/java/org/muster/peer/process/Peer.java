@@ -20,6 +20,7 @@ import org.muster.engine.SiteProfile;
 import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.access.TokenFile;
+import org.muster.peer.api.ExportCalls;
 import org.muster.peer.api.Pages;
 import org.muster.peer.api.PseudonymCalls;
 import org.muster.peer.api.QueryCalls;
@@ -40,6 +41,10 @@ import org.muster.peer.policy.GuardedEngine;
 import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
+import org.muster.peer.saved.AnswerHistory;
+import org.muster.peer.saved.RecordedQuestions;
+import org.muster.peer.saved.SavedQuestionCalls;
+import org.muster.peer.saved.SavedQuestions;
 import org.muster.peer.statistics.StatisticsCache;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
@@ -124,8 +129,14 @@ final class Peer implements Closeable {
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       Routes routes = new Routes(callers);
       PseudonymCalls.addTo(routes, identity.pseudonyms());
-      Questions logged = metrics.measure(questions, configuration.site());
+      AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
+      history.addTo(routes);
+      Questions logged =
+          new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
       QueryCalls.addTo(routes, logged);
+      ExportCalls.addTo(routes, logged, resources.exportThreads);
+      SavedQuestionCalls.addTo(
+          routes, new SavedQuestions(disk("saved-questions")), resources.recordsThread);
       serveHttp(routes, stack, transport, monitor);
       serveSql(callers, logged);
     } catch (IOException failure) {
