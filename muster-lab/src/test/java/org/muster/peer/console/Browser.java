@@ -73,24 +73,30 @@ final class Browser implements AutoCloseable {
     driver.navigate().back();
   }
 
-  void forward() {
-    driver.navigate().forward();
-  }
+  
 
   /** Replaces the question with this one, and asks it. */
   void ask(String sql) {
     clearEditor();
     driver.executeCdpCommand("Input.insertText", Map.of("text", sql));
-    type(Keys.chord(Keys.CONTROL, Keys.ENTER));
+    typeWithControl(Keys.ENTER);
   }
 
   void clearEditor() {
     editor().click();
-    type(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE);
+    typeWithControl("a"); type(Keys.DELETE);
   }
 
   void type(CharSequence... keys) {
-    editor().sendKeys(keys);
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  void typeWithControl(CharSequence key) {
+new Actions(driver).keyDown(Keys.CONTROL).sendKeys(key).keyUp(Keys.CONTROL).perform();
+}
+
+String question() {
+    return editor().getText();
   }
 
   void seeInEditor(String selector, String text) {

@@ -13,13 +13,21 @@ const members = Array.from({ length: 3000 }, (_, number) => ({
 
 // An outage has struck one region, and a few sites are missing everywhere else.
 const absences = new Map([
-  ...members.filter(({ region }) => region === "af").slice(0, 60).map(({ site }) => [site, { reason: "unreachable" }]),
-  ...members.filter(({ region }, number) => region !== "af" && number % 31 === 0).slice(0, 90).map(({ site }, index) => [
-    site,
-    index % 2 ? { reason: "unreachable" }
-      : index % 3 ? { reason: "late" }
-      : { reason: "declined", rule: "disclosed_rows", needed: 2300, left: 730, retry_after_seconds: 1800 },
-  ]),
+  ...members
+    .filter(({ region }) => region === "af")
+    .slice(0, 60)
+    .map(({ site }) => [site, { reason: "unreachable" }]),
+  ...members
+    .filter(({ region }, number) => region !== "af" && number % 31 === 0)
+    .slice(0, 90)
+    .map(({ site }, index) => [
+      site,
+      index % 2
+        ? { reason: "unreachable" }
+        : index % 3
+          ? { reason: "late" }
+          : { reason: "declined", rule: "disclosed_rows", needed: 2300, left: 730, retry_after_seconds: 1800 },
+    ]),
 ]);
 const covered = members.filter(({ site }) => !absences.has(site));
 
@@ -36,11 +44,20 @@ GROUP BY site, kind, region ORDER BY flows DESC, site`,
     .map(({ site, kind, region }, index) => [site, kind, region, Math.round(90_000 / (index + 4))]),
   manifest: {
     members: members.length,
-    covered: covered.map(({ site }) => ({ site, snapshot: "5f".repeat(16), sequence: 412, newest_record: AS_OF, retained_from: null })),
-    missing: [...absences].map(([site, absence]) => ({ site, ...absence })).sort((a, b) => a.site.localeCompare(b.site)),
+    covered: covered.map(({ site }) => ({
+      site,
+      snapshot: "5f".repeat(16),
+      sequence: 412,
+      newest_record: AS_OF,
+      retained_from: null,
+    })),
+    missing: [...absences]
+      .map(([site, absence]) => ({ site, ...absence }))
+      .sort((a, b) => a.site.localeCompare(b.site)),
   },
 };
 
-const replies = { "/v1/members": { members }, "/v1/answers/large": answer };
+(await import("/console/answer/map.js")).learnMembers(members);
 const realFetch = window.fetch;
-window.fetch = async (path, options) => (path in replies ? Response.json(replies[path]) : realFetch(path, options));
+window.fetch = async (path, options) =>
+  path === "/v1/answers/large" ? Response.json(answer) : realFetch(path, options);

@@ -43,7 +43,8 @@ function realAddress(pseudonym) {
   return line;
 }
 
-function pivots(address, range) {
+/** Returns the SQL of each follow-up question, by its label. */
+export function pivots(address, range) {
   const isNetwork = address.includes("/");
   const text = `'${address.replaceAll("'", "''")}'`;
   const matches = `${isNetwork ? "<<=" : "="} ${text}`;

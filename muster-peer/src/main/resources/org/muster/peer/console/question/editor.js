@@ -1,6 +1,6 @@
 // The SQL editor, which is CodeMirror.
 
-import { acceptCompletion, autocompletion } from "@codemirror/autocomplete";
+import { acceptCompletion, autocompletion, moveCompletionSelection } from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap, isolateHistory } from "@codemirror/commands";
 import { bracketMatching, HighlightStyle, syntaxHighlighting } from "@codemirror/language";
 import { StateEffect, StateField } from "@codemirror/state";
@@ -43,6 +43,9 @@ const mistake = StateField.define({
   provide: (field) => EditorView.decorations.from(field),
 });
 
+const acceptChosenOrFirst = (target) =>
+  acceptCompletion(target) || (moveCompletionSelection(true)(target) && acceptCompletion(target));
+
 let view;
 
 export const editor = {
@@ -55,7 +58,8 @@ export const editor = {
       extensions: [
         language,
         syntaxHighlighting(highlighting),
-        autocompletion({ icons: false }),
+        // Nothing is chosen at first, so Enter after an alias makes a new line instead of completing it.
+        autocompletion({ icons: false, selectOnOpen: false, interactionDelay: 0 }),
         bracketMatching(),
         history(),
         lineNumbers(),
@@ -63,7 +67,7 @@ export const editor = {
         theme,
         // Ctrl+Enter asks the question, wherever the focus is.
         keymap.of([
-          { key: "Tab", run: acceptCompletion },
+          { key: "Tab", run: acceptChosenOrFirst },
           { key: "Mod-Enter", run: () => true },
           ...defaultKeymap,
           ...historyKeymap,

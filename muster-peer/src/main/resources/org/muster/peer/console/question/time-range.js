@@ -5,7 +5,8 @@
 
 import { DAY, duration, HOUR, MINUTE, SECOND, UNITS } from "../format.js";
 
-const INTERVAL = String.raw`INTERVAL\s+'?(?<amount>\d+)'?\s*(?<unit>second|minute|hour|day)s?\b'?(?![\s\d]*\d|\s*[-+*/])`;
+/** Matches `INTERVAL '15 minutes'` and `INTERVAL '15' MINUTE`, unless they are only a part of a longer expression. */
+const INTERVAL = String.raw`INTERVAL\s+'?(?<amount>\d+)'?\s*(?<unit>second|minute|hour|day)s?\b'?(?!'|\s*[-+*/\d])`;
 const COLUMN = String.raw`(?<!\bNOT\s+)(?<![\w.])(?<column>(?:\w+\.)?ts)`;
 const RELATIVE = String.raw`>=?\s*now\(\)\s*-\s*${INTERVAL}`;
 const ABSOLUTE = String.raw`>=\s*'(?<from>[-\d :.]+)'\s+AND\s+\k<column>\s*<\s*'(?<to>[-\d :.]+)'`;
@@ -47,7 +48,7 @@ export function readRange(sql) {
     groups.from ? { from: parseLiteral(groups.from), to: parseLiteral(groups.to) } : { last: intervalOf(groups) },
   );
   const agree = new Set(ranges.map((range) => JSON.stringify(range))).size === 1;
-  const hasOtherBounds = /\bts\s*(<|>|BETWEEN\b)\s*=?\s*(now|'|TIMESTAMP)/i.test(sql.replace(RANGE, ""));
+  const hasOtherBounds = /[<>]=?\s*now\(|\bts\s*([<>]=?|BETWEEN)\s*(now|'|TIMESTAMP)/i.test(sql.replace(RANGE, ""));
   return agree && !hasOtherBounds && lengthOf(ranges[0]) > 0 ? ranges[0] : null;
 }
 

@@ -1,0 +1,94 @@
+// Runs in the page. It checks the console's functions that touch no page, and returns the cases that fail.
+
+const { readRange, withRange } = await import("/console/question/time-range.js");
+const { chartable, ranking, timeSeries } = await import("/console/answer/series.js");
+
+const MINUTE = 60_000;
+const failures = [];
+
+function check(name, actual, expected) {
+  if (JSON.stringify(actual) !== JSON.stringify(expected)) failures.push(`${name}: ${JSON.stringify(actual)}`);
+}
+
+const recent = "ts >= now() - INTERVAL '15 minutes'";
+for (const [where, range] of [
+  [recent, { last: 15 * MINUTE }],
+  ["f.ts > NOW() - interval '15' minute AND x", { last: 15 * MINUTE }],
+  [`${recent} AND x IN (SELECT x FROM firewall w WHERE w.${recent})`, { last: 15 * MINUTE }],
+  ["ts >= '1970-01-01' AND ts < '1970-01-01 00:01'", { from: 0, to: MINUTE }],
+  // To rewrite any of these would change more than its range.
+  [`${recent} AND ts < now() - INTERVAL '5 minutes'`, null],
+  [`${recent} OR ts >= now() - INTERVAL '1 hour'`, null],
+  [`${recent} HAVING max(ts) < now() - INTERVAL '5 minutes'`, null],
+  [`NOT ${recent}`, null],
+  [`${recent} - INTERVAL '1 day'`, null],
+  ["ts >= now() - INTERVAL '1 hour 30 minutes'", null],
+  ["last_ts >= now() - INTERVAL '1 hour'", null],
+  ["true", null],
+]) {
+  check(where, readRange(`SELECT 1 FROM flows WHERE ${where}`), range);
+}
+
+const histogram = (bucket, where) => `SELECT time_bucket(INTERVAL '${bucket}', ts) FROM flows WHERE ${where}`;
+const lastDay = "ts >= now() - INTERVAL '1 day'";
+check(
+  "a fitted bucket",
+  withRange(histogram("10 seconds", recent), { last: 1440 * MINUTE }),
+  histogram("30 minutes", lastDay),
+);
+check(
+  "a chosen bucket",
+  withRange(histogram("3 minutes", recent), { last: 1440 * MINUTE }),
+  histogram("3 minutes", lastDay),
+);
+
+/** Makes an answer from columns such as `kind text`. */
+function answer(sql, columns, rows) {
+  const described = columns.map((column) => ({ name: column.split(" ")[0], type: column.split(" ")[1] }));
+  return { sql, as_of: "2027-01-04T13:05:00.000Z", columns: described, rows };
+}
+const at = (minute) => `2027-01-04T13:0${minute}:00.000Z`;
+const byMinute = histogram("1 minute", "ts >= now() - INTERVAL '5 minutes'");
+
+const byKind = answer(
+  byMinute,
+  ["minute timestamp", "kind text", "flows bigint"],
+  [
+    [at(1), "isp", 5],
+    [at(3), "isp", 0],
+    [at(3), "hospital", 7],
+  ],
+);
+check("a bucket without a row is a gap, and a zero is not", timeSeries(byKind, chartable(byKind), [2]).series, [
+  { name: "hospital", values: [null, null, null, 7, null] },
+  { name: "isp", values: [null, 5, null, 0, null] },
+]);
+
+const repeated = answer(
+  byMinute,
+  ["minute timestamp", "flows bigint"],
+  [
+    [at(1), 5],
+    [at(1), 6],
+  ],
+);
+check("two values for one point", chartable(repeated), null);
+
+const ports = answer(
+  "",
+  ["kind text", "dst_port integer", "flows bigint"],
+  [
+    ["isp", 22, 9],
+    ["isp", 443, 8],
+  ],
+);
+check(
+  "bars are named by what differs, and a port is no measure",
+  ranking(ports, chartable(ports), chartable(ports).measures),
+  {
+    names: ["22", "443"],
+    series: [{ name: "flows", values: [9, 8] }],
+  },
+);
+
+return failures;
