@@ -64,6 +64,10 @@ check("a bucket without a row is a gap, and a zero is not", timeSeries(byKind, c
   { name: "isp", values: [null, 5, null, 0, null] },
 ]);
 
+const halfAMinuteLater = { ...byKind, as_of: "2027-01-04T13:05:30.000Z" };
+check("whole buckets", timeSeries(byKind, chartable(byKind), [2]).partial, []);
+check("partial buckets", timeSeries(halfAMinuteLater, chartable(byKind), [2]).partial, [0, 5]);
+
 const repeated = answer(
   byMinute,
   ["minute timestamp", "flows bigint"],

@@ -77,10 +77,10 @@ export function chart(answer) {
   return element("figure", { className: overTime ? "over-time" : "ranking" }, caption, frame);
 }
 
-/** Returns the measure that the question sorts by, or else its last one. */
+/** Returns the measure that the question sorts by, or else its first one. */
 function rankedBy({ sql, columns }, measures) {
   const key = [...sql.matchAll(/ORDER\s+BY\s+(\w+)/gi)].at(-1)?.[1];
-  return measures.find((index) => key === columns[index].name || key === String(index + 1)) ?? measures.at(-1);
+  return measures.find((index) => key === columns[index].name || key === String(index + 1)) ?? measures[0];
 }
 
 function dataset({ name }, index, data) {
@@ -117,16 +117,19 @@ function rankingConfiguration({ names, series }) {
 }
 
 /** A bucket's bar or point stands at its middle, so that the bar covers the time that it counts. */
-function overTimeConfiguration({ times, bucket, series }, type, isSplit) {
+function overTimeConfiguration({ times, bucket, partial, series }, type, isSplit) {
   const stacked = isSplit && type === "bar";
   const [min, max] = [times[0], times.at(-1) + bucket];
   const step = roundLength(max - min, MOST_TIME_LABELS);
   const points = ({ values }) => values.map((y, index) => ({ x: times[index] + bucket / 2, y }));
   const title = ([{ dataIndex }]) =>
-    bucket ? timeSpan(times[dataIndex], times[dataIndex] + bucket) : time(times[dataIndex]);
+    bucket
+      ? timeSpan(times[dataIndex], times[dataIndex] + bucket) + (partial.includes(dataIndex) ? " (partial)" : "")
+      : time(times[dataIndex]);
+  const datasets = series.map((one, index) => withPartialBuckets(dataset(one, index, points(one)), partial));
   return {
     type,
-    data: { datasets: series.map((one, index) => dataset(one, index, points(one))) },
+    data: { datasets },
     options: {
       ...commonOptions(series, { title }),
       interaction: { mode: "index", intersect: false },
@@ -148,6 +151,19 @@ function overTimeConfiguration({ times, bucket, series }, type, isSplit) {
         },
         y: { beginAtZero: true, stacked, ticks: { callback: brief } },
       },
+    },
+  };
+}
+
+/** Draws the buckets that the question's range cuts short as pale or dashed, so that they do not pass for a drop in traffic. */
+function withPartialBuckets(drawing, partial) {
+  const colour = drawing.backgroundColor;
+  return {
+    ...drawing,
+    backgroundColor: ({ dataIndex }) => (partial.includes(dataIndex) ? `${colour}60` : colour),
+    segment: {
+      borderDash: ({ p0DataIndex, p1DataIndex }) =>
+        partial.includes(p0DataIndex) || partial.includes(p1DataIndex) ? [3, 3] : undefined,
     },
   };
 }

@@ -57,7 +57,7 @@ WHERE ${inRange} AND src_ip ${matches}
 GROUP BY site, kind, region ORDER BY flows DESC, site`,
 
     "Its traffic over time": `SELECT time_bucket(INTERVAL '${duration(bucketFor(range))}', ts) AS bucket, kind,
-  sum(bytes) AS total_bytes, count(*) AS flows
+  count(*) AS flows, sum(bytes) AS total_bytes
 FROM flows JOIN sites USING (site)
 WHERE ${inRange} AND src_ip ${matches}
 GROUP BY 1, 2 ORDER BY 1, 2`,

@@ -45,12 +45,12 @@ export function ranking({ columns, rows }, { labels }, measures) {
 /**
  * Returns the rows as series over time: one for each label and measure, the largest first.
  * Every bucket of the question's range has a place in `times`. Where it has no row its value is null, which is a gap.
- * `bucket` is 0 if the times are not in buckets.
+ * `bucket` is 0 if the times are not in buckets. `partial` has the indexes of the buckets that the range cuts short.
  */
 export function timeSeries(answer, { time, labels }, measures) {
   const rows = answer.rows.filter((row) => Number.isFinite(Date.parse(row[time])));
   const present = [...new Set(rows.map((row) => Date.parse(row[time])))].sort((a, b) => a - b);
-  const { times, bucket } = timeAxis(answer, present);
+  const { times, bucket, partial } = timeAxis(answer, present);
   const total = (group) => group.reduce((sum, row) => sum + Math.abs(Number(row[measures[0]])), 0);
   const groups = [...Map.groupBy(rows, (row) => labelOf(row, labels))]
     .map(([label, group]) => ({ label, group, size: total(group) }))
@@ -64,7 +64,7 @@ export function timeSeries(answer, { time, labels }, measures) {
   });
   // In order of their names, so that a series keeps its colour from one answer to the next.
   if (labels.length) series.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
-  return { times, bucket, series, groups: groups.length };
+  return { times, bucket, partial, series, groups: groups.length };
 }
 
 function timeAxis({ sql, as_of }, present) {
@@ -73,7 +73,7 @@ function timeAxis({ sql, as_of }, present) {
   const stated = readBucket(sql);
   const bucket = stated && step % stated === 0 ? stated : step;
   const fits = (start, end) => bucket > 0 && (end - start) / bucket < MOST_BUCKETS;
-  if (!fits(first, last)) return { times: present, bucket: 0 };
+  if (!fits(first, last)) return { times: present, bucket: 0, partial: [] };
 
   // The axis spans the question's range, unless the rows lie outside it, as they do when it shifts them to another zone.
   const range = readRange(sql);
@@ -81,10 +81,11 @@ function timeAxis({ sql, as_of }, present) {
   const spansRange = range && fits(from, to) && first + bucket > from && last <= to + bucket;
   const start = spansRange ? first - Math.ceil((first - from) / bucket) * bucket : first;
   const end = spansRange ? Math.max(to, last + 1) : last + 1;
-  return {
-    times: Array.from({ length: Math.ceil((end - start) / bucket) }, (_, index) => start + index * bucket),
-    bucket,
-  };
+  const times = Array.from({ length: Math.ceil((end - start) / bucket) }, (_, index) => start + index * bucket);
+  const partial = [0, times.length - 1].filter(
+    (index) => spansRange && (times[index] < from || times[index] + bucket > to),
+  );
+  return { times, bucket, partial };
 }
 
 const greatestCommonDivisor = (a, b) => (b === 0 ? a : greatestCommonDivisor(b, a % b));

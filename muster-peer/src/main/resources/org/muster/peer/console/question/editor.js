@@ -1,6 +1,6 @@
 // The SQL editor, which is CodeMirror.
 
-import { acceptCompletion, autocompletion, moveCompletionSelection } from "@codemirror/autocomplete";
+import { acceptCompletion, autocompletion, closeCompletion, moveCompletionSelection } from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap, isolateHistory } from "@codemirror/commands";
 import { bracketMatching, HighlightStyle, syntaxHighlighting } from "@codemirror/language";
 import { StateEffect, StateField } from "@codemirror/state";
@@ -68,7 +68,7 @@ export const editor = {
         // Ctrl+Enter asks the question, wherever the focus is.
         keymap.of([
           { key: "Tab", run: acceptChosenOrFirst },
-          { key: "Mod-Enter", run: () => true },
+          { key: "Mod-Enter", run: (target) => closeCompletion(target) || true },
           ...defaultKeymap,
           ...historyKeymap,
         ]),
