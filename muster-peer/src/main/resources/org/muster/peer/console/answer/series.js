@@ -15,7 +15,7 @@ export function chartable({ sql, columns, rows }) {
   const indexes = [...columns.keys()];
   const varies = (index) => rows.some((row) => String(row[index]) !== String(rows[0][index]));
   const measures = indexes.filter((index) => isMeasure(columns[index]));
-  const times = indexes.filter((index) => isTimestamp(columns[index]));
+  const times = indexes.filter((index) => isTimestamp(columns[index]) && rows.some((row) => row[index] !== null));
   const time = times[0] === 0 || (times.length === 1 && readBucket(sql)) ? times[0] : undefined;
   const labels = indexes.filter((index) => !measures.includes(index) && !times.includes(index) && varies(index));
   // In `SELECT packets, count(*) … GROUP BY 1`, the first number names the rows.
