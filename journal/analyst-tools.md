@@ -38,7 +38,7 @@ the list of calls both ways. On its first run it found two calls that nobody had
 
 It is plain JavaScript modules with no framework and no build step, because it must load nothing from
 outside, and a second toolchain would be the larger part of it. The editor is therefore a text area,
-without colours or completion; the shell has completion.
+without colours or completion; the shell has completion. (It [has both now](console.md).)
 
 Every node is made by one function, which turns strings only into text nodes, and the page's content
 security policy forbids inline script. A test puts markup into a firewall rule and looks for it.

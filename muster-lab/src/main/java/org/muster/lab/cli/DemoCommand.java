@@ -77,9 +77,10 @@ public final class DemoCommand implements Callable<Integer> {
     HostAndPort sql = HostAndPort.fromString(site.sqlAddress());
     return """
 
-        The pact is whole again, and keeps running.
+        The pact is whole again, and keeps running. docs/investigation.md walks through an attack on it.
 
           console   %1$s/#token=%2$s
+          commands  export MUSTER_URL=%1$s MUSTER_TOKEN=%2$s
           shell     ./muster shell --url %1$s --token %2$s
           psql      PGPASSWORD=%2$s psql -h %3$s -p %4$d -U analyst muster
           stop it   ./muster cluster down --dir %5$s

@@ -238,7 +238,12 @@ class ConsoleIT {
   }
 
   @Test
-  void textStaysTextAndNumbersKeepTheirDigits() throws Exception {
+void theWalkThroughsCommandsPrintWhatItShows() throws Exception {
+  WalkThrough.follow(pact.site(0), files);
+  pact.site(0).client().call("DELETE", "/v1/saved-questions/smb-scanners", BodyPublishers.noBody());
+}
+
+@Test void textStaysTextAndNumbersKeepTheirDigits() throws Exception {
     String markup = "=<img src=x onerror=alert(1)>";
     String batch =
         "ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule\n%s,192.0.2.1,192.0.2.2,,,6,deny,%s\n"
