@@ -15,6 +15,7 @@ test_packages=(
   procps:ps
   prometheus:promtool  # scrapes a peer, and checks the alert rules
   python3:python3  # for checks/
+  'python3-psycopg:/usr/lib/python3/dist-packages/psycopg/__init__.py'  # a real PostgreSQL client
   softflowd:softflowd  # a real NetFlow exporter
   tmux:tmux            # a real terminal for the shell
 )

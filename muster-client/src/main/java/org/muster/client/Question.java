@@ -1,39 +1,60 @@
 package org.muster.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableMap;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.muster.client.lists.ListTable;
 
-/** SQL, and the terms on which an answer is wanted. */
+/** SQL, the lists that it may read as tables, and the terms on which an answer is wanted. */
 public record Question(
     String sql,
     double minCoverage,
     Duration deadline,
     Optional<Instant> asOf,
     List<String> requiredSites,
-    Optional<Duration> maxLag) {
+    Optional<Duration> maxLag,
+    Map<String, ListTable> tables) {
+  /** Makes a question without lists. */
+  public Question(
+      String sql,
+      double minCoverage,
+      Duration deadline,
+      Optional<Instant> asOf,
+      List<String> requiredSites,
+      Optional<Duration> maxLag) {
+    this(sql, minCoverage, deadline, asOf, requiredSites, maxLag, Map.of());
+  }
+
   /** Makes a question with the default terms. */
   public static Question of(String sql) {
     return new Question(
-        sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty());
+        sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty(), Map.of());
   }
 
   public Question withSql(String newSql) {
-    return new Question(newSql, minCoverage, deadline, asOf, requiredSites, maxLag);
+    return new Question(newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables);
   }
 
   public Question withMinCoverage(double share) {
-    return new Question(sql, share, deadline, asOf, requiredSites, maxLag);
+    return new Question(sql, share, deadline, asOf, requiredSites, maxLag, tables);
   }
 
   public Question withDeadline(Duration limit) {
-    return new Question(sql, minCoverage, limit, asOf, requiredSites, maxLag);
+    return new Question(sql, minCoverage, limit, asOf, requiredSites, maxLag, tables);
   }
 
   public Question withAsOf(Instant instant) {
-    return new Question(sql, minCoverage, deadline, Optional.of(instant), requiredSites, maxLag);
+    return new Question(
+        sql, minCoverage, deadline, Optional.of(instant), requiredSites, maxLag, tables);
+  }
+
+  public Question withTables(Map<String, ListTable> lists) {
+    return new Question(
+        sql, minCoverage, deadline, asOf, requiredSites, maxLag, ImmutableMap.copyOf(lists));
   }
 
   String toJson() {
@@ -46,6 +67,9 @@ public record Question(
     requiredSites.forEach(body.putArray("require_sites")::add);
     asOf.ifPresent(instant -> body.put("as_of", instant.toString()));
     maxLag.ifPresent(lag -> body.put("max_lag_ms", lag.toMillis()));
+    if (!tables.isEmpty()) {
+      body.putPOJO("tables", tables);
+    }
     return body.toString();
   }
 }

@@ -15,6 +15,7 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.engine.run.Computation;
+import org.muster.engine.run.QueryLists;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.Merged;
@@ -126,7 +127,13 @@ public final class LocalEngine implements Engine {
   private <T> Cancellable submit(Query query, Step<T> step, Consumer<Computed<T>> done) {
     return queue(
         query,
-        workspace -> step.compute(new Computation(query.getPlan(), workspace, workers.spool())),
+        workspace ->
+            step.compute(
+                new Computation(
+                    query.getPlan(),
+                    new QueryLists(query, workers.lists()),
+                    workspace,
+                    workers.spool())),
         done);
   }
 

@@ -18,6 +18,7 @@ import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.packing.Spool;
+import org.muster.engine.run.ListCache;
 
 /**
  * The threads and the memory that compute for all the peers of a process. Within each of the {@link
@@ -36,6 +37,7 @@ public final class Workers implements AutoCloseable {
   }
 
   private final Memory memory;
+  private final ListCache lists;
   private final Semaphore heapKilobytes;
   private final Path spillDirectory;
   private final Spool spool;
@@ -63,6 +65,7 @@ public final class Workers implements AutoCloseable {
       int threads, ScanThreads scanThreads, Path spillDirectory, long memoryBytes, Ticker ticker)
       throws IOException {
     memory = new Memory(memoryBytes * 3 / 5, ticker);
+    lists = new ListCache(memoryBytes / 6);
     heapKilobytes = new Semaphore(Ints.saturatedCast(memoryBytes * 2 / 5 / 1024));
     this.spillDirectory = spillDirectory;
     Files.createDirectories(spillDirectory);
@@ -103,6 +106,10 @@ public final class Workers implements AutoCloseable {
     return spool;
   }
 
+  ListCache lists() {
+    return lists;
+  }
+
   Memory memory() {
     return memory;
   }
@@ -114,6 +121,7 @@ public final class Workers implements AutoCloseable {
   /** Frees the memory that has not been used for a while. Call it about twice a minute. */
   public void tidy() {
     memory.tidy();
+    lists.tidy();
     spool.tidy();
     synchronized (this) {
       idleWorkspaces.forEach(Workspace::tidy);

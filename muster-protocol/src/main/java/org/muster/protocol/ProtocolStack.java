@@ -22,6 +22,7 @@ import org.muster.protocol.dataflow.Dataflow;
 import org.muster.protocol.dataflow.asking.Asking;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.lists.ListStore;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.membership.ContactAddresses;
 import org.muster.protocol.membership.Membership;
@@ -144,6 +145,10 @@ public final class ProtocolStack {
   /** See {@link Answers#usage}. */
   public AnswerUsage answerUsage(long freeBytes) {
     return answers.usage(freeBytes);
+  }
+
+  public ListStore lists() {
+    return dataflow.lists();
   }
 
   public Membership membership() {

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import org.muster.core.plan.ListEncoding;
+import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.sql.bind.Listings;
@@ -13,6 +15,7 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
+import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.rewrite.Optimizer;
@@ -45,15 +48,26 @@ public final class Planner {
     return firstPass(sql, asOf, CostEstimator.TYPICAL, PassPlanner.NEVER).plan();
   }
 
+  /** Plans a statement that has no lists attached. */
+  public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
+    return firstPass(sql, Attachments.none(), asOf, estimator, passes);
+  }
+
   /**
    * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
-  public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
+  public Pass firstPass(
+      String sql,
+      Attachments attachments,
+      Instant asOf,
+      CostEstimator estimator,
+      PassPlanner passes) {
     try {
       Request request = Request.of(sql);
-      QueryTree query = Optimizer.prepare(QueryBinder.bind(Parser.parse(request.query()), asOf));
+      QueryTree query =
+          Optimizer.prepare(QueryBinder.bind(Parser.parse(request.query()), asOf, attachments));
       Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
       var question = new PassPlanner.Question(query, plan, estimator, asOf);
       Function<Plan, List<String>> explain =
@@ -97,6 +111,11 @@ public final class Planner {
       var _ = Plan.parseFrom(bytes);
     } catch (IOException e) {
       throw new Rejection(TOO_DEEP);
+    }
+    if (plan.getListsCount() > ListEncoding.MOST_LISTS
+        || plan.getListsList().stream().mapToLong(ListReference::getBytes).sum()
+            > ListEncoding.MOST_BYTES) {
+      throw new Rejection("a question can read 32 lists at most, of 16 MB in all");
     }
     PlanChecker.check(plan);
     return plan;

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.muster.cli.options.ListOptions;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
+import org.muster.client.display.ContextColumns;
 import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
@@ -32,6 +34,7 @@ public final class QueryCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private PeerOptions peer;
   @Mixin private TermsOptions terms;
+  @Mixin private ListOptions lists;
 
   @Option(
       names = "--format",
@@ -41,6 +44,12 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Option(names = "--manifest", description = "Also list every site, with its snapshot.")
   private boolean wholeManifest;
+
+  @Option(
+      names = "--context",
+      description =
+          "Show each address's owner and country, from the peer's MMDB files. Not in JSON.")
+  private boolean withContext;
 
   @Parameters(paramLabel = "SQL", description = "One SELECT, or - to read it from standard input.")
   private String text;
@@ -52,8 +61,16 @@ public final class QueryCommand implements Callable<Integer> {
     String sql = text.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : text;
     try {
       Answer answer =
-          ProgressLine.ask(client, terms.question(sql), command.getErr(), StatusLine.isTerminal());
-      AnswerPrinter.print(command, answer, format, wholeManifest);
+          ProgressLine.ask(
+              client,
+              terms.question(sql).withTables(lists.read(command.getErr())),
+              command.getErr(),
+              StatusLine.isTerminal());
+      AnswerPrinter.print(
+          command,
+          withContext && format != Format.JSON ? ContextColumns.addTo(answer, client) : answer,
+          format,
+          wholeManifest);
       return ExitCode.OK;
     } catch (PeerException error) {
       if (format == Format.JSON) {

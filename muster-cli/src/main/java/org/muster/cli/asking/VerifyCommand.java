@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.display.TextTable;
+import org.muster.client.lists.IndicatorFile;
+import org.muster.client.lists.ListTable;
+import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Terms;
@@ -26,6 +30,7 @@ import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.verification.Verifier;
+import org.muster.sql.lists.AttachedList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -69,6 +74,12 @@ public final class VerifyCommand implements Callable<Integer> {
   private @Nullable String sql;
 
   @Option(
+      names = "--table",
+      paramLabel = "<name>=<file>",
+      description = "Fail unless the question read this file under this name.")
+  private Map<String, Path> tables = new LinkedHashMap<>();
+
+  @Option(
       names = "--min-coverage",
       description = "Fail unless it covers this share of the members.")
   private double minCoverage;
@@ -101,6 +112,12 @@ public final class VerifyCommand implements Callable<Integer> {
     if (sql != null && !sql.strip().equals(verifier.answer().subject().sql().strip())) {
       problems.add("It answers another question: " + verifier.answer().subject().sql());
     }
+    List<UsedList> lists = verifier.answer().subject().lists();
+    for (Map.Entry<String, Path> table : tables.entrySet()) {
+      if (!lists.contains(asList(table.getKey(), table.getValue()))) {
+        problems.add("It did not read " + table.getValue() + " as " + table.getKey() + ".");
+      }
+    }
     if (id != null && !id.equals(verifier.answer().id())) {
       problems.add("This is answer " + verifier.answer().id() + ", not " + id + ".");
     }
@@ -118,6 +135,11 @@ public final class VerifyCommand implements Callable<Integer> {
         manifest.getSealsList().stream().map(Attestation::getSite).distinct().count(),
         manifest.getCoveredCount(),
         manifest.getStepsCount());
+    for (UsedList list : lists) {
+      out.printf(
+          "It read the list %s, of %,d rows, with the SHA-256 %s.%n",
+          TextTable.harmless(list.name()), list.rows(), TextTable.harmless(list.sha256()));
+    }
     Set<String> named = new HashSet<>(verifier.answer().sites());
     long unnamed =
         roster.path("keys").propertyStream().filter(site -> !named.contains(site.getKey())).count();
@@ -132,6 +154,15 @@ public final class VerifyCommand implements Callable<Integer> {
       out.printf("%s holds the signatures of %d sites that it sealed.%n", site.site(), receipts);
     }
     return ExitCode.OK;
+  }
+
+  private static UsedList asList(String name, Path file) throws IOException {
+    ListTable table = IndicatorFile.read(file).table();
+    List<AttachedList.Column> columns =
+        table.columns().stream()
+            .map(column -> new AttachedList.Column(column.name(), column.type()))
+            .toList();
+    return UsedList.of(AttachedList.of(name, columns, table.rows()).reference());
   }
 
   private Terms terms() {

@@ -1,24 +1,30 @@
 package org.muster.cli.shell;
 
 import com.google.common.base.Enums;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.ListOptions;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
+import org.muster.client.display.ContextColumns;
 import org.muster.client.display.CoverageText;
 import org.muster.client.display.Durations;
 import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
 import org.muster.client.display.TextTable;
+import org.muster.client.lists.ListTable;
 
 /** One analyst's settings and last answer. A user's mistake throws an IllegalArgumentException. */
 final class Session {
@@ -29,6 +35,7 @@ final class Session {
   private Question terms;
   private Format format = Format.TABLE;
   private @Nullable Answer last;
+  private boolean withContext;
 
   Session(MusterClient client, KnownTables catalogue, Pager pager, Question terms) {
     this.client = client;
@@ -66,6 +73,12 @@ final class Session {
       case MANIFEST ->
           pager.show(CoverageText.manifest(last().manifest()), CoverageText.summary(last()));
       case FETCH -> show(client.fetch(required(argument, "an answer's ID")), "");
+      case ATTACH -> attach(argument);
+      case DETACH -> detach(required(argument, "a table's name"));
+      case CONTEXT -> {
+        withContext = !withContext;
+        out.println("Owners and countries are " + (withContext ? "shown." : "not shown."));
+      }
       case COVERAGE -> setCoverage(argument);
       case DEADLINE -> setDeadline(argument);
       case FORMAT -> setFormat(argument);
@@ -76,8 +89,10 @@ final class Session {
     }
   }
 
-  private void show(Answer answer, String timing) throws IOException {
-    last = answer;
+  private void show(Answer stored, String timing) throws IOException {
+    last = stored;
+    Answer answer =
+        withContext && format != Format.JSON ? ContextColumns.addTo(stored, client) : stored;
     int rows = answer.rows().size();
     pager.show(
         format.render(answer),
@@ -91,6 +106,43 @@ final class Session {
         client.members().stream()
             .map(member -> List.of(member.site(), member.kind(), member.region()))
             .toList());
+  }
+
+  private void attach(String argument) throws IOException {
+    if (argument.isEmpty()) {
+      out.print(
+          TextTable.of(
+              List.of("table", "rows", "columns"),
+              terms.tables().entrySet().stream()
+                  .map(
+                      table ->
+                          List.of(
+                              table.getKey(),
+                              Integer.toString(table.getValue().rows().size()),
+                              String.join(
+                                  ", ",
+                                  table.getValue().columns().stream()
+                                      .map(ListTable.Column::name)
+                                      .toList())))
+                  .toList()));
+      return;
+    }
+    String[] words = argument.split("\\s+", 2);
+    if (words.length < 2 || !words[0].matches("[a-z_][a-z0-9_]*")) {
+      throw new IllegalArgumentException(
+          "Give a name in lower case and a file, as in \\attach iocs iocs.txt.");
+    }
+    Map<String, ListTable> tables = new LinkedHashMap<>(terms.tables());
+    tables.put(words[0], ListOptions.read(words[0], Path.of(words[1]), out));
+    terms = terms.withTables(tables);
+  }
+
+  private void detach(String name) {
+    if (!terms.tables().containsKey(name)) {
+      throw new IllegalArgumentException("No table " + name + " is attached. \\attach lists them.");
+    }
+    terms = terms.withTables(Maps.filterKeys(terms.tables(), other -> !other.equals(name)));
+    out.println(name + " is no longer attached.");
   }
 
   private void setCoverage(String argument) {

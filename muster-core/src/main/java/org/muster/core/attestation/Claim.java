@@ -115,6 +115,15 @@ public record Claim(String purpose, ByteString digest) {
     Hasher hasher = Hashing.sha256().newHasher().putLong(subject.key());
     hasher.putLong(subject.asOfMillis());
     put(hasher, subject.askingSite());
+    if (!subject.lists().isEmpty()) {
+      // No text has a negative length, so this cannot be taken for a question without lists.
+      hasher.putInt(-subject.lists().size());
+      for (Subject.UsedList list : subject.lists()) {
+        put(hasher, list.name());
+        hasher.putInt(list.rows());
+        put(hasher, list.sha256());
+      }
+    }
     put(hasher, subject.sql());
     return hasher;
   }

@@ -1,14 +1,31 @@
 package org.muster.core.attestation;
 
+import java.util.HexFormat;
+import java.util.List;
+import org.muster.core.plan.ListReference;
 import org.muster.core.query.Query;
 
 /**
  * The fields that identify a question in its answer. Every signature covers them, so that it cannot
  * be reused for another question.
  */
-public record Subject(long key, String askingSite, long asOfMillis, String sql) {
+public record Subject(
+    long key, String askingSite, long asOfMillis, String sql, List<UsedList> lists) {
+  /** An attached list that the question read. */
+  public record UsedList(String name, int rows, String sha256) {
+    public static UsedList of(ListReference list) {
+      return new UsedList(
+          list.getName(), list.getRows(), HexFormat.of().formatHex(list.getDigest().toByteArray()));
+    }
+  }
+
   public static Subject of(Query query) {
+    List<ListReference> lists = query.getPlan().getListsList();
     return new Subject(
-        query.getKey(), query.getAskingSite(), query.getAsOfMillis(), query.getSql());
+        query.getKey(),
+        query.getAskingSite(),
+        query.getAsOfMillis(),
+        query.getSql(),
+        lists.isEmpty() ? List.of() : lists.stream().map(UsedList::of).toList());
   }
 }

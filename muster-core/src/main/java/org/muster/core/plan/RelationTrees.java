@@ -7,9 +7,20 @@ import java.util.function.UnaryOperator;
 public final class RelationTrees {
   private RelationTrees() {}
 
+  /**
+   * Whether the relation only filters, projects and groups an attached list, if it does anything.
+   */
+  public static boolean isOverOneList(Relation relation) {
+    return switch (relation.getKindCase()) {
+      case LIST -> true;
+      case FILTER, PROJECT, AGGREGATE -> isOverOneList(inputs(relation).getFirst());
+      default -> false;
+    };
+  }
+
   public static List<Relation> inputs(Relation relation) {
     return switch (relation.getKindCase()) {
-      case SCAN, RECEIVE, SHARED, VALUES, KIND_NOT_SET -> List.of();
+      case SCAN, RECEIVE, SHARED, VALUES, LIST, KIND_NOT_SET -> List.of();
       case FILTER -> List.of(relation.getFilter().getInput());
       case PROJECT -> List.of(relation.getProject().getInput());
       case AGGREGATE -> List.of(relation.getAggregate().getInput());
@@ -27,7 +38,7 @@ public final class RelationTrees {
   public static Relation withInputs(Relation relation, List<Relation> inputs) {
     Relation.Builder changed = relation.toBuilder();
     switch (relation.getKindCase()) {
-      case SCAN, RECEIVE, SHARED, VALUES, KIND_NOT_SET -> {}
+      case SCAN, RECEIVE, SHARED, VALUES, LIST, KIND_NOT_SET -> {}
       case FILTER -> changed.getFilterBuilder().setInput(inputs.getFirst());
       case PROJECT -> changed.getProjectBuilder().setInput(inputs.getFirst());
       case AGGREGATE -> changed.getAggregateBuilder().setInput(inputs.getFirst());

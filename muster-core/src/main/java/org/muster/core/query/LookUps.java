@@ -5,6 +5,7 @@ import java.util.List;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
+import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
@@ -20,6 +21,9 @@ public final class LookUps {
   private static final int LEAST_IPV4_BITS = 24;
 
   private static final int LEAST_IPV6_BITS = 48;
+
+  /** As many as a question can spell out in VALUES. */
+  private static final int MOST_LISTED_ADDRESSES = 20_000;
 
   /** What a relation at a site is made of, from the cheapest kind to the dearest. */
   private enum Rows {
@@ -70,6 +74,7 @@ public final class LookUps {
                   .allMatch(row -> row.getValuesList().stream().allMatch(LookUps::isSmall))
               ? Rows.LISTED
               : Rows.FEW;
+      case LIST -> namesFewAddresses(relation.getList().getList()) ? Rows.LISTED : Rows.FEW;
       case FILTER ->
           dearest != Rows.LISTED
                   && dearest != Rows.MANY
@@ -91,6 +96,12 @@ public final class LookUps {
       case SORT, WINDOW -> dearest == Rows.LISTED ? Rows.LISTED : computed;
       case RECEIVE, KIND_NOT_SET -> Rows.MANY;
     };
+  }
+
+  /** The plan does not show how large an attached list's networks are, so it may have none. */
+  private static boolean namesFewAddresses(ListReference list) {
+    return list.getRows() <= MOST_LISTED_ADDRESSES
+        && list.getTypesList().stream().noneMatch(type -> type.getKind() == Type.Kind.CIDR);
   }
 
   /** Whether the join drops every row of the logs whose address matches none in a list. */

@@ -23,12 +23,14 @@ final class AfterExchange implements Place {
   private final Plan plan;
   private final Map<Integer, Batches> received;
   private final Workspace workspace;
+  private final QueryLists lists;
 
   // Aggregates that differ only in their measures are one merge. The key is one without measures.
   private final Map<Aggregate, List<Measure>> measures = new HashMap<>();
   private final Map<Aggregate, Optional<Pipeline.Held>> merges = new HashMap<>();
 
-  AfterExchange(Plan plan, Map<Integer, Batches> received, Workspace workspace) {
+  AfterExchange(Plan plan, Map<Integer, Batches> received, Workspace workspace, QueryLists lists) {
+    this.lists = lists;
     this.plan = plan;
     this.received = received;
     this.workspace = workspace;
@@ -76,6 +78,11 @@ final class AfterExchange implements Place {
   @Override
   public Workspace workspace() {
     return workspace;
+  }
+
+  @Override
+  public QueryLists lists() {
+    return lists;
   }
 
   @Override

@@ -24,7 +24,7 @@ import org.muster.store.TableReader;
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
  * where its plan is kept. Any other runs in the site's.
  */
-record AtSite(SiteData site, Workspace workspace) implements Place {
+record AtSite(SiteData site, Workspace workspace, QueryLists lists) implements Place {
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override

@@ -58,18 +58,25 @@ public final class Computation {
   }
 
   private final Plan plan;
+  private final QueryLists lists;
   private final Workspace workspace;
   private final OutputBudget budget;
 
+  /** For a plan that reads no lists. */
   public Computation(Plan plan, Workspace workspace, Spool spool) {
+    this(plan, QueryLists.NONE, workspace, spool);
+  }
+
+  public Computation(Plan plan, QueryLists lists, Workspace workspace, Spool spool) {
     checkPlan(plan.getStagesCount() >= 2, "too few stages");
     this.plan = plan;
+    this.lists = lists;
     this.workspace = workspace;
     this.budget = new OutputBudget(spool);
   }
 
   public Bundle contribute(SiteData site) throws SQLException {
-    Place place = new AtSite(site, workspace);
+    Place place = new AtSite(site, workspace, lists);
     SortedMap<Integer, Batch> batches = new TreeMap<>();
     Map<Integer, Packer> packers = new HashMap<>();
     List<WholeRun> runs = new ArrayList<>();
@@ -144,7 +151,7 @@ public final class Computation {
         combiner.get().combine(received, packer);
       } else if (exchange.hasMerge() && received.count() > 0) {
         Target target = new Target(exchange.getMerge(), exchange.getTypesList(), packer);
-        new AfterExchange(plan, Map.of(number, received), workspace)
+        new AfterExchange(plan, Map.of(number, received), workspace, lists)
             .run(List.of(), List.of(target));
       } else {
         received.copyTo(packer, RowSink.RUN_BYTES);
@@ -210,7 +217,7 @@ public final class Computation {
   private void run(Stage stage, List<Bundle> bundles, List<Target> targets) throws SQLException {
     Map<Integer, Batches> received = new HashMap<>();
     stage.getReadsList().forEach(number -> received.put(number, received(number, bundles)));
-    new AfterExchange(plan, received, workspace).run(stage.getSharedList(), targets);
+    new AfterExchange(plan, received, workspace, lists).run(stage.getSharedList(), targets);
   }
 
   private Optional<Combiner> combinerOf(int number, Batches received) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
@@ -27,9 +28,13 @@ import org.muster.engine.memory.GroupLeaders;
 import org.muster.engine.memory.Grouping;
 import org.muster.engine.memory.HashJoin;
 import org.muster.engine.memory.InMemoryEngine;
+import org.muster.engine.memory.ListJoin;
 import org.muster.engine.memory.Pipeline;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.operators.NetworkSet;
 
 /**
@@ -134,7 +139,11 @@ final class Evaluation {
   private Node evaluate(Relation relation, Optional<DynamicFilter> keys) {
     Interruption.check();
     Optional<Node> ready =
-        place.supply(relation, inputs).map(this::ofInput).or(() -> shared(relation));
+        place
+            .supply(relation, inputs)
+            .map(this::ofInput)
+            .or(() -> shared(relation))
+            .or(() -> keptList(relation));
     if (ready.isPresent()) {
       return keys.flatMap(wanted -> ready.get().held().flatMap(rows -> wanted.narrow(rows, place)))
           .map(fewer -> ofInput(inputs.add(fewer.types(), fewer.rows())))
@@ -152,7 +161,10 @@ final class Evaluation {
       return evaluateRanking(relation);
     }
     if (relation.hasJoin()) {
-      return evaluateJoin(relation, keysBelow);
+      return PhysicalPlanner.asListJoin(
+              relation.getJoin(), () -> widthOf(relation.getJoin().getLeft()))
+          .flatMap(join -> evaluateListJoin(relation, join, keysBelow))
+          .orElseGet(() -> evaluateJoin(relation, keysBelow));
     }
     return apply(
         relation.hasSort() && place.siteRow().isPresent() ? withTiesBroken(relation) : relation,
@@ -261,6 +273,99 @@ final class Evaluation {
         () ->
             RelationTrees.withInputs(
                 relation, List.of(left.forDuckDb(), inputs.add(networks.get()))));
+  }
+
+  /** The rows of a list are shared between queries, so operators get them only as a stream. */
+  private Optional<Node> keptList(Relation relation) {
+    return QueryLists.canKeep(relation)
+        ? place
+            .lists()
+            .rows(relation, sink -> computeOverList(relation, sink))
+            .map(rows -> ofList(QueryLists.typesOf(relation), rows))
+        : Optional.empty();
+  }
+
+  private Node ofList(List<Type> types, Rows rows) {
+    return ofInput(inputs.add(types, new SharedRows(rows)));
+  }
+
+  private void computeOverList(Relation relation, RowSink sink) {
+    Evaluation own = new Evaluation(place, List.of());
+    Node rows =
+        own.apply(relation, List.of(own.evaluate(RelationTrees.inputs(relation).getFirst())));
+    Target target = new Target(rows.forDuckDb(), QueryLists.typesOf(relation), sink);
+    try {
+      if (!own.inputs.handOver(target)) {
+        place.execute(own.inputs, List.of(), List.of(target));
+      }
+    } catch (SQLException e) {
+      throw new UncheckedSqlException(e);
+    }
+  }
+
+  /** Empty if the list is too large to be kept with an index. */
+  private Optional<Node> evaluateListJoin(
+      Relation relation, ListJoin join, Optional<DynamicFilter> keys) {
+    List<Relation> sides = RelationTrees.inputs(relation);
+    Relation list = join.listIsLeft() ? sides.getFirst() : sides.getLast();
+    List<Type> types = QueryLists.typesOf(list);
+    // A key that is computed becomes a further column.
+    Relation keyed =
+        join.key().hasColumn()
+            ? list
+            : Trees.project(
+                list,
+                Stream.concat(Expressions.columns(types.size()).stream(), Stream.of(join.key()))
+                    .toList());
+    int column = join.key().hasColumn() ? join.key().getColumn() : types.size();
+    Optional<QueryLists.Indexed> kept =
+        QueryLists.canKeep(keyed)
+            ? place.lists().indexed(keyed, column, sink -> computeOverList(keyed, sink))
+            : Optional.empty();
+    return kept.map(
+        indexed -> {
+          Rows listed = new Rows(indexed.rows().vectors().subList(0, Field.of(types).size()));
+          Node other = evaluate(join.listIsLeft() ? sides.getLast() : sides.getFirst(), keys);
+          return new Node(
+              other.pipeline.flatMap(
+                  rows ->
+                      attempt(
+                          () -> {
+                            Fallback.unless(join.suits(rows, types));
+                            return join.run(rows, types, listed, indexed.index(), place);
+                          })),
+              () ->
+                  listJoinInDuckDb(
+                      relation, join, other, ofList(types, listed), indexed.index().outermost()));
+        });
+  }
+
+  /**
+   * DuckDB searches the kept networks where that decides the join, or at least leaves fewer rows.
+   */
+  private Relation listJoinInDuckDb(
+      Relation relation, ListJoin join, Node other, Node list, NetworkSet networks) {
+    Relation rows = other.forDuckDb();
+    boolean searchDecides = join.onlyTests() && join.rest().isEmpty();
+    if (join.address().hasColumn() && (searchDecides || join.needsMatch())) {
+      Expression isListed =
+          Expressions.condition(
+              Call.Operator.IP_IN, join.address(), Expressions.column(typesOf(other).size()));
+      rows =
+          Relation.newBuilder()
+              .setJoin(
+                  Join.newBuilder()
+                      .setKind(searchDecides ? join.kind() : Join.Kind.SEMI)
+                      .setLeft(rows)
+                      .setRight(inputs.add(networks))
+                      .addConditions(isListed))
+              .build();
+      if (searchDecides) {
+        return rows;
+      }
+    }
+    List<Relation> sides = List.of(rows, list.forDuckDb());
+    return RelationTrees.withInputs(relation, join.listIsLeft() ? sides.reversed() : sides);
   }
 
   private int widthOf(Relation relation) {

@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
@@ -27,6 +28,7 @@ import org.muster.core.schema.Schema;
 import org.muster.engine.memory.Grouping;
 import org.muster.engine.memory.HashJoin;
 import org.muster.engine.memory.InMemoryEngine;
+import org.muster.engine.memory.ListJoin;
 import org.muster.engine.memory.Pipeline;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
@@ -131,9 +133,17 @@ public final class PhysicalPlanner {
                       == 1
                   ? Optional.of(new Operator.Concatenate())
                   : Optional.empty();
-          case WINDOW, RECEIVE, SHARED, KIND_NOT_SET -> Optional.empty();
+          case WINDOW, LIST, RECEIVE, SHARED, KIND_NOT_SET -> Optional.empty();
         };
     return chosen.orElseGet(Operator.LeaveToDuckDb::new);
+  }
+
+  /** The join as a look-up in an attached list, if it can be one. */
+  static Optional<ListJoin> asListJoin(Join join, IntSupplier leftWidth) {
+    boolean listIsLeft = !QueryLists.canKeep(join.getRight());
+    return listIsLeft && !QueryLists.canKeep(join.getLeft())
+        ? Optional.empty()
+        : ListJoin.of(join, listIsLeft, leftWidth.getAsInt());
   }
 
   /** A join that only asks whether each address is listed needs no pairs, just a search. */
@@ -203,6 +213,9 @@ public final class PhysicalPlanner {
     if (relation.hasShared()) {
       return shared.get(relation.getShared());
     }
+    if (QueryLists.canKeep(relation)) {
+      return Optional.of(of(QueryLists.typesOf(relation)));
+    }
     List<Relation> below = RelationTrees.inputs(relation);
     Join join = relation.getJoin();
     if (mayBeSearch(join)) {
@@ -211,6 +224,16 @@ public final class PhysicalPlanner {
     List<Pipeline> inputs = below.stream().flatMap(input -> foresee(input).stream()).toList();
     if (inputs.size() < below.size()) {
       return Optional.empty();
+    }
+    Optional<ListJoin> lookUp =
+        relation.hasJoin()
+            ? asListJoin(join, () -> inputs.getFirst().types().size())
+            : Optional.empty();
+    if (lookUp.isPresent()) {
+      List<Pipeline> sides = lookUp.get().listIsLeft() ? inputs.reversed() : inputs;
+      return lookUp
+          .filter(each -> each.suits(sides.getFirst(), sides.getLast().types()))
+          .map(each -> of(each.resultTypes(sides.getFirst().types(), sides.getLast().types())));
     }
     try {
       return switch (choose(relation, inputs, site)) {

@@ -28,6 +28,8 @@ sealed interface Place extends Resources permits AtSite, AfterExchange {
 
   Workspace workspace();
 
+  QueryLists lists();
+
   @Override
   default boolean reserveHeap(long rows, int bytesPerRow) {
     return workspace().reserveHeap(rows, bytesPerRow);

@@ -21,6 +21,7 @@ final class Trees {
     return switch (relation.getKindCase()) {
       case RECEIVE, SHARED -> ofLeaf.applyAsInt(relation);
       case SCAN -> relation.getScan().getColumnsCount();
+      case LIST -> relation.getList().getColumnsCount();
       case VALUES -> relation.getValues().getTypesCount();
       case PROJECT -> relation.getProject().getExpressionsCount();
       case AGGREGATE ->

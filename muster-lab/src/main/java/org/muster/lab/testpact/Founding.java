@@ -180,6 +180,7 @@ public final class Founding {
         new Sql(listening(at.sql())),
         design.defaultPolicy() ? null : SiteConfiguration.Rules.UNLIMITED,
         null,
+        null,
         null);
   }
 

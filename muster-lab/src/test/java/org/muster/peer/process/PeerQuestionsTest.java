@@ -34,6 +34,7 @@ import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.lists.NetworkDirectory;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
@@ -57,7 +58,13 @@ class PeerQuestionsTest {
 
       assertThat(
               new PeerQuestions(
-                      loop, frozenStack(), resources, () -> SiteStatistics.NONE, () -> 1, false)
+                      loop,
+                      frozenStack(),
+                      resources,
+                      () -> SiteStatistics.NONE,
+                      () -> 1,
+                      false,
+                      NetworkDirectory.NONE)
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -79,7 +86,8 @@ class PeerQuestionsTest {
               resources,
               () -> SiteStatistics.NONE,
               () -> 1,
-              false);
+              false,
+              NetworkDirectory.NONE);
       Question question =
           new Question("analyst", SQL, 0, Terms.newBuilder().setDeadlineMillis(2_000).build());
       List<String> order = new CopyOnWriteArrayList<>();
@@ -124,7 +132,8 @@ class PeerQuestionsTest {
                   resources,
                   () -> SiteStatistics.NONE,
                   () -> 1,
-                  false)
+                  false,
+                  NetworkDirectory.NONE)
               .ask(question);
 
       // Timers of one thread keep their order, however slow the machine.
@@ -153,7 +162,8 @@ class PeerQuestionsTest {
               resources,
               () -> SiteStatistics.NONE,
               () -> 1,
-              false);
+              false,
+              NetworkDirectory.NONE);
       Terms patient = Terms.newBuilder().setDeadlineMillis(120_000).build();
       List<CompletableFuture<Verdict>> abandoned =
           Stream.generate(() -> questions.ask(new Question("analyst", hard, 0, patient)))

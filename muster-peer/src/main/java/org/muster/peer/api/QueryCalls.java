@@ -5,6 +5,7 @@ import static org.muster.peer.api.Replies.whenDone;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +22,9 @@ import org.muster.sql.explain.TooExpensive;
 
 /** The HTTP calls that ask a question, watch it, cancel it, and fetch an answer again. */
 public final class QueryCalls {
-  /**
-   * The largest request. Like the parser's limit, it has room for 10,000 IPv6 indicators with a
-   * label each.
-   */
-  private static final long MAX_QUESTION_BYTES = 1 << 20;
 
   private final Questions questions;
+  private final LargeRequests large;
 
   /**
    * The streamed queries, by their handles. A handle is random, so only the client that was given
@@ -35,20 +32,42 @@ public final class QueryCalls {
    */
   private final Map<String, CompletableFuture<Verdict>> watched = new ConcurrentHashMap<>();
 
-  private QueryCalls(Questions questions) {
+  private QueryCalls(Questions questions, LargeRequests large) {
+    this.large = large;
     this.questions = questions;
   }
 
-  public static void addTo(Routes routes, Questions questions) {
-    QueryCalls calls = new QueryCalls(questions);
-    routes.add("POST /v1/queries", Right.ASK, MAX_QUESTION_BYTES, calls::ask);
+  public static void addTo(Routes routes, Questions questions, LargeRequests large) {
+    QueryCalls calls = new QueryCalls(questions, large);
+    routes.add("POST /v1/queries", Right.ASK, LargeRequests.MAX_BYTES, calls::ask);
     routes.add("DELETE /v1/queries/{handle}", Right.ASK, calls::cancel);
     routes.add("GET /v1/answers/{id}", Right.ASK, calls::fetch);
   }
 
   private void ask(Call call) throws HttpException, IOException {
-    Exchange exchange = call.exchange();
-    Question question = QuestionReader.read(call.caller().name(), exchange.body());
+    long arrivedAt = System.nanoTime();
+    large.serve(
+        call,
+        _ -> {
+          Question question = QuestionReader.read(call.caller().name(), call.exchange().body());
+          ask(call.exchange(), after(question, Duration.ofNanos(System.nanoTime() - arrivedAt)));
+        });
+  }
+
+  /** The time that it took to read a question's lists counts against its deadline. */
+  private static Question after(Question question, Duration taken) {
+    long left = Math.max(1, question.terms().getDeadlineMillis() - taken.toMillis());
+    return question.lists().isEmpty()
+        ? question
+        : new Question(
+            question.analyst(),
+            question.sql(),
+            question.asOfMillis(),
+            question.terms().toBuilder().setDeadlineMillis(left).build(),
+            question.lists());
+  }
+
+  private void ask(Exchange exchange, Question question) {
     if (exchange.header("Accept").orElse("").contains("text/event-stream")) {
       conclude(exchange, watch(exchange, question), json -> exchange.endEvents("answer", json));
     } else {

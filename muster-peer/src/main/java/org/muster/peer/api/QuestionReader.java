@@ -5,7 +5,10 @@ import static org.muster.peer.api.Questions.DEFAULT_MIN_COVERAGE;
 import static org.muster.peer.api.Questions.MAX_DEADLINE_MILLIS;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -13,24 +16,59 @@ import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.http.HttpException;
+import org.muster.sql.lists.AttachedList;
 
 /** Reads the body of {@code POST /v1/queries}. */
 final class QuestionReader {
 
   private static final List<String> FIELDS =
-      List.of("sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms");
+      List.of(
+          "sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms", "tables");
+
+  /**
+   * Of a request without its tables. Like the parser's limit, it has room for 10,000 IPv6
+   * indicators with a label each.
+   */
+  private static final long MAX_QUESTION_BYTES = 1 << 20;
 
   private final JsonNode body;
 
-  private QuestionReader(JsonNode body) {
+  private final List<AttachedList> lists;
+
+  private QuestionReader(JsonNode body, List<AttachedList> lists) {
+    this.lists = lists;
     this.body = body;
   }
 
   static Question read(String analyst, InputStream input) throws HttpException, IOException {
-    try {
-      return new QuestionReader(Replies.JSON.readTree(input)).question(analyst);
+    byte[] bytes = input.readAllBytes();
+    try (JsonParser parser = Replies.JSON.createParser(bytes)) {
+      ObjectNode fields = Replies.JSON.createObjectNode();
+      List<AttachedList> lists = List.of();
+      long bytesLeft = MAX_QUESTION_BYTES;
+      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+      while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
+        String field = parser.currentName();
+        long start = parser.currentTokenLocation().getByteOffset();
+        parser.nextToken();
+        if (field.equals("tables")) {
+          lists = ListReader.read(parser, bytes);
+        } else {
+          fields.set(field, parser.readValueAsTree());
+          bytesLeft -= parser.currentLocation().getByteOffset() - start;
+        }
+        if (bytesLeft < 0) {
+          throw new HttpException(
+              413,
+              "too_large",
+              "A question may have 1,048,576 bytes at most, apart from its tables. Attach a long list as a table.");
+        }
+      }
+      return new QuestionReader(fields, lists).question(analyst);
     } catch (JacksonException malformed) {
       throw invalid("The body is not JSON: " + malformed.getOriginalMessage());
+    } catch (IllegalArgumentException unusable) {
+      throw invalid(String.valueOf(unusable.getMessage()));
     }
   }
 
@@ -57,7 +95,7 @@ final class QuestionReader {
     if (body.hasNonNull("max_lag_ms")) {
       terms.setMaxLagMillis(millis("max_lag_ms", 0, 1L << 53));
     }
-    return new Question(analyst, body.path("sql").asText(), asOfMillis(), terms.build());
+    return new Question(analyst, body.path("sql").asText(), asOfMillis(), terms.build(), lists);
   }
 
   private double minCoverage() throws HttpException {

@@ -1,11 +1,13 @@
 package org.muster.peer.api;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
+import org.muster.sql.lists.AttachedList;
 
 /** Asks the pact, on behalf of this site's analysts. Thread-safe; no method blocks. */
 public interface Questions {
@@ -17,7 +19,12 @@ public interface Questions {
    * An analyst's question. The deadline in {@code terms} counts from the call to {@link #ask}, and
    * includes planning.
    */
-  record Question(String analyst, String sql, long asOfMillis, Terms terms) {}
+  record Question(
+      String analyst, String sql, long asOfMillis, Terms terms, List<AttachedList> lists) {
+    public Question(String analyst, String sql, long asOfMillis, Terms terms) {
+      this(analyst, sql, asOfMillis, terms, List.of());
+    }
+  }
 
   /**
    * Asks a question. The future completes by the deadline, and cancelling it cancels the query

@@ -71,8 +71,8 @@ public record AuditEntry(
    * Describes the rows that were released, and the snapshot that they came from.
    *
    * @param columns the stored columns that the rows' values were made from
-   * @param hintedPlan the encoded plan, if it followed a hint and so cannot be made again from the
-   *     SQL
+   * @param hintedPlan the encoded plan, if it followed a hint or read a list, and so cannot be made
+   *     again from the SQL
    */
   @SuppressWarnings("ArrayRecordComponent") // Jackson writes an array of bytes as Base64.
   public record Release(

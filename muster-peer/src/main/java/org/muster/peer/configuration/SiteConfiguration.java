@@ -25,6 +25,7 @@ public record SiteConfiguration(
     @Comment("What may leave this site. docs/security.md gives the defaults.")
         @Nullable Rules policy,
     @Comment("How long flow and firewall records are kept.") @Nullable LogRetention retention,
+    @Comment("Who owns an address, and where it is. See docs/lists.md.") @Nullable Context context,
     @Comment("Where logs come from. Repeat the section for each source; see docs/ingest.md.")
         @Nullable List<LogSource> sources) {
 
@@ -32,6 +33,16 @@ public record SiteConfiguration(
   public List<IpNetwork> ownNetworks() {
     return networks == null ? List.of() : networks;
   }
+
+  /** The setting {@code context.databases}; empty if it is left out. */
+  public List<Path> contextDatabases() {
+    return context == null || context.databases() == null ? List.of() : context.databases();
+  }
+
+  /** The section {@code [context]}. */
+  public record Context(
+      @Comment("MMDB files, as in [\"GeoLite2-ASN.mmdb\", \"GeoLite2-Country.mmdb\"].")
+          @Nullable List<Path> databases) {}
 
   /** The files that prove membership. */
   public record Identity(

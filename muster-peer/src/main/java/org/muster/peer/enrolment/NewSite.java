@@ -75,6 +75,7 @@ public record NewSite(
         // These sections are empty rather than absent, so that the file shows what can be set.
         SiteConfiguration.Rules.STANDARD,
         new LogRetention(null, null, null),
+        new SiteConfiguration.Context(null),
         sources);
   }
 

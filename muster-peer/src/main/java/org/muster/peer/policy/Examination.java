@@ -117,7 +117,10 @@ final class Examination implements Cancellable {
     }
     Contribution.Rows rows = contribution.getRows();
     long bytes = rows.getBundle().getSerializedSize();
-    byte[] hintedPlan = query.getPlan().hasCounterexamples() ? query.getPlan().toByteArray() : null;
+    byte[] hintedPlan =
+        query.getPlan().hasCounterexamples() || query.getPlan().getListsCount() > 0
+            ? query.getPlan().toByteArray()
+            : null;
     try {
       Map<Resource, Long> cost = requireNonNull(disclosure).ofReleasing(rows.getBundle());
       cost.put(Resource.TRANSIT_BYTES, bytes);

@@ -8,6 +8,7 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
+import org.muster.core.plan.ListScan;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
@@ -16,6 +17,7 @@ import org.muster.core.plan.Scan;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
 import org.muster.core.plan.WindowCall;
@@ -143,6 +145,7 @@ final class PlanBounds {
             yield shared.get(relation.getShared());
           }
           case VALUES -> values(relation.getValues());
+          case LIST -> list(relation.getList());
           case FILTER -> {
             RowBound input = bound(relation.getFilter().getInput());
             expressions.examine(expressions.weigh(relation.getFilter().getCondition(), input));
@@ -202,6 +205,26 @@ final class PlanBounds {
       columns.add(column.fromOneOf(values.getRowsCount()));
     }
     return new RowBound(Math.max(1, values.getRowsCount()), columns);
+  }
+
+  /**
+   * As for constants. The plan does not show a list's numbers, so each is taken to be as large as
+   * its type allows. The engine holds the list to its declared types and number of rows.
+   */
+  private static RowBound list(ListScan scan) {
+    int rows = Math.max(1, scan.getList().getRows());
+    List<Weight> columns = new ArrayList<>();
+    for (int position : scan.getColumnsList()) {
+      Type type = scan.getList().getTypes(position);
+      Weight value =
+          switch (type.getKind()) {
+            case INTEGER, BIGINT, HUGEINT ->
+                Weight.ofWholeNumber(Math.pow(2, Weight.capacity(type)));
+            default -> Weight.CONSTANT;
+          };
+      columns.add(value.fromOneOf(rows));
+    }
+    return new RowBound(rows, columns);
   }
 
   private RowBound aggregate(Aggregate aggregate) throws Declined {

@@ -67,6 +67,9 @@ final class PlanTracer {
           case SCAN -> scan(relation.getScan());
           case SHARED -> shared(relation.getShared());
           case VALUES -> values(relation.getValues());
+          case LIST ->
+              new ArrayList<>(
+                  Collections.nCopies(relation.getList().getColumnsCount(), Lineage.CONSTANT));
           case FILTER -> {
             List<Lineage> input = trace(relation.getFilter().getInput());
             require(relation.getFilter().getCondition(), input);

@@ -141,6 +141,7 @@ final class WidespreadKeys {
         require(relation.getShared() >= 0 && relation.getShared() < shared.size());
         yield shared.get(relation.getShared());
       }
+      case LIST -> widespread(relation.getList().getColumnsCount());
       case VALUES -> widespread(relation.getValues().getTypesCount());
       case FILTER ->
           filter(follow(relation.getFilter().getInput()), relation.getFilter().getCondition());

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.peer.postgres.PreparedStatements.Prepared;
 import org.muster.peer.postgres.statement.Interpreter;
 import org.muster.peer.postgres.statement.ParameterLiterals;
+import org.muster.peer.postgres.statement.Parameters;
 import org.muster.peer.postgres.statement.Result;
 import org.muster.peer.postgres.statement.SqlText;
 import org.muster.peer.postgres.wire.Formats;
@@ -20,6 +21,7 @@ import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
+import org.muster.sql.lists.AttachedList;
 
 /** Speaks PostgreSQL's simple and extended query protocols with a client that has logged in. */
 final class QueryProtocol {
@@ -80,7 +82,7 @@ final class QueryProtocol {
       output.signal(Signal.EMPTY_QUERY);
     }
     for (SqlText statement : parts) {
-      Portal portal = new Portal(statement, Formats.TEXT);
+      Portal portal = new Portal(statement, List.of(), Formats.TEXT);
       try {
         if (!portal.result().fields().isEmpty()) {
           output.fields(portal.result().fields(), Formats.TEXT);
@@ -119,17 +121,18 @@ final class QueryProtocol {
           State.PROTOCOL_VIOLATION,
           "The statement has " + prepared.types().size() + " parameters.");
     }
-    List<String> literals = new ArrayList<>();
-    for (int type : prepared.types()) {
-      literals.add(ParameterLiterals.of(type, message.value(), formats.isBinary(literals.size())));
+    Parameters parameters = new Parameters(prepared.types());
+    for (int index = 0; index < prepared.types().size(); index++) {
+      parameters.add(message.value(), formats.isBinary(index));
     }
     portals.remove(name);
     if (portals.size() >= MOST_PORTALS) {
       throw new SqlError(State.OVER_LIMIT, "This connection has too many open portals.");
     }
-    SqlText statement = new SqlText(prepared.sql());
+    SqlText statement = parameters.attachLongArrays(new SqlText(prepared.sql()));
+    List<String> literals = parameters.literals();
     checkLength(statement.boundLength(literals));
-    portals.put(name, new Portal(statement.bind(literals), message.formats()));
+    portals.put(name, new Portal(statement.bind(literals), parameters.lists(), message.formats()));
     output.signal(Signal.BOUND);
   }
 
@@ -189,18 +192,20 @@ final class QueryProtocol {
   /** A statement with its parameters, which is run once and read in as many steps as wanted. */
   private final class Portal {
     private final SqlText statement;
+    private final List<AttachedList> lists;
     private final Formats formats;
     private @Nullable Result result;
     private int sent;
 
-    Portal(SqlText statement, Formats formats) {
+    Portal(SqlText statement, List<AttachedList> lists, Formats formats) {
+      this.lists = lists;
       this.statement = statement;
       this.formats = formats;
     }
 
     Result result() throws IOException, SqlError {
       if (result == null) {
-        result = interpreter.run(statement);
+        result = interpreter.run(statement, lists);
         statements.removeIf(statement::deallocates);
         if (result.notice().isPresent()) {
           output.notice(result.notice().get());

@@ -20,6 +20,8 @@ import org.muster.engine.SiteProfile;
 import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.access.TokenFile;
+import org.muster.peer.api.LargeRequests;
+import org.muster.peer.api.ListCalls;
 import org.muster.peer.api.Pages;
 import org.muster.peer.api.PseudonymCalls;
 import org.muster.peer.api.QueryCalls;
@@ -31,6 +33,8 @@ import org.muster.peer.api.TableCalls;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.context.ContextCalls;
+import org.muster.peer.context.NetworkDatabases;
 import org.muster.peer.health.HealthCalls;
 import org.muster.peer.health.HealthMonitor;
 import org.muster.peer.health.SizeLimits;
@@ -83,6 +87,7 @@ final class Peer implements Closeable {
     this.hooks = hooks;
     this.loop = resources.loops.newLoop();
     try {
+      NetworkDatabases networks = NetworkDatabases.open(configuration.contextDatabases());
       SiteIdentity identity = SiteIdentity.read(configuration, resources);
       SiteProfile profile =
           new SiteProfile(
@@ -105,7 +110,8 @@ final class Peer implements Closeable {
               resources,
               statistics,
               () -> ledger.disclosureLeft(configuration.site()),
-              ledger.policy().limits(Resource.DISCLOSED_ROWS));
+              ledger.policy().limits(Resource.DISCLOSED_ROWS),
+              networks);
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       HealthMonitor monitor =
@@ -125,7 +131,10 @@ final class Peer implements Closeable {
       Routes routes = new Routes(callers);
       PseudonymCalls.addTo(routes, identity.pseudonyms());
       Questions logged = metrics.measure(questions, configuration.site());
-      QueryCalls.addTo(routes, logged);
+      LargeRequests large = new LargeRequests(resources.listThreads);
+      QueryCalls.addTo(routes, logged, large);
+      ListCalls.addTo(routes, large);
+      ContextCalls.addTo(routes, networks, large);
       serveHttp(routes, stack, transport, monitor);
       serveSql(callers, logged);
     } catch (IOException failure) {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.client.display.DeclineText;
+import org.muster.core.plan.ListReference;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -30,6 +32,7 @@ import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
 import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
@@ -42,6 +45,8 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.lists.Attachments;
+import org.muster.sql.lists.NetworkDirectory;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 
@@ -71,6 +76,7 @@ final class PeerQuestions implements Questions {
   private final Supplier<SiteStatistics> statistics;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
+  private final NetworkDirectory networks;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean leaving;
 
@@ -88,7 +94,9 @@ final class PeerQuestions implements Questions {
       SharedResources resources,
       Supplier<SiteStatistics> statistics,
       DoubleSupplier disclosureLeft,
-      boolean announcesRows) {
+      boolean announcesRows,
+      NetworkDirectory networks) {
+    this.networks = networks;
     this.disclosureLeft = disclosureLeft;
     this.statistics = statistics;
     this.announcesRows = announcesRows;
@@ -119,6 +127,16 @@ final class PeerQuestions implements Questions {
     return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), resources.answerThreads);
   }
 
+  /** Those of the plan's lists that this peer still has. */
+  CompletableFuture<List<ByteString>> keptLists(Plan plan) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            plan.getListsList().stream()
+                .flatMap(list -> stack.lists().find(list).stream())
+                .toList(),
+        loop::execute);
+  }
+
   /** Takes no more questions. Completes when those that were taken have ended. */
   CompletableFuture<?> finish() {
     leaving = true;
@@ -141,6 +159,7 @@ final class PeerQuestions implements Questions {
   /** One question, from its arrival to its verdict, through all of its passes. */
   private final class Inquiry {
     private final Question question;
+    private final Attachments attachments;
     private final @Nullable Consumer<Progress> watcher;
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
@@ -150,10 +169,12 @@ final class PeerQuestions implements Questions {
     private Cancellable timer = Cancellable.NOTHING;
     private Cancellable planning = Cancellable.NOTHING;
     private Cancellable query = Cancellable.NOTHING;
+    private final Scope leases = new Scope();
     private int corrections;
 
     Inquiry(Question question, @Nullable Consumer<Progress> watcher) {
       this.question = question;
+      this.attachments = new Attachments(question.lists(), networks);
       this.watcher = watcher;
       long allowed = question.terms().getDeadlineMillis();
       // If this process has just been paused, the request may have waited unread for that long.
@@ -204,7 +225,8 @@ final class PeerQuestions implements Questions {
     private void startPlanning() {
       PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble());
       plan(
-          estimator -> resources.planner.firstPass(question.sql(), asOf(), estimator, passes),
+          estimator ->
+              resources.planner.firstPass(question.sql(), attachments, asOf(), estimator, passes),
           Outcome.getDefaultInstance());
     }
 
@@ -274,6 +296,10 @@ final class PeerQuestions implements Questions {
       if (verdict.isDone()) {
         return;
       }
+      if (!supplyLists(pass.plan())) {
+        overloaded("Too many long lists are in use at this peer. Ask again soon, or ask another.");
+        return;
+      }
       isPut = true;
       Terms terms =
           PassRules.termsFor(pass, question.terms()).toBuilder()
@@ -295,6 +321,20 @@ final class PeerQuestions implements Questions {
       if (watcher != null) {
         watch(asking, watcher);
       }
+    }
+
+    /**
+     * Offers the plan's lists to other peers until the question ends. Says whether there was room.
+     */
+    private boolean supplyLists(Plan plan) {
+      for (ListReference list : plan.getListsList()) {
+        Optional<Cancellable> lease = stack.lists().supply(list, attachments.contentOf(list));
+        if (lease.isEmpty()) {
+          return false;
+        }
+        leases.add(lease.get());
+      }
+      return true;
     }
 
     /**
@@ -361,6 +401,7 @@ final class PeerQuestions implements Questions {
       timer.cancel();
       planning.cancel();
       query.cancel();
+      leases.cancel();
     }
   }
 }

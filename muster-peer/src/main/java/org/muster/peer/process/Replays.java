@@ -32,7 +32,6 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.packing.Batches;
 import org.muster.peer.api.Caller.Right;
-import org.muster.peer.api.Questions;
 import org.muster.peer.api.Replies;
 import org.muster.peer.api.Routes;
 import org.muster.peer.audit.AuditFiles;
@@ -49,7 +48,7 @@ import org.muster.sql.InvalidQueryException;
 record Replays(
     String site,
     Path stateDir,
-    Questions questions,
+    PeerQuestions questions,
     LocalEngine engine,
     SharedResources resources) {
   private static final Duration CLOCK_SLACK = Duration.ofHours(1);
@@ -77,7 +76,8 @@ record Replays(
       SignedAnswer answer = SignedAnswer.parse(text.get());
       for (CoveredSite snapshot : answer.manifest().getCoveredList()) {
         if (snapshot.getSite().equals(site)) {
-          return replay(planOf(answer.subject(), snapshot), snapshot);
+          Plan plan = planOf(answer.subject(), snapshot);
+          return questions.keptLists(plan).thenCompose(lists -> replay(plan, lists, snapshot));
         }
       }
       return refuse(409, "not_covered", "This answer does not cover " + site + ".");
@@ -86,7 +86,10 @@ record Replays(
     }
   }
 
-  /** A plan that followed a hint is in the audit log. Any other is made again from its SQL. */
+  /**
+   * A plan that followed a hint, or read a list, is in the audit log. Any other is made again from
+   * its SQL.
+   */
   private Plan planOf(Subject subject, CoveredSite snapshot) throws IOException {
     // The answer does not say when it was asked, but that was after its records were logged.
     long after =
@@ -106,14 +109,29 @@ record Replays(
                 hinted.add(entry.release().hintedPlan());
               }
             });
+    if (hinted.isEmpty() && !subject.lists().isEmpty()) {
+      throw new IOException(
+          "That question read a list, and its plan is no longer in the audit log.");
+    }
     return hinted.isEmpty()
         ? resources.planner.plan(subject.sql(), Instant.ofEpochMilli(subject.asOfMillis()))
         : Plan.parseFrom(hinted.getFirst());
   }
 
-  private CompletableFuture<JsonNode> replay(Plan plan, CoveredSite snapshot) {
+  private CompletableFuture<JsonNode> replay(
+      Plan plan, List<ByteString> lists, CoveredSite snapshot) {
+    if (lists.size() < plan.getListsCount()) {
+      return refuse(
+          410,
+          "list_gone",
+          "This peer no longer has that question's lists. Ask any question that reads the same lists, and replay this one again.");
+    }
     Query query =
-        Query.newBuilder().setPlan(plan).setIssuedAtMillis(System.currentTimeMillis()).build();
+        Query.newBuilder()
+            .setPlan(plan)
+            .addAllListContents(lists)
+            .setIssuedAtMillis(System.currentTimeMillis())
+            .build();
     CompletableFuture<Computed<Contribution.Rows>> computed = new CompletableFuture<>();
     engine.replay(query, snapshot, computed::complete);
     return computed.thenComposeAsync(

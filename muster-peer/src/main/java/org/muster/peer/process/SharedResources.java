@@ -60,6 +60,9 @@ final class SharedResources implements Closeable {
   /** Plans the questions that are asked at this process. */
   final Lanes planningThreads;
 
+  /** Reads the lists in large requests. Throws when too much is waiting. */
+  final Executor listThreads;
+
   /** Prepares replays for operators. Throws when too much is waiting, as the next two do. */
   final Executor replayThreads;
 
@@ -94,6 +97,7 @@ final class SharedResources implements Closeable {
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     pauseDetector = new PauseDetector(httpThreads);
     planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
+    listThreads = pool("list", 2);
     replayThreads = pool("replay", 1);
     answerThreads = pool("answer", 2);
     ingestThreads = pool("ingest", Math.min(peers, 8));

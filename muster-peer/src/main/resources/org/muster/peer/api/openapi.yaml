@@ -311,6 +311,68 @@ paths:
                 properties:
                   error: {required: [members, reached, missing]}
         default: {$ref: "#/components/responses/Error"}
+  /v1/lists:
+    post:
+      summary: Read a file of indicators, plain or CSV, as a table for a question. Nothing is stored.
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            schema: {type: string}
+      responses:
+        "200":
+          description: The table, and what was left out of it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [columns, rows, skipped, notes]
+                properties:
+                  columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+                  rows: {type: array, maxItems: 100000, items: {type: array}}
+                  skipped: {type: integer, description: The records that had no address.}
+                  notes: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/context:
+    post:
+      summary: Give the owner and country of addresses or networks, from this peer's MMDB files.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [addresses]
+              properties:
+                addresses: {type: array, maxItems: 100000, items: {type: string}}
+      responses:
+        "200":
+          description: One entry for each address, in order. It is no part of any answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [databases, context]
+                properties:
+                  databases:
+                    type: array
+                    items:
+                      type: object
+                      required: [type, built_at]
+                      properties:
+                        type: {type: string}
+                        built_at: {type: string, format: date-time}
+                  context:
+                    type: array
+                    items:
+                      type: object
+                      required: [address, asn, owner, country]
+                      properties:
+                        address: {type: string}
+                        asn: {type: [integer, "null"]}
+                        owner: {type: [string, "null"]}
+                        country: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
   /v1/queries/{handle}:
     delete:
       summary: Cancel a streamed query across the pact.
@@ -418,6 +480,15 @@ components:
         as_of: {type: string, format: date-time, description: What now() means.}
         require_sites: {type: array, items: {type: string}, description: Refuse unless these are covered.}
         max_lag_ms: {type: integer, minimum: 0, description: A site whose newest record is older is missing as stale.}
+        tables:
+          type: object
+          description: The analyst's own lists by name, with up to 100,000 rows in all. Every member can see them.
+          additionalProperties:
+            type: object
+            required: [columns, rows]
+            properties:
+              columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+              rows: {type: array, items: {type: array}}
     Answer:
       type: object
       required: [id, sql, as_of, columns, rows, manifest]
@@ -427,6 +498,16 @@ components:
         as_of: {type: string, format: date-time}
         query: {type: string, description: Names the question in the sites' audit logs.}
         asked_by: {type: string}
+        lists:
+          type: array
+          description: The lists that the question read, if any.
+          items:
+            type: object
+            required: [name, rows, sha256]
+            properties:
+              name: {type: string}
+              rows: {type: integer}
+              sha256: {type: string}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         rows: {type: array, maxItems: 100000, items: {type: array}}
         warnings:

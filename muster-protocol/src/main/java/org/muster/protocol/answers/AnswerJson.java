@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.CoveredSite;
@@ -32,6 +34,7 @@ final class AnswerJson {
       json.writeStringField("as_of", Timestamps.format(query.getAsOfMillis()));
       json.writeStringField("query", HexFormat.of().toHexDigits(query.getKey()));
       json.writeStringField("asked_by", query.getAskingSite());
+      writeLists(Subject.of(query).lists(), json);
       json.writeArrayFieldStart("columns");
       for (Column column : query.getPlan().getColumnsList()) {
         json.writeStartObject();
@@ -57,6 +60,22 @@ final class AnswerJson {
       throw new UncheckedIOException(impossible);
     }
     return output.toByteString();
+  }
+
+  private static void writeLists(List<Subject.UsedList> lists, JsonGenerator json)
+      throws IOException {
+    if (lists.isEmpty()) {
+      return;
+    }
+    json.writeArrayFieldStart("lists");
+    for (Subject.UsedList list : lists) {
+      json.writeStartObject();
+      json.writeStringField("name", list.name());
+      json.writeNumberField("rows", list.rows());
+      json.writeStringField("sha256", list.sha256());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 
   private static void write(Manifest manifest, JsonGenerator json) throws IOException {

@@ -18,6 +18,8 @@ import org.muster.protocol.dataflow.contributor.Contributor;
 import org.muster.protocol.dataflow.engine.AnswerCheck;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.lists.ListAwaitingEngine;
+import org.muster.protocol.dataflow.lists.ListStore;
 import org.muster.protocol.dataflow.reducer.Reducer;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters;
@@ -63,12 +65,14 @@ public final class Dataflow {
     Stragglers stragglers = new Stragglers(overlay);
     Dht dht = new Dht(overlay, new Dht.Reputation(stragglers::isMute, admission::isBehindOthers));
 
+    ListStore lists = new ListStore(overlay, dht);
     this.context =
         new Context(
             overlay,
             dht,
-            engine,
+            new ListAwaitingEngine(overlay.loop(), engine, lists),
             new Transfers(dht, engine, limits),
+            lists,
             new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),
             new Attestations(overlay, overlay.notary()),
             new Appointments(overlay),
@@ -103,6 +107,10 @@ public final class Dataflow {
     context.attestations().keepReceiptsWith(log);
   }
 
+  public ListStore lists() {
+    return context.lists();
+  }
+
   /** The outcome of a question that is not worth planning, since the pact is flooded. */
   public Optional<Outcome> turnAway(long remainingMillis) {
     if (context.admission().hasRoom(remainingMillis)) {
@@ -133,6 +141,8 @@ public final class Dataflow {
     counters.put("chunks_held", (long) context.transfers().held());
     counters.put("spilled_bytes", context.transfers().spilledBytes());
     counters.put("contributions_held", (long) contributor.size());
+    counters.put("lists_fetched", context.lists().fetched());
+    counters.put("list_bytes", context.lists().keptBytes());
     return counters;
   }
 }

@@ -54,7 +54,8 @@ public record SignedAnswer(
               HexFormat.fromHexDigitsToLong(fields.required("query").asText()),
               fields.required("asked_by").asText(),
               Timestamps.parse(fields.required("as_of").asText()),
-              fields.required("sql").asText());
+              fields.required("sql").asText(),
+              lists(fields.path("lists")));
       return new SignedAnswer(
           fields.required("id").asText(),
           subject,
@@ -80,6 +81,17 @@ public record SignedAnswer(
     return Stream.concat(
             manifest.getCoveredList().stream().map(CoveredSite::getSite),
             manifest.getMissingList().stream().map(MissingSite::getSite))
+        .toList();
+  }
+
+  private static List<Subject.UsedList> lists(JsonNode json) {
+    return json.valueStream()
+        .map(
+            list ->
+                new Subject.UsedList(
+                    list.required("name").asText(),
+                    list.required("rows").asInt(),
+                    list.required("sha256").asText()))
         .toList();
   }
 

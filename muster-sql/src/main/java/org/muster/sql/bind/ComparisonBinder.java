@@ -75,7 +75,10 @@ record ComparisonBinder(TermBinder binder) {
         && results.getFirst().is("function_name", "unnest")
         && results.getFirst().has("children")
         && query.child("from_table").is("type", "EMPTY")) {
-      List<Term> candidates = binder.array(results.getFirst().children("children").getFirst());
+      List<Term> candidates =
+          binder.array(
+              results.getFirst().children("children").getFirst(),
+              List.of(Constant.nullOf(SqlType.UNKNOWN)));
       if (isLongListOfNetworks(syntax, sought, candidates)) {
         List<Term> networks =
             candidates.stream()

@@ -50,13 +50,17 @@ final class ConstantTables {
     }
     String name = from.has("alias") ? from.text("alias") : function;
     if (function.equals("unnest") && arguments.size() == 1) {
-      return column(TermBinder.simple(scope).array(arguments.getFirst()), SqlType.INTEGER, name);
+      return column(
+          TermBinder.simple(scope).array(arguments.getFirst(), List.of()), SqlType.INTEGER, name);
     }
     if (function.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
       return series(arguments, scope, name);
     }
-    throw new Rejection(
-        "the only table functions are generate_series(from, to, step) and unnest(ARRAY[...])");
+    return ListTables.networks(function, arguments, scope)
+        .orElseThrow(
+            () ->
+                new Rejection(
+                    "the only table functions are generate_series(from, to, step), unnest(ARRAY[...]), as_networks(...) and country_networks(...)"));
   }
 
   private static QueryTree column(List<Term> values, SqlType typeIfEmpty, String name) {

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.sql.lists.AttachedList;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Constant;
@@ -89,7 +91,12 @@ final class FromBinder {
     if (from.has("schema_name") && !from.is("schema_name", "public")) {
       throw new Rejection("there is no schema \"" + from.text("schema_name") + "\"");
     }
+    Optional<AttachedList> list = scope.statement().attachments().find(name);
+    if (list.isPresent()) {
+      return BoundQuery.unordered(ListTables.scan(list.get()));
+    }
     List<String> known = new ArrayList<>(scope.definitions().keySet());
+    known.addAll(scope.statement().attachments().names());
     Schema.TABLES.forEach(table -> known.add(Schema.name(table)));
     Table table = Schema.find(name).orElseThrow(() -> Spelling.unknown("table", name, known));
     Map<Variable, Integer> columns = new LinkedHashMap<>();

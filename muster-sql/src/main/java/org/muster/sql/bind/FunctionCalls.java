@@ -89,6 +89,11 @@ final class FunctionCalls {
 
   static Rejection unknown(String name) {
     return switch (name) {
+      case "asn", "as_name", "country", "geoip" ->
+          new Rejection(
+              "sites have different databases, so there is no "
+                  + name
+                  + "(); join with as_networks(...) or country_networks(...), or use muster query --context");
       case "json_agg" -> new Rejection("there is no JSON in answers; use array_agg");
       case "random", "clock_timestamp" ->
           new Rejection(name + "() is not supported: an answer must be repeatable");

@@ -1,10 +1,9 @@
 package org.muster.sql.bind;
 
-import com.google.common.base.Splitter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
-import org.muster.sql.syntax.Rejection;
+import org.muster.sql.syntax.ArraySyntax;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.SqlType;
@@ -47,17 +46,8 @@ final class LiteralBinder {
 
   /** The elements of '{a,b}'. */
   static List<Term> array(Constant literal) {
-    String text = literal.isNull() ? "" : literal.asText().strip();
-    if (!text.matches("\\{[^{}\"\\\\]*}")) {
-      throw new Rejection("write the array as ARRAY['a', 'b']");
-    }
-    return Splitter.on(',')
-        .trimResults()
-        .omitEmptyStrings()
-        .splitToStream(text.substring(1, text.length() - 1))
-        .<Term>map(
-            element ->
-                new Constant(SqlType.UNKNOWN, element.equalsIgnoreCase("null") ? null : element))
+    return ArraySyntax.elementsOf(literal.asText()).stream()
+        .<Term>map(element -> new Constant(SqlType.UNKNOWN, element.orElse(null)))
         .toList();
   }
 

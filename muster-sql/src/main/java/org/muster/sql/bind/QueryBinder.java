@@ -3,6 +3,7 @@ package org.muster.sql.bind;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.muster.sql.lists.Attachments;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Nodes;
 import org.muster.sql.tree.QueryTree;
@@ -14,8 +15,8 @@ import org.muster.sql.typing.IntervalParts;
 public final class QueryBinder {
   private QueryBinder() {}
 
-  public static QueryTree bind(Syntax statement, Instant asOf) {
-    NameScope scope = NameScope.of(new StatementContext(statement, asOf));
+  public static QueryTree bind(Syntax statement, Instant asOf, Attachments attachments) {
+    NameScope scope = NameScope.of(new StatementContext(statement, asOf, attachments));
     if (statement.child("from_table").is("type", "SHOW_REF")) {
       return Listings.show(statement.child("from_table"), scope);
     }

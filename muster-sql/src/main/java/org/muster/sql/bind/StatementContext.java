@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
+import org.muster.sql.lists.Attachments;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Constant;
@@ -19,17 +20,23 @@ final class StatementContext {
 
   private final Set<Variable> stored = new HashSet<>();
   private final Constant now;
+  private final Attachments attachments;
   private final Set<String> countedNames = new HashSet<>();
   private final Multiset<String> tableUses = HashMultiset.create();
   private int queryBlocks;
 
-  StatementContext(Syntax statement, Instant asOf) {
+  StatementContext(Syntax statement, Instant asOf, Attachments attachments) {
+    this.attachments = attachments;
     statement.findAll("table_name").forEach(table -> tableUses.add(table.text("table_name")));
     statement.findAll("function_name").stream()
         .filter(call -> call.is("function_name", "count"))
         .flatMap(call -> call.children("children").stream())
         .forEach(argument -> countedNames.addAll(argument.texts("column_names")));
     now = new Constant(SqlType.TIMESTAMP, Math.multiplyExact(asOf.toEpochMilli(), 1000));
+  }
+
+  Attachments attachments() {
+    return attachments;
   }
 
   Constant now() {

@@ -123,18 +123,23 @@ final class TermBinder {
     }
   }
 
-  /** The elements of ARRAY[...] or '{...}', which can be searched or listed but are not a value. */
-  List<Term> array(Syntax syntax) {
+  /**
+   * The elements of ARRAY[...] or '{...}', which can be searched or listed but are not a value.
+   *
+   * @param ifNull the elements that have the same effect as an array that is NULL
+   */
+  List<Term> array(Syntax syntax, List<Term> ifNull) {
     if (syntax.is("type", "ARRAY_CONSTRUCTOR")) {
       return bindAll(syntax.children("children"));
     }
     if (syntax.is("class", "CAST") && CastBinder.isToArray(syntax)) {
       CastBinder.TypeName type = CastBinder.TypeName.of(syntax);
-      return array(syntax.child("child")).stream()
+      return array(syntax.child("child"), ifNull).stream()
           .map(element -> CastBinder.cast(element, type))
           .toList();
     }
-    return LiteralBinder.array(constant(syntax, scope, SqlType.TEXT));
+    Constant literal = constant(syntax, scope, SqlType.TEXT);
+    return literal.isNull() ? ifNull : LiteralBinder.array(literal);
   }
 
   /**

@@ -16,6 +16,7 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Filter;
 import org.muster.core.plan.Join;
+import org.muster.core.plan.ListScan;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
@@ -111,6 +112,7 @@ final class SampleRelations {
       case RECEIVE -> received.apply(relation.getReceive());
       case SHARED -> shared.get(relation.getShared());
       case VALUES -> values(relation.getValues());
+      case LIST -> list(relation.getList());
       case FILTER -> filter(relation.getFilter());
       case PROJECT -> {
         SampledRows input = estimate(relation.getProject().getInput());
@@ -191,6 +193,19 @@ final class SampleRelations {
     }
     return SampledRows.evenly(
         columns, size, values.getRowsCount(), new Origin(values.getRowsCount(), 1, 1));
+  }
+
+  /** The plan does not hold a list's values, so they are taken to be all different. */
+  private static SampledRows list(ListScan scan) {
+    int rows = scan.getList().getRows();
+    int size = Math.clamp(rows, 1, TableSample.ROWS);
+    List<SampledColumn> columns = new ArrayList<>();
+    for (int position : scan.getColumnsList()) {
+      long[] codes = new long[size];
+      Arrays.setAll(codes, row -> ValueCodes.combine(position, row));
+      columns.add(new SampledColumn(codes, Meaning.OPAQUE, 0, Math.max(1, rows)));
+    }
+    return SampledRows.evenly(columns, size, rows, new Origin(rows, 1, 1));
   }
 
   private SampledRows filter(Filter filter) {

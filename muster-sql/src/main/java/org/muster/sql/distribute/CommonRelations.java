@@ -53,9 +53,11 @@ final class CommonRelations {
   /** Keeping a copy of rows that are already at hand would gain nothing. */
   private static boolean isWorthSharing(Relation relation) {
     return switch (relation.getKindCase()) {
-      case SCAN, RECEIVE, SHARED, KIND_NOT_SET -> false;
+      case SCAN, LIST, RECEIVE, SHARED, KIND_NOT_SET -> false;
       case PROJECT -> isWorthSharing(relation.getProject().getInput());
-      case VALUES, FILTER, AGGREGATE, JOIN, SORT, UNION, WINDOW -> true;
+      // An engine keeps what it has made of a list, for later queries too.
+      case FILTER, AGGREGATE -> !RelationTrees.isOverOneList(relation);
+      case VALUES, JOIN, SORT, UNION, WINDOW -> true;
     };
   }
 }

@@ -2,7 +2,10 @@ package org.muster.sql.distribute;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
@@ -23,9 +26,23 @@ public final class Distributor {
     Node placed = unionOf(Placer.placeResults(roots));
     Node atSites = SharedScans.shareAtSites(SiteConstant.apply(SharedScans.shareExchanges(placed)));
     List<Node> trees = BandJoins.bucket(UnequalPairs.subtract(atSites)).inputs();
-    return Stages.of(
-        query.withRoot(trees.getFirst()),
-        counterexamples.isEmpty() ? null : unionOf(trees.subList(1, trees.size())));
+    Plan plan =
+        Stages.of(
+            query.withRoot(trees.getFirst()),
+            counterexamples.isEmpty() ? null : unionOf(trees.subList(1, trees.size())));
+    return plan.toBuilder()
+        .addAllLists(
+            listsIn(unionOf(roots))
+                .distinct()
+                .sorted(Comparator.comparing(ListReference::getName))
+                .toList())
+        .build();
+  }
+
+  private static Stream<ListReference> listsIn(Node node) {
+    return node instanceof Node.ListScan scan
+        ? Stream.of(scan.list())
+        : node.inputs().stream().flatMap(Distributor::listsIn);
   }
 
   private static Node unionOf(List<Node> trees) {

@@ -3,8 +3,6 @@ package org.muster.sql.distribute;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
-import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +10,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
-import org.muster.core.plan.Literal;
-import org.muster.core.plan.Network;
 import org.muster.core.plan.Project;
 import org.muster.core.plan.Relation;
-import org.muster.core.schema.IpAddress;
-import org.muster.core.schema.IpNetwork;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Term;
@@ -76,7 +70,7 @@ record LoweredRelation(Relation relation, int width, Map<Term, Integer> position
     Expression.Builder expression = Expression.newBuilder().setType(term.type().toPlan(true));
     switch (term) {
       case Variable _ -> expression.setColumn(position(term));
-      case Constant constant -> expression.setLiteral(literal(constant));
+      case Constant constant -> expression.setLiteral(constant.toPlan());
       case Apply apply ->
           expression.setCall(
               Call.newBuilder()
@@ -88,28 +82,6 @@ record LoweredRelation(Relation relation, int width, Map<Term, Integer> position
 
   List<Expression> expressions(List<? extends Term> terms) {
     return terms.stream().map(this::expression).toList();
-  }
-
-  static Literal literal(Constant constant) {
-    Literal.Builder literal = Literal.newBuilder();
-    switch (constant.value()) {
-      case null -> {}
-      case Boolean value -> literal.setBoolean(value);
-      case Long value -> literal.setInteger(value);
-      case BigDecimal value -> literal.setDigits(value.toPlainString());
-      case Double value -> literal.setFloating(value);
-      case IpAddress value -> literal.setNetwork(network(value, value.width()));
-      case IpNetwork value -> literal.setNetwork(network(value.address(), value.bits()));
-      default -> literal.setText(constant.asText());
-    }
-    return literal.build();
-  }
-
-  private static Network network(IpAddress address, int bits) {
-    return Network.newBuilder()
-        .setAddress(ByteString.copyFrom(address.toBytes()))
-        .setBits(bits)
-        .build();
   }
 
   private LoweredRelation project(List<? extends Term> terms) {

@@ -20,6 +20,7 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Filter;
 import org.muster.core.plan.Join;
+import org.muster.core.plan.ListScan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Scan;
@@ -67,6 +68,7 @@ final class Lowering {
     return switch (node) {
       case Node.Scan scan -> scan(scan);
       case Node.Values values -> values(values);
+      case Node.ListScan scan -> list(scan);
       case Node.Received _ -> requireNonNull(received);
       case Node.Exchange exchange ->
           receive(stages.add(exchange, OptionalInt.empty()), exchange.outputs());
@@ -101,6 +103,15 @@ final class Lowering {
         Relation.newBuilder().setScan(columns), orPlaceholder(scan.outputs()));
   }
 
+  private static LoweredRelation list(Node.ListScan scan) {
+    ListScan.Builder columns =
+        ListScan.newBuilder()
+            .setList(scan.list())
+            .addAllColumns(scan.columns().isEmpty() ? List.of(0) : scan.columns().values());
+    return LoweredRelation.of(
+        Relation.newBuilder().setList(columns), orPlaceholder(scan.outputs()));
+  }
+
   private static LoweredRelation values(Node.Values values) {
     Values.Builder rows = Values.newBuilder();
     List<Variable> columns = orPlaceholder(values.outputs());
@@ -109,7 +120,7 @@ final class Lowering {
       rows.addRowsBuilder()
           .addAllValues(
               (row.isEmpty() ? List.of(Constant.TRUE) : row)
-                  .stream().map(LoweredRelation::literal).toList());
+                  .stream().map(Constant::toPlan).toList());
     }
     return LoweredRelation.of(Relation.newBuilder().setValues(rows), columns);
   }
@@ -252,9 +263,7 @@ final class Lowering {
 
   private static WindowCall.Bound bound(WindowFunction.Bound bound) {
     WindowCall.Bound.Builder message = WindowCall.Bound.newBuilder().setKind(bound.kind());
-    return (bound.distance() == null
-            ? message
-            : message.setDistance(LoweredRelation.literal(bound.distance())))
+    return (bound.distance() == null ? message : message.setDistance(bound.distance().toPlan()))
         .build();
   }
 }

@@ -72,7 +72,7 @@ final class Placer {
       case Node.Sort sort -> placeSort(sort);
       case Node.Window window -> placeWindow(window, Constant.TRUE);
       case Node.Union union -> placeUnion(union);
-      case Node.Scan _, Node.Values _, Node.Exchange _, Node.Received _ ->
+      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Exchange _, Node.Received _ ->
           throw new IllegalStateException("a leaf has its place already");
     };
   }

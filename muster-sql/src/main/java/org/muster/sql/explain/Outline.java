@@ -56,6 +56,16 @@ record Outline(List<DescribedColumn> columns, List<String> lines) {
                   .mapToObj(i -> DescribedColumn.from("listed" + i, List.of()))
                   .toList(),
               inputs);
+      case LIST ->
+          over(
+              "List %s of %d"
+                  .formatted(
+                      relation.getList().getList().getName(),
+                      relation.getList().getList().getRows()),
+              relation.getList().getColumnsList().stream()
+                  .map(i -> DescribedColumn.from("listed" + (i + 1), List.of()))
+                  .toList(),
+              inputs);
       case FILTER ->
           over(
               "Filter " + DescribedColumn.of(relation.getFilter().getCondition(), input).text(),

@@ -31,6 +31,9 @@ public final class Optimizer {
    */
   public static QueryTree prepare(QueryTree query) {
     Node node = simplify(query.withRoot(RefineInexactNumerics.refine(query.root()))).root();
+    if (node.contains(Node.ListScan.class::isInstance)) {
+      node = simplify(query.withRoot(upward(node, new SplitAlternativeMatches()))).root();
+    }
     node = once(node, new JoinToTotals());
     node = once(node, new TotalRowsRatherThanGroups());
     return query.withRoot(once(node, new TakeFirstRowsEarly()));

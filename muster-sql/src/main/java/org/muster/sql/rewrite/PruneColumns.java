@@ -53,6 +53,7 @@ final class PruneColumns {
   private static Node trim(Node node, Set<Variable> needed) {
     return switch (node) {
       case Node.Scan scan -> new Node.Scan(scan.table(), keep(scan.columns(), needed));
+      case Node.ListScan scan -> new Node.ListScan(scan.list(), keep(scan.columns(), needed));
       case Node.Values values ->
           new Node.Values(
               keep(values.outputs(), values.outputs(), needed),

@@ -2,8 +2,13 @@ package org.muster.sql.tree;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Network;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
 import org.muster.sql.syntax.Rejection;
 
 /**
@@ -52,6 +57,28 @@ public record Constant(SqlType type, @Nullable Object value) implements Term {
           "a numeric has at most 38 digits, 18 of them after the point; round this one, or cast it to double precision");
     }
     return new Constant(SqlType.QUOTIENT, value.doubleValue());
+  }
+
+  public Literal toPlan() {
+    Literal.Builder literal = Literal.newBuilder();
+    switch (value) {
+      case null -> {}
+      case Boolean each -> literal.setBoolean(each);
+      case Long each -> literal.setInteger(each);
+      case BigDecimal each -> literal.setDigits(each.toPlainString());
+      case Double each -> literal.setFloating(each);
+      case IpAddress each -> literal.setNetwork(network(each, each.width()));
+      case IpNetwork each -> literal.setNetwork(network(each.address(), each.bits()));
+      default -> literal.setText(asText());
+    }
+    return literal.build();
+  }
+
+  private static Network network(IpAddress address, int bits) {
+    return Network.newBuilder()
+        .setAddress(ByteString.copyFrom(address.toBytes()))
+        .setBits(bits)
+        .build();
   }
 
   public boolean isNull() {

@@ -51,7 +51,8 @@ public final class Home {
               .filter(below -> !Collections.disjoint(below, window.partition()));
       case Node.Join join -> ofKnownJoin(join);
       case Node.Union union -> ofUnion(union);
-      case Node.Values _, Node.Sort _, Node.Exchange _, Node.Received _ -> Optional.empty();
+      case Node.Values _, Node.ListScan _, Node.Sort _, Node.Exchange _, Node.Received _ ->
+          Optional.empty();
     };
   }
 

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange.Distribution;
+import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
 
@@ -29,6 +30,14 @@ public sealed interface Node {
 
   record Values(List<Variable> outputs, List<List<Constant>> rows) implements Node {
     public static final Values ONE_ROW = new Values(List.of(), List.of(List.of()));
+  }
+
+  /** Reads an attached list; each column is given with its position in the list. */
+  record ListScan(ListReference list, Map<Variable, Integer> columns) implements Node {
+    @Override
+    public List<Variable> outputs() {
+      return List.copyOf(columns.keySet());
+    }
   }
 
   record Filter(Node input, Term condition) implements Node {

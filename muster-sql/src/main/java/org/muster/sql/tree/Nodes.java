@@ -23,6 +23,7 @@ public final class Nodes {
       case Node.Scan scan -> new Node.Scan(scan.table(), mapKeys(scan.columns(), rename));
       case Node.Values values ->
           new Node.Values(values.outputs().stream().map(rename).toList(), values.rows());
+      case Node.ListScan scan -> new Node.ListScan(scan.list(), mapKeys(scan.columns(), rename));
       case Node.Project project ->
           new Node.Project(project.input(), mapKeys(project.assignments(), rename));
       case Node.Aggregate aggregate ->
@@ -73,7 +74,7 @@ public final class Nodes {
     Interruption.check();
 
     return switch (node) {
-      case Node.Scan _, Node.Values _, Node.Received _ -> List.of();
+      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Received _ -> List.of();
       case Node.Filter filter -> List.of(filter.input());
       case Node.Project project -> List.of(project.input());
       case Node.Aggregate aggregate -> List.of(aggregate.input());
@@ -96,7 +97,7 @@ public final class Nodes {
     }
     Node input = after.getFirst();
     return switch (node) {
-      case Node.Scan _, Node.Values _, Node.Received _ -> node;
+      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Received _ -> node;
       case Node.Filter filter -> new Node.Filter(input, filter.condition());
       case Node.Project project -> new Node.Project(input, project.assignments());
       case Node.Aggregate aggregate ->
@@ -117,7 +118,7 @@ public final class Nodes {
 
   static Node mapTerms(Node node, UnaryOperator<Term> change) {
     return switch (node) {
-      case Node.Scan _, Node.Values _, Node.Received _, Node.Exchange _ -> node;
+      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Received _, Node.Exchange _ -> node;
       case Node.Filter filter -> new Node.Filter(filter.input(), change.apply(filter.condition()));
       case Node.Project project ->
           new Node.Project(project.input(), mapValues(project.assignments(), change));

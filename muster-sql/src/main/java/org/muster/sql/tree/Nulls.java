@@ -25,6 +25,11 @@ public final class Nulls {
                           !Schema.columns(scan.table()).get(position).getType().getNullable(),
                           known,
                           column));
+      case Node.ListScan scan ->
+          scan.columns()
+              .forEach(
+                  (column, position) ->
+                      addIf(!scan.list().getTypes(position).getNullable(), known, column));
       case Node.Values values -> {
         known.addAll(values.outputs());
         for (List<Constant> row : values.rows()) {

@@ -19,6 +19,7 @@ public final class Uniqueness {
           scan.table() == Table.SITES
               && !Collections.disjoint(Home.siteColumns(scan).orElseThrow(), columns);
       case Node.Values values -> values.rows().size() <= 1;
+      case Node.ListScan _ -> false;
       case Node.Filter filter -> holds(filter.input(), columns);
       case Node.Window window -> holds(window.input(), columns);
       case Node.Sort sort -> mostRows(sort) <= 1 || holds(sort.input(), columns);
@@ -46,6 +47,7 @@ public final class Uniqueness {
   public static long mostRows(Node node) {
     return switch (node) {
       case Node.Values values -> values.rows().size();
+      case Node.ListScan scan -> scan.list().getRows();
       case Node.Aggregate aggregate
           when aggregate.keys().isEmpty() && aggregate.step() != Node.Aggregate.Step.PARTIAL ->
           1;

@@ -55,6 +55,11 @@ public final class ContributionBounds {
       case SCAN -> scan(relation.getScan());
       case SHARED -> shared.get(relation.getShared());
       case VALUES -> values(relation.getValues());
+      case LIST ->
+          new RelationBounds(
+              Collections.nCopies(relation.getList().getColumnsCount(), ColumnBounds.ANYTHING),
+              BigInteger.valueOf(relation.getList().getList().getRows()),
+              null);
       case FILTER -> {
         RelationBounds input = of(relation.getFilter().getInput());
         yield input.with(

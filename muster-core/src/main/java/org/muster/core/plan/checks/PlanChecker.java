@@ -10,6 +10,9 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Join;
+import org.muster.core.plan.ListEncoding;
+import org.muster.core.plan.ListReference;
+import org.muster.core.plan.ListScan;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
@@ -44,6 +47,9 @@ public final class PlanChecker {
   /** Over all relations. Joining a shared relation to itself doubles a plan's width each time. */
   private static final int MOST_COLUMNS = 4_000_000;
 
+  private static final int DIGEST_BYTES = 32;
+  private static final int LONGEST_LIST_NAME = 200;
+
   private final Plan plan;
   private final List<List<Kind>> exchanges = new ArrayList<>();
   private int columnsLeft = MOST_COLUMNS;
@@ -67,6 +73,7 @@ public final class PlanChecker {
     unless(
         plan.getExplanationsCount() == 0 || plan.getExplanationsCount() == last + 1,
         "not one explanation for each stage");
+    checkLists();
     for (Exchange exchange : plan.getExchangesList()) {
       unless(exchange.getStage() >= 0 && exchange.getStage() < last, "no such stage");
       unless(exchange.getTypesCount() > 0, "an exchange of nothing");
@@ -91,11 +98,31 @@ public final class PlanChecker {
     }
   }
 
+  private void checkLists() {
+    long bytes = 0;
+    for (ListReference list : plan.getListsList()) {
+      bytes += list.getBytes();
+      unless(
+          list.getDigest().size() == DIGEST_BYTES
+              && list.getBytes() > 0
+              && list.getName().length() <= LONGEST_LIST_NAME,
+          "a malformed list");
+      unless(
+          list.getRows() >= 0
+              && list.getRows() <= ListEncoding.MOST_ROWS
+              && (long) list.getRows() * list.getTypesCount() <= ListEncoding.MOST_VALUES,
+          "too long a list");
+    }
+    unless(
+        plan.getListsCount() <= ListEncoding.MOST_LISTS && bytes <= ListEncoding.MOST_BYTES,
+        "too many lists");
+  }
+
   private Scope scopeOf(Stage stage, int number) {
     for (int read : stage.getReadsList()) {
       unless(exchange(read).getStage() < number, "a stage reads from itself or a later one");
     }
-    Scope scope = new Scope(number == 0, new HashSet<>(stage.getReadsList()));
+    Scope scope = new Scope(number == 0, new HashSet<>(stage.getReadsList()), plan.getListsList());
     stage.getSharedList().forEach(relation -> scope.shared.add(scope.relation(relation)));
     return scope;
   }
@@ -114,7 +141,7 @@ public final class PlanChecker {
         "only an address has a prefix");
     if (exchange.hasMerge()) {
       checkAlike(
-          new Scope(false, Set.of(number)).relation(exchange.getMerge()),
+          new Scope(false, Set.of(number), List.of()).relation(exchange.getMerge()),
           kinds,
           "a merge that does not fit its exchange");
     }
@@ -144,9 +171,11 @@ public final class PlanChecker {
   private final class Scope {
     private final boolean atSite;
     private final Set<Integer> reads;
+    private final List<ListReference> lists;
     private final List<List<Kind>> shared = new ArrayList<>();
 
-    Scope(boolean atSite, Set<Integer> reads) {
+    Scope(boolean atSite, Set<Integer> reads, List<ListReference> lists) {
+      this.lists = lists;
       this.atSite = atSite;
       this.reads = reads;
     }
@@ -166,6 +195,7 @@ public final class PlanChecker {
               yield shared.get(number);
             }
             case VALUES -> values(relation.getValues());
+            case LIST -> list(relation.getList());
             case FILTER -> {
               ExpressionChecker rows = over(relation.getFilter().getInput());
               rows.checkCondition(relation.getFilter().getCondition());
@@ -196,6 +226,16 @@ public final class PlanChecker {
       List<Kind> stored =
           Schema.columns(scan.getTable()).stream().map(each -> each.getType().getKind()).toList();
       return new ExpressionChecker(stored, atSite).columns(scan.getColumnsList());
+    }
+
+    private List<Kind> list(ListScan scan) {
+      unless(lists.contains(scan.getList()), "a list that is not declared, or is in a merge");
+      unless(
+          scan.getColumnsCount() > 0
+              && Set.copyOf(scan.getColumnsList()).size() == scan.getColumnsCount(),
+          "a list's columns must be read once each");
+      return new ExpressionChecker(kindsOf(scan.getList().getTypesList()), atSite)
+          .columns(scan.getColumnsList());
     }
 
     private List<Kind> values(Values values) {

@@ -68,6 +68,7 @@ final class Relations {
       case SORT -> sort(relation.getSort());
       case UNION -> union(relation.getUnion());
       case WINDOW -> window(relation.getWindow());
+      case LIST -> throw invalidPlan("a list that has not become an input");
       case KIND_NOT_SET -> throw invalidPlan("a relation that this peer does not know");
     };
   }

@@ -74,7 +74,7 @@ public final class Constants {
   }
 
   /** Appends a plain literal so many times. */
-  static void append(Literal literal, List<Vector> fields, int count) {
+  public static void append(Literal literal, List<Vector> fields, int count) {
     Vector first = fields.getFirst();
     switch (literal.getValueCase()) {
       case BOOLEAN -> first.repeat(literal.getBoolean() ? 1 : 0, count);

@@ -7,6 +7,7 @@ import org.muster.peer.api.Questions;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.sql.lists.AttachedList;
 import org.muster.sql.syntax.Lexeme;
 
 /** Dispatches each statement of one connection to the pact, the catalogue or the session. */
@@ -25,7 +26,7 @@ public final class Interpreter {
     this.catalogue = new Catalogue(settings, analyst, database);
   }
 
-  public Result run(SqlText given) throws SqlError {
+  public Result run(SqlText given, List<AttachedList> lists) throws SqlError {
     SqlText statement = Catalogue.expandShorthand(given);
     if (SessionCommands.covers(statement)) {
       return session.run(statement);
@@ -40,7 +41,7 @@ public final class Interpreter {
     }
     return Catalogue.covers(statement)
         ? catalogue.query(statement, Optional.empty())
-        : pact.ask(statement);
+        : pact.ask(statement, lists);
   }
 
   /** Returns the columns that running the statement would give, without asking the pact. */

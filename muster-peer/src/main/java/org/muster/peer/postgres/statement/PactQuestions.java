@@ -24,10 +24,19 @@ import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.lists.AttachedList;
+import org.muster.sql.lists.Attachments;
+import org.muster.sql.lists.NetworkDirectory;
+import org.muster.sql.passes.PassPlanner;
 
 /** The statements of one connection that need the pact. They block, and can be cancelled. */
 final class PactQuestions {
+  /** A question's columns do not depend on which networks it selects. */
+  private static final NetworkDirectory NO_NETWORKS =
+      selection -> AttachedList.of(selection.name(), NetworkDirectory.COLUMNS, List.of());
+
   private final Questions questions;
   private final Settings settings;
   private final String analyst;
@@ -71,7 +80,15 @@ final class PactQuestions {
     underWay = planning;
     try {
       return interruption.call(
-          () -> new Planner().plan(sql, Instant.ofEpochMilli(settings.asOfMillis())));
+          () ->
+              new Planner()
+                  .firstPass(
+                      sql,
+                      new Attachments(List.of(), NO_NETWORKS),
+                      Instant.ofEpochMilli(settings.asOfMillis()),
+                      CostEstimator.TYPICAL,
+                      PassPlanner.NEVER)
+                  .plan());
     } catch (CancellationException stopped) {
       throw planning.isCancelled()
           ? new SqlError(State.CANCELLED, "The question was cancelled.")
@@ -82,12 +99,12 @@ final class PactQuestions {
     }
   }
 
-  Result ask(SqlText statement) throws SqlError {
+  Result ask(SqlText statement, List<AttachedList> lists) throws SqlError {
     CoverageColumns coverage = new CoverageColumns(unqualified(statement));
     String sql = coverage.question().toString();
     // After a refusal, an older answer's manifest must not pass for this question's.
     lastAnswerId = null;
-    Question question = new Question(analyst, sql, settings.asOfMillis(), settings.terms());
+    Question question = new Question(analyst, sql, settings.asOfMillis(), settings.terms(), lists);
     Answer answer =
         switch (await(questions.ask(question))) {
           case Verdict.Answered(ByteString json) -> parse(json);

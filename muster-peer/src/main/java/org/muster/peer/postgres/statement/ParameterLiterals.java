@@ -16,15 +16,16 @@ import org.muster.peer.postgres.wire.ValueType;
 public final class ParameterLiterals {
   private ParameterLiterals() {}
 
-  public static String of(int oid, byte @Nullable [] value, boolean binary) throws SqlError {
-    if (value == null) {
-      return nullOf(oid);
-    }
+  static String textOf(int oid, byte[] value, boolean binary) throws SqlError {
     String text = binary ? decode(oid, value) : new String(value, UTF_8);
     if (text.indexOf('\0') >= 0) {
       throw new SqlError(State.INVALID_VALUE, "A parameter holds a zero byte.");
     }
-    return typed(SqlText.quote(text), oid);
+    return text;
+  }
+
+  static String of(int oid, @Nullable String text) {
+    return text == null ? nullOf(oid) : typed(SqlText.quote(text), oid);
   }
 
   public static String nullOf(int oid) {
@@ -42,7 +43,7 @@ public final class ParameterLiterals {
         .orElse(literal);
   }
 
-  private static Optional<String> castTarget(ValueType type) {
+  static Optional<String> castTarget(ValueType type) {
     return switch (type) {
       case TEXT, VARCHAR -> Optional.empty();
       case SMALLINT -> Optional.of("integer");
@@ -50,14 +51,13 @@ public final class ParameterLiterals {
       case TIMESTAMP, INSTANT -> Optional.of("timestamp");
       case BOOLEAN, INTEGER, BIGINT, DOUBLE, NUMERIC, DATE, INTERVAL, INET, CIDR ->
           Optional.of(type.sqlName());
-      // The elements of an array take the type of what they are compared with.
-      default -> Optional.empty();
+      default -> castTarget(type.element().orElseThrow()).map(element -> element + "[]");
     };
   }
 
   private static String decode(int oid, byte[] value) throws SqlError {
     Optional<ValueType> type = oid == 0 ? Optional.of(ValueType.TEXT) : ValueType.withOid(oid);
-    if (type.isEmpty() || type.get().element().isPresent()) {
+    if (type.isEmpty()) {
       throw new SqlError(State.UNSUPPORTED, "Parameters of type " + oid + " are not supported.");
     }
     try {

@@ -11,8 +11,6 @@ public final class ArrayLiterals {
   private static final String NULL = "NULL";
   private static final Pattern NEEDS_NO_QUOTES =
       Pattern.compile("(?i)(?!null\\z)[^\\s{},\"\\\\]++");
-  private static final Pattern ELEMENT =
-      Pattern.compile("(?s)\"((?:[^\"\\\\]++|\\\\.)*+)\"|[^{},]++");
 
   private ArrayLiterals() {}
 
@@ -21,19 +19,6 @@ public final class ArrayLiterals {
     return elements.stream()
         .map(element -> element.map(ArrayLiterals::quoted).orElse(NULL))
         .collect(joining(",", "{", "}"));
-  }
-
-  /** Reads what {@link #write} wrote. */
-  static List<Optional<String>> read(String literal) {
-    return ELEMENT
-        .matcher(literal)
-        .results()
-        .map(
-            element ->
-                element.group(1) == null
-                    ? Optional.of(element.group()).filter(text -> !text.equals(NULL))
-                    : Optional.of(element.group(1).replaceAll("(?s)\\\\(.)", "$1")))
-        .toList();
   }
 
   private static String quoted(String text) {

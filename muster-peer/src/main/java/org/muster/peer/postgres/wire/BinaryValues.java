@@ -17,12 +17,14 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.schema.IpAddress;
+import org.muster.sql.syntax.ArraySyntax;
 
 /** Turns PostgreSQL's text for a value into its binary form, and back. */
 public final class BinaryValues {
@@ -58,7 +60,7 @@ public final class BinaryValues {
               MICROS.between(EPOCH, OffsetDateTime.parse(text.replace(' ', 'T')).toInstant()));
       case INTERVAL -> encodeInterval(text);
       case INET, CIDR -> encodeAddress(text, type == ValueType.CIDR);
-      default -> encodeArray(type.element().orElseThrow(), ArrayLiterals.read(text));
+      default -> encodeArray(type.element().orElseThrow(), ArraySyntax.elementsOf(text));
     };
   }
 
@@ -81,7 +83,7 @@ public final class BinaryValues {
       case TIMESTAMP, INSTANT -> EPOCH.plus(buffer.getLong(), MICROS).toString();
       case INTERVAL -> decodeInterval(buffer);
       case INET, CIDR -> decodeAddress(buffer, type == ValueType.CIDR);
-      default -> throw new IllegalArgumentException("an array");
+      default -> decodeArray(type.element().orElseThrow(), buffer);
     };
   }
 
@@ -101,6 +103,25 @@ public final class BinaryValues {
       value.ifPresent(bytes::write);
     }
     return bytes.toByteArray();
+  }
+
+  private static String decodeArray(ValueType type, ByteBuffer buffer) {
+    int dimensions = buffer.getInt();
+    // The flag that says whether there are NULLs is not needed.
+    buffer.getInt();
+    if (buffer.getInt() != type.oid() || dimensions < 0 || dimensions > 1) {
+      throw new IllegalArgumentException("not an array of one dimension of " + type);
+    }
+    // The number of elements comes with the first one's index, which makes no difference.
+    int count = dimensions == 0 ? 0 : (int) (buffer.getLong() >> Integer.SIZE);
+    List<Optional<String>> elements = new ArrayList<>();
+    while (elements.size() < count) {
+      int length = buffer.getInt();
+      byte[] value = new byte[Math.clamp(length, 0, buffer.remaining() + 1)];
+      buffer.get(value);
+      elements.add(length < 0 ? Optional.empty() : Optional.of(decode(type, value)));
+    }
+    return ArrayLiterals.write(elements);
   }
 
   private static byte[] encodeNumeric(BigDecimal number) {

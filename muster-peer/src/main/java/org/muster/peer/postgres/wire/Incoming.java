@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Incoming {
   private static final int MAX_BYTES = 1 << 20;
 
+  /** A Bind has room for an array of 100,000 IPv6 networks. */
+  private static final int MAX_BIND_BYTES = 5 << 20;
+
   /** The largest message that is accepted before the client has shown a token. */
   private static final int MAX_STRANGERS_BYTES = 10_000;
 
@@ -44,7 +47,8 @@ public final class Incoming {
   }
 
   public static Incoming read(DataInputStream input) throws IOException {
-    return new Incoming((char) input.readUnsignedByte(), input, MAX_BYTES);
+    char type = (char) input.readUnsignedByte();
+    return new Incoming(type, input, type == 'B' ? MAX_BIND_BYTES : MAX_BYTES);
   }
 
   public char type() {

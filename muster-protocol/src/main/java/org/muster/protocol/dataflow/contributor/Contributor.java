@@ -8,6 +8,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.role.Context;
@@ -38,6 +39,7 @@ public final class Contributor {
     final Query query;
     final List<Delivery> waiting = new ArrayList<>();
     final Scope work = new Scope();
+    final Scope leases = new Scope();
     @Nullable Contribution contribution;
     long keptBytes;
 
@@ -108,7 +110,9 @@ public final class Contributor {
       responder.reply(absent(Reason.OVERLOADED));
       return;
     }
+    Cancellable lease = context.lists().hold(query, responder.caller());
     Entry entry = known == null ? start(key, query) : known;
+    entry.leases.add(lease);
     Delivery delivery = new Delivery(context, request, responder);
     responder.onAbandoned(
         () -> {
@@ -162,6 +166,7 @@ public final class Contributor {
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
     entry.waiting.forEach(delivery -> delivery.send(entry.query, contribution));
     entry.waiting.clear();
+    entry.leases.cancel();
     entries.remove(key, entry);
     // Of a large contribution, the engine has left only the first part on the heap.
     long onHeap = Math.min(bytes, Engine.MOST_UNSPILLED_BYTES);
@@ -178,6 +183,7 @@ public final class Contributor {
 
   private void drop(Entry entry) {
     entry.work.cancel();
+    entry.leases.cancel();
     keptBytes -= entry.keptBytes;
   }
 }

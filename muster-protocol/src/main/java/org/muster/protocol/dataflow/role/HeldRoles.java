@@ -66,6 +66,7 @@ public final class HeldRoles {
     String asker = job.query().getAskingSite();
     askers.add(asker);
     job.own(() -> askers.remove(asker));
+    job.own(context.lists().hold(job.query(), root.caller()));
     root.onAbandoned(job::cancel);
     job.reviewSoon();
   }

@@ -99,6 +99,7 @@ final class Root implements Cancellable {
     this.query = query;
     this.done = done;
     this.job = new Job(context, query, this::review, ending -> fail(ending.getFailure()));
+    job.own(context.lists().hold(query, query.getAskingSite()));
     this.timetable = Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
     this.rootContext = new RootContext(job, request, timetable, this::fail);
     this.mayResign = request.getMayResign();

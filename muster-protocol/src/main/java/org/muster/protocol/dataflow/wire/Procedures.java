@@ -29,5 +29,9 @@ public final class Procedures {
       new Procedure<>(
           "progress", ProgressRequest.parser(), Progress.parser(), RenewalPolicy.PATIENT);
 
+  public static final Procedure<ListPartRequest, ListPart> LIST_PART =
+      new Procedure<>(
+          "list-part", ListPartRequest.parser(), ListPart.parser(), RenewalPolicy.NORMAL);
+
   private Procedures() {}
 }

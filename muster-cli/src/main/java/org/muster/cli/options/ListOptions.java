@@ -1,0 +1,38 @@
+package org.muster.cli.options;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.muster.client.display.TextTable;
+import org.muster.client.lists.IndicatorFile;
+import org.muster.client.lists.ListTable;
+import picocli.CommandLine.Option;
+
+/** The analyst's own lists, as files. */
+public final class ListOptions {
+  @Option(
+      names = "--table",
+      paramLabel = "<name>=<file>",
+      description =
+          "A file of indicators, plain or CSV, that the SQL reads as a table. Every member can see it.")
+  private Map<String, Path> files = new LinkedHashMap<>();
+
+  /** Reads one file, and says what it holds and what was left out. */
+  public static ListTable read(String name, Path path, PrintWriter notes) throws IOException {
+    IndicatorFile file = IndicatorFile.read(path);
+    notes.println(name + " has " + file.summary() + ". Every member that is asked can see them.");
+    file.notes().forEach(note -> notes.println("  " + TextTable.harmless(note)));
+    notes.flush();
+    return file.table();
+  }
+
+  public Map<String, ListTable> read(PrintWriter notes) throws IOException {
+    Map<String, ListTable> tables = new LinkedHashMap<>();
+    for (Map.Entry<String, Path> file : files.entrySet()) {
+      tables.put(file.getKey(), read(file.getKey(), file.getValue(), notes));
+    }
+    return tables;
+  }
+}

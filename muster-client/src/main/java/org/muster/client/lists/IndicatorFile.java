@@ -1,0 +1,186 @@
+package org.muster.client.lists;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.lists.FileRecords.Line;
+import org.muster.core.plan.ListEncoding;
+
+/**
+ * A file of indicators, read as a table. docs/lists.md gives the rules.
+ *
+ * @param skipped how many records were left out for having no address
+ * @param notes sentences for the analyst, about all that was left out
+ */
+public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
+  private static final int MOST_LINES_SHOWN = 5;
+  private static final int NONE = -1;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z_][\\w -]*+");
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("-?(?:0|[1-9][0-9]{0,17})");
+
+  public static IndicatorFile read(Path file) throws IOException {
+    try {
+      return parse(new String(Files.readAllBytes(file), UTF_8));
+    } catch (IllegalArgumentException unusable) {
+      throw new IOException(file + ": " + unusable.getMessage(), unusable);
+    }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException}, with a sentence for the analyst, if the text is
+   * unusable.
+   */
+  public static IndicatorFile parse(String text) {
+    List<Line> all = FileRecords.of(text);
+    checkArgument(!all.isEmpty(), "The file has no rows.");
+    int width = all.getFirst().fields().size();
+    int key = addressColumn(all, width);
+    boolean hasHeader = isHeader(all.getFirst().fields());
+    checkArgument(
+        key != NONE || hasHeader,
+        "The file has no address or network. To attach other values, name its columns in the first line.");
+    List<String> notes = new ArrayList<>();
+    Set<List<@Nullable String>> rows = new LinkedHashSet<>();
+    List<Line> records = all.subList(hasHeader ? 1 : 0, all.size());
+    int skipped = 0;
+    for (Line line : records) {
+      checkArgument(
+          line.fields().size() <= width, "Line %s has more fields than the first.", line.number());
+      Optional<List<@Nullable String>> row = rowOf(line, width, key);
+      row.ifPresent(rows::add);
+      if (row.isEmpty() && ++skipped <= MOST_LINES_SHOWN) {
+        notes.add(
+            "Line %d has no address or network, and is left out: %s"
+                .formatted(line.number(), Ascii.truncate(field(line, key), 60, "...")));
+      }
+    }
+    if (skipped > MOST_LINES_SHOWN) {
+      notes.add(String.format(Locale.ROOT, "So are %,d more lines.", skipped - MOST_LINES_SHOWN));
+    }
+    int repeats = records.size() - skipped - rows.size();
+    if (repeats > 0) {
+      notes.add(
+          String.format(
+              Locale.ROOT, "Rows that repeat an earlier one are left out: %,d.", repeats));
+    }
+    checkArgument(
+        rows.size() <= ListEncoding.MOST_ROWS,
+        "The file has %s rows, and a question's lists may have 100,000 in all.",
+        rows.size());
+    List<String> names = names(hasHeader ? all.getFirst().fields() : List.of(), width, key);
+    List<ListTable.Column> columns =
+        IntStream.range(0, width)
+            .mapToObj(
+                column ->
+                    new ListTable.Column(
+                        names.get(column), column == key ? "inet" : typeOf(rows, column)))
+            .toList();
+    return new IndicatorFile(
+        new ListTable(columns, List.copyOf(rows)), skipped, List.copyOf(notes));
+  }
+
+  /** The first of the columns that have the most addresses. */
+  private static int addressColumn(List<Line> lines, int width) {
+    List<Long> counts =
+        IntStream.range(0, width)
+            .mapToObj(
+                column ->
+                    lines.stream()
+                        .filter(line -> IndicatorText.addressIn(field(line, column)).isPresent())
+                        .count())
+            .toList();
+    long most = counts.stream().max(Comparator.naturalOrder()).orElseThrow();
+    return most == 0 ? NONE : counts.indexOf(most);
+  }
+
+  /** A host name, a hash or a number is not taken for a column's name. */
+  private static boolean isHeader(List<String> fields) {
+    return fields.stream().noneMatch(field -> IndicatorText.addressIn(field).isPresent())
+        && (fields.size() > 1
+            ? fields.stream()
+                .noneMatch(field -> field.contains(".") || WHOLE_NUMBER.matcher(field).matches())
+            : NAME.matcher(fields.getFirst()).matches() && fields.getFirst().length() < 32);
+  }
+
+  private static Optional<List<@Nullable String>> rowOf(Line line, int width, int key) {
+    List<@Nullable String> row = new ArrayList<>(width);
+    for (int column = 0; column < width; column++) {
+      String field = field(line, column);
+      row.add(
+          column == key
+              ? IndicatorText.addressIn(field).orElse(null)
+              : field.isEmpty() ? null : field);
+    }
+    return key != NONE && row.get(key) == null ? Optional.empty() : Optional.of(row);
+  }
+
+  private static String field(Line line, int column) {
+    return column < line.fields().size() ? line.fields().get(column) : "";
+  }
+
+  /** Names that need no quotes in SQL, and differ from one another. */
+  private static List<String> names(List<String> header, int width, int key) {
+    List<String> names = new ArrayList<>();
+    for (int column = 0; column < width; column++) {
+      String given = header.isEmpty() ? (column == key ? "ip" : "") : header.get(column);
+      String name = CharMatcher.is('_').trimFrom(Ascii.toLowerCase(given).replaceAll("\\W++", "_"));
+      names.add(
+          NAME.matcher(name).matches() && !names.contains(name) ? name : "column" + (column + 1));
+    }
+    return names;
+  }
+
+  private static String typeOf(Set<List<@Nullable String>> rows, int column) {
+    List<String> values =
+        rows.stream().flatMap(row -> Optional.ofNullable(row.get(column)).stream()).toList();
+    Predicate<Predicate<String>> allAre =
+        test -> !values.isEmpty() && values.stream().allMatch(test);
+    if (allAre.test(WHOLE_NUMBER.asMatchPredicate())) {
+      return "bigint";
+    }
+    if (allAre.test(value -> IndicatorText.addressIn(value).filter(value::equals).isPresent())) {
+      return "inet";
+    }
+    return allAre.test(IndicatorFile::isTime) ? "timestamp" : "text";
+  }
+
+  private static boolean isTime(String text) {
+    String iso = text.replace(' ', 'T');
+    try {
+      var _ = Instant.parse(iso.matches(".*T[0-9:.]+") ? iso + "Z" : iso);
+      return true;
+    } catch (DateTimeParseException other) {
+      return false;
+    }
+  }
+
+  /** One line that says what the table holds, such as {@code 500 rows of (ip inet)}. */
+  public String summary() {
+    return String.format(
+        Locale.ROOT,
+        "%,d row%s of (%s)",
+        table.rows().size(),
+        table.rows().size() == 1 ? "" : "s",
+        String.join(
+            ", ",
+            table.columns().stream().map(column -> column.name() + " " + column.type()).toList()));
+  }
+}

@@ -1,0 +1,51 @@
+package org.muster.client.lists;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.schema.IpNetwork;
+
+/**
+ * Finds the address or network in an indicator as reports and feeds write it. It may be defanged,
+ * as {@code 203.0.113[.]7} is, have a port, or be the host of a URL.
+ */
+final class IndicatorText {
+  private static final Pattern DEFANGED_DOT =
+      Pattern.compile("(?i) ?[\\[({](?:\\.|dot)[\\])}] ?|\\\\\\.");
+  private static final Pattern DEFANGED_OTHER = Pattern.compile("\\[(:|::|://|/)]");
+  private static final Pattern URL = Pattern.compile("(?i)[a-z]++://(?:[^/@]*+@)?([^/?#]++).*");
+  private static final Pattern WITH_PORT =
+      Pattern.compile("([0-9.]++)[:|][0-9]++|\\[([^\\]]++)](?::[0-9]++)?");
+  private static final Pattern PLAIN =
+      Pattern.compile("[0-9a-fA-F]*+[.:][0-9a-fA-F.:]++(?:/[0-9]++)?");
+
+  private IndicatorText() {}
+
+  /** The canonical text. A network's host bits are cleared, as a firewall would clear them. */
+  static Optional<String> addressIn(String indicator) {
+    String text = PLAIN.matcher(indicator).matches() ? indicator : hostOf(refanged(indicator));
+    Matcher withPort = WITH_PORT.matcher(text);
+    if (withPort.matches()) {
+      text = withPort.group(withPort.group(1) == null ? 2 : 1);
+    }
+    if (!PLAIN.matcher(text).matches()) {
+      return Optional.empty();
+    }
+    try {
+      IpNetwork network = IpNetwork.parseMasking(text);
+      boolean isHost = network.bits() == network.address().width();
+      return Optional.of(isHost ? network.address().toString() : network.toString());
+    } catch (IllegalArgumentException noAddress) {
+      return Optional.empty();
+    }
+  }
+
+  static String refanged(String text) {
+    return DEFANGED_OTHER.matcher(DEFANGED_DOT.matcher(text).replaceAll(".")).replaceAll("$1");
+  }
+
+  private static String hostOf(String text) {
+    Matcher url = URL.matcher(text);
+    return url.matches() ? url.group(1) : text;
+  }
+}

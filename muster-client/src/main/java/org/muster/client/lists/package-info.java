@@ -1,0 +1,2 @@
+/** The analyst's own lists, as a client reads them from files and attaches them to questions. */
+package org.muster.client.lists;

@@ -1,0 +1,74 @@
+package org.muster.client.lists;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IndicatorFileTest {
+  @ParameterizedTest
+  @CsvSource(delimiterString = " => ", textBlock = """
+      203.0.113[.]7 => 203.0.113.7
+      203(.)0{.}113[dot]7 => 203.0.113.7
+      203 [.] 0 [.] 113 [.] 7 => 203.0.113.7
+      203.0.113.7[:]8443 => 203.0.113.7
+      hxxps[://]203.0.113[.]7:8443/24 => 203.0.113.7
+      2001[:]DB8[:][:]1 => 2001:db8::1
+      [2001:db8::1]:443 => 2001:db8::1
+      203.0.113.7/32 => 203.0.113.7
+      203.0.113.7/24 => 203.0.113.0/24
+      203.0.113.0/24 ; SBL123 => 203.0.113.0/24
+      203.0.113.7 # seen twice, at 192.0.2.1 => 203.0.113.7
+      """)
+  void readsAnIndicatorAsItIsPublished(String written, String meant) {
+    IndicatorFile file = IndicatorFile.parse(written);
+    assertThat(file.table().rows()).containsExactly(List.of(meant));
+    assertThat(file.summary()).isEqualTo("1 row of (ip inet)");
+  }
+
+  @Test
+  void saysWhatItLeavesOut() {
+    IndicatorFile file = IndicatorFile.parse("\uFEFF# a feed\r\nevil.example\r\n192.0.2.1, 192.0.2.2\r\n\r\n192.0.2[.]1\r\n192.0.2.10 - 192.0.2.20\r\n999.1.1.1\r\n");
+    assertThat(file.table().rows()).containsExactly(List.of("192.0.2.1"), List.of("192.0.2.2"));
+    assertThat(file.notes()).containsExactly(
+            "Line 2 has no address or network, and is left out: evil.example",
+            "Line 6 has no address or network, and is left out: 192.0.2.10 - 192.0.2.20",
+            "Line 7 has no address or network, and is left out: 999.1.1.1",
+            "Rows that repeat an earlier one are left out: 1.");
+  }
+
+  @Test
+  void readsCsvWithItsNamesAndTypes() {
+    IndicatorFile file = IndicatorFile.parse("""
+        # exported today
+        "First Seen", "IOC value", "port", "note"
+        "2027-01-04 13:00:00", "192.0.2[.]1", "443", "a, ""b\"""
+        2027-01-05T01:00:00Z,evil.example,80,
+        ,2001:db8::/32,,c
+        """);
+    assertThat(file.summary()).isEqualTo("2 rows of (first_seen timestamp, ioc_value inet, port bigint, note text)");
+    assertThat(file.table().rows()).hasToString("[[2027-01-04 13:00:00, 192.0.2.1, 443, a, \"b\"], [null, 2001:db8::/32, null, c]]");
+    assertThat(file.skipped()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiterString = " => ", textBlock = """
+      heron,192.0.2.1|crane,192.0.2.2 => 2 rows of (column1 text, ip inet)
+      192.0.2.1\t7|192.0.2.2\t3 => 2 rows of (ip inet, column2 bigint)
+      address;label|192.0.2.1;heron => 1 row of (address inet, label text)
+      Indicator|192.0.2.1 => 1 row of (indicator inet)
+      src,dst|192.0.2.1,192.0.2.2 => 1 row of (src inet, dst inet)
+      port|22|443 => 2 rows of (port bigint)
+      """)
+  void findsTheLayout(String lines, String summary) {
+    assertThat(IndicatorFile.parse(lines.replace('|', '\n')).summary()).isEqualTo(summary);
+  }
+
+  @Test
+  void aFileOfHostNamesIsNotTakenForAList() {
+    assertThatThrownBy(() -> IndicatorFile.parse("evil.example\nworse.example\n")).hasMessageContaining("no address or network");
+  }
+}

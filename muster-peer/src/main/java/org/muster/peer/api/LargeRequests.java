@@ -1,0 +1,45 @@
+package org.muster.peer.api;
+
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import org.muster.peer.http.Exchange;
+import org.muster.peer.http.HttpException;
+
+/**
+ * Serves requests that may hold a long list. Reading one can take a second, so it is done on other
+ * threads than the server's. Until its turn comes, its body waits in a file.
+ */
+public record LargeRequests(Executor threads) {
+  /** It has room for 100,000 rows of 300 bytes. */
+  public static final long MAX_BYTES = 32 << 20;
+
+  private static final long SHORT_BYTES = 32 << 10;
+
+  /** Serves a short request at once, and a longer one in its turn. */
+  public void serve(Routes.Call call, Routes.Endpoint endpoint) throws HttpException, IOException {
+    Exchange exchange = call.exchange();
+    if (exchange.header("Content-Length").map(Longs::tryParse).orElse(MAX_BYTES) <= SHORT_BYTES) {
+      endpoint.serve(call);
+      return;
+    }
+    try {
+      threads.execute(
+          () -> {
+            try {
+              endpoint.serve(call);
+            } catch (HttpException error) {
+              exchange.reply(error);
+            } catch (IOException | RuntimeException | OutOfMemoryError bug) {
+              exchange.fail(bug);
+            }
+          });
+    } catch (RejectedExecutionException full) {
+      throw new HttpException(
+          429,
+          "overloaded",
+          "Too many lists are waiting at this peer. Ask again soon, or ask another.");
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package org.muster.peer.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.ListEncoding;
+import org.muster.sql.lists.AttachedList;
+import org.muster.sql.lists.Attachments;
+
+/**
+ * Reads the {@code tables} of a question. A client sends its list with every question, so the
+ * encoded list is remembered by the hash of its JSON. Methods throw {@link
+ * IllegalArgumentException} with a sentence for the analyst.
+ */
+final class ListReader {
+  private static final String SHAPE =
+      "Write \"tables\": {\"NAME\": {\"columns\": [{\"name\": ..., \"type\": ...}], \"rows\": [[...]]}}.";
+
+  private record Key(String name, HashCode json) {}
+
+  private static final Cache<Key, AttachedList> RECENT =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .expireAfterAccess(Duration.ofMinutes(20))
+          .maximumWeight(ListEncoding.MOST_BYTES)
+          .<Key, AttachedList>weigher((_, list) -> Math.max(16 << 10, list.content().size()))
+          .build();
+
+  private ListReader() {}
+
+  /** The parser reads the body, and is at the start of the field's value. It is left at the end. */
+  static List<AttachedList> read(JsonParser parser, byte[] body) throws IOException {
+    if (parser.currentToken() == JsonToken.VALUE_NULL) {
+      return List.of();
+    }
+    checkArgument(parser.currentToken() == JsonToken.START_OBJECT, SHAPE);
+    List<AttachedList> lists = new ArrayList<>();
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      String name = parser.currentName();
+      checkArgument(parser.nextToken() == JsonToken.START_OBJECT, SHAPE);
+      int start = (int) parser.currentTokenLocation().getByteOffset();
+      checkArgument(start >= 0, "A body with tables must be in UTF-8.");
+      parser.skipChildren();
+      int length = (int) parser.currentLocation().getByteOffset() - start;
+      Key key = new Key(name, Hashing.sha256().hashBytes(body, start, length));
+      AttachedList list = RECENT.getIfPresent(key);
+      if (list == null) {
+        try (JsonParser table = Replies.JSON.createParser(body, start, length)) {
+          list = readList(name, table);
+        }
+        RECENT.put(key, list);
+      }
+      lists.add(list);
+      Attachments.check(lists);
+    }
+    return List.copyOf(lists);
+  }
+
+  private static AttachedList readList(String name, JsonParser parser) throws IOException {
+    List<AttachedList.Column> columns = null;
+    List<List<@Nullable String>> rows = null;
+    parser.nextToken();
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      String field = parser.currentName();
+      checkArgument(parser.nextToken() == JsonToken.START_ARRAY, SHAPE);
+      switch (field) {
+        case "columns" -> columns = readColumns(parser);
+        case "rows" -> rows = readRows(name, parser);
+        default -> throw new IllegalArgumentException(SHAPE);
+      }
+    }
+    if (columns == null || rows == null) {
+      throw new IllegalArgumentException(SHAPE);
+    }
+    return AttachedList.of(name, columns, rows);
+  }
+
+  private static List<AttachedList.Column> readColumns(JsonParser parser) throws IOException {
+    List<AttachedList.Column> columns = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      JsonNode column = parser.readValueAsTree();
+      checkArgument(
+          column != null && column.path("name").isTextual() && column.path("type").isTextual(),
+          SHAPE);
+      columns.add(
+          new AttachedList.Column(column.path("name").asText(), column.path("type").asText()));
+    }
+    return columns;
+  }
+
+  /** A number is kept as it was written, so that it loses no digit. */
+  private static List<List<@Nullable String>> readRows(String name, JsonParser parser)
+      throws IOException {
+    List<List<@Nullable String>> rows = new ArrayList<>();
+    int values = 0;
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      checkArgument(parser.currentToken() == JsonToken.START_ARRAY, SHAPE);
+      List<@Nullable String> row = new ArrayList<>(1);
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        checkArgument(parser.currentToken().isScalarValue(), SHAPE);
+        checkArgument(
+            ++values <= ListEncoding.MOST_VALUES, "\"%s\" has more than 2,000,000 values.", name);
+        row.add(parser.currentToken() == JsonToken.VALUE_NULL ? null : parser.getText());
+      }
+      rows.add(row);
+      checkArgument(
+          rows.size() <= ListEncoding.MOST_ROWS, "\"%s\" has more than 100,000 rows.", name);
+    }
+    return rows;
+  }
+}

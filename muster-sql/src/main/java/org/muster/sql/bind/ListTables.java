@@ -1,0 +1,64 @@
+package org.muster.sql.bind;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSortedSet;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.muster.sql.lists.AttachedList;
+import org.muster.sql.lists.NetworkDirectory;
+import org.muster.sql.syntax.Syntax;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Node;
+import org.muster.sql.tree.QueryTree;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Variable;
+import org.muster.sql.tree.Variety;
+
+/** Tables that travel beside the plan: the analyst's lists, and networks by owner or country. */
+final class ListTables {
+  private ListTables() {}
+
+  static QueryTree scan(AttachedList list) {
+    Variety variety = list.reference().getRows() < 100 ? Variety.FEW : Variety.SOME;
+    Map<Variable, Integer> columns = new LinkedHashMap<>();
+    for (String name : list.columnNames()) {
+      columns.put(
+          new Variable(name, list.columnTypes().get(columns.size()), variety), columns.size());
+    }
+    return new QueryTree(
+        new Node.ListScan(list.reference(), columns),
+        List.copyOf(columns.keySet()),
+        list.columnNames());
+  }
+
+  /** The table, if the function is one of those that select networks. */
+  static Optional<QueryTree> networks(String name, List<Syntax> arguments, NameScope scope) {
+    return Arrays.stream(NetworkDirectory.Function.values())
+        .filter(function -> function.sqlName.equals(name))
+        .findFirst()
+        .map(
+            function -> {
+              ImmutableSortedSet.Builder<String> keys = ImmutableSortedSet.naturalOrder();
+              arguments.forEach(argument -> keys.add(key(function, argument, scope)));
+              var selection = new NetworkDirectory.Selection(function, keys.build());
+              return scan(scope.statement().attachments().networks(selection));
+            });
+  }
+
+  private static String key(NetworkDirectory.Function function, Syntax argument, NameScope scope) {
+    boolean isCountry = function == NetworkDirectory.Function.COUNTRY_NETWORKS;
+    Constant value =
+        TermBinder.constant(argument, scope, isCountry ? SqlType.TEXT : SqlType.BIGINT);
+    String key = Ascii.toUpperCase(String.valueOf(value.value()));
+    if (!key.matches(isCountry ? "[A-Z]{2}" : "[0-9]+")) {
+      throw argument.reject(
+          isCountry
+              ? "give a country's code of two letters, such as 'NL'"
+              : "give an AS number, such as 64496");
+    }
+    return key;
+  }
+}

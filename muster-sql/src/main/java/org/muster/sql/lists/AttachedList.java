@@ -1,0 +1,161 @@
+package org.muster.sql.lists;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.ListEncoding;
+import org.muster.core.plan.ListEncoding.ListColumn;
+import org.muster.core.plan.ListReference;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.ValueText;
+
+/** A table that the asker supplies, in the form in which it travels. */
+public record AttachedList(
+    ListReference reference,
+    ByteString content,
+    List<String> columnNames,
+    List<SqlType> columnTypes) {
+  private static final int MOST_COLUMNS = 100;
+
+  /** A column as a client describes it. Its type is named as in PostgreSQL. */
+  public record Column(String name, String type) {}
+
+  /**
+   * Reads each value from its text, as a cast would.
+   *
+   * @throws IllegalArgumentException with a sentence for the analyst, if the list is unusable
+   */
+  public static AttachedList of(
+      String name, List<Column> columns, List<List<@Nullable String>> rows) {
+    checkShape(name, columns, rows);
+    ListReference.Builder reference = ListReference.newBuilder().setName(name).setRows(rows.size());
+    List<SqlType> types = new ArrayList<>();
+    List<ListColumn> encoded = new ArrayList<>();
+    for (int position = 0; position < columns.size(); position++) {
+      Column column = columns.get(position);
+      SqlType declared = typeNamed(column.type());
+      List<Constant> values = new ArrayList<>();
+      try {
+        for (List<@Nullable String> row : rows) {
+          values.add(parse(row.get(position), declared));
+        }
+      } catch (Rejection invalid) {
+        throw new IllegalArgumentException(
+            "In row %d of \"%s\", column \"%s\": %s."
+                .formatted(values.size() + 1, name, column.name(), invalid.getMessage()),
+            invalid);
+      }
+      SqlType type = values.stream().map(Constant::type).reduce(declared, AttachedList::wider);
+      types.add(type);
+      reference.addTypes(type.toPlan(values.stream().anyMatch(Constant::isNull)));
+      encoded.add(
+          new ListColumn(
+              column.name(),
+              reference.getTypes(position),
+              Lists.transform(values, value -> widened(value, type).toPlan())));
+    }
+    ByteString content = ListEncoding.write(encoded);
+    reference.setDigest(ListEncoding.digestOf(content)).setBytes(content.size());
+    return new AttachedList(
+        reference.build(),
+        content,
+        columns.stream().map(Column::name).toList(),
+        List.copyOf(types));
+  }
+
+  public String name() {
+    return reference.getName();
+  }
+
+  private static void checkShape(
+      String name, List<Column> columns, List<List<@Nullable String>> rows) {
+    checkArgument(
+        !columns.isEmpty() && columns.size() <= MOST_COLUMNS,
+        "\"%s\" must have from 1 to %s columns.",
+        name,
+        MOST_COLUMNS);
+    checkArgument(
+        Set.copyOf(Lists.transform(columns, Column::name)).size() == columns.size(),
+        "Two columns of \"%s\" have the same name.",
+        name);
+    checkArgument(
+        rows.size() <= ListEncoding.MOST_ROWS,
+        "\"%s\" has %s rows, and a list may have 100,000 at most.",
+        name,
+        rows.size());
+    checkArgument(
+        (long) rows.size() * columns.size() <= ListEncoding.MOST_VALUES,
+        "\"%s\" has more than 2,000,000 values. Leave out some columns.",
+        name);
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.get(row).size() != columns.size()) {
+        throw new IllegalArgumentException(
+            "Row %d of \"%s\" does not have one value for each column.".formatted(row + 1, name));
+      }
+    }
+  }
+
+  private static SqlType typeNamed(String name) {
+    return switch (name.toLowerCase(Locale.ROOT)) {
+      case "inet" -> SqlType.INET;
+      case "cidr" -> SqlType.CIDR;
+      case "text", "varchar" -> SqlType.TEXT;
+      case "integer", "int", "int4", "smallint", "int2" -> SqlType.INTEGER;
+      case "bigint", "int8" -> SqlType.BIGINT;
+      case "numeric" -> SqlType.WHOLE;
+      case "double precision" -> SqlType.DOUBLE;
+      case "boolean" -> SqlType.BOOLEAN;
+      case "timestamp", "timestamptz" -> SqlType.TIMESTAMP;
+      case "date" -> SqlType.DATE;
+      default ->
+          throw new IllegalArgumentException(
+              "A list cannot have the type \""
+                  + name
+                  + "\". Use inet, cidr, text, integer, bigint, numeric, double precision, boolean, timestamp or date.");
+    };
+  }
+
+  private static Constant parse(@Nullable String text, SqlType type) {
+    if (text == null) {
+      return Constant.nullOf(type);
+    }
+    if (text.indexOf('\0') >= 0) {
+      throw new Rejection("a value cannot hold a zero byte");
+    }
+    Constant value =
+        type.equals(SqlType.TIMESTAMP)
+            ? ValueText.zonedTimestamp(text)
+            : ValueText.parse(text, type);
+    if (value.type().equals(SqlType.QUOTIENT)
+        || (value.value() instanceof BigDecimal number
+            && number.precision() - number.scale() > SqlType.MAX_DIGITS - SqlType.MAX_SCALE)) {
+      throw new Rejection("a numeric may have 20 digits before the point, and 18 after it");
+    }
+    return value;
+  }
+
+  /** An inet column may turn out to hold networks too, and a numeric one to need a larger scale. */
+  private static SqlType wider(SqlType one, SqlType other) {
+    return other.equals(SqlType.PREFIXED) || other.scale() > one.scale() ? other : one;
+  }
+
+  private static Constant widened(Constant value, SqlType type) {
+    return switch (value.value()) {
+      case IpAddress address when type.equals(SqlType.PREFIXED) ->
+          new Constant(type, new IpNetwork(address, address.width()));
+      case BigDecimal number -> new Constant(type, number.setScale(type.scale()));
+      case null, default -> value;
+    };
+  }
+}

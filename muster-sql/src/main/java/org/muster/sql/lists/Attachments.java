@@ -1,0 +1,84 @@
+package org.muster.sql.lists;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.muster.core.plan.ListEncoding;
+import org.muster.core.plan.ListReference;
+import org.muster.core.schema.Schema;
+import org.muster.sql.syntax.Rejection;
+
+/**
+ * The lists that one question can read. The analyst gives some, and the asking peer makes others
+ * when the question calls for networks by their country or owner.
+ */
+public final class Attachments {
+  private static final Pattern NAME = Pattern.compile("[a-z_][a-z0-9_]{0,62}");
+
+  private final List<AttachedList> given;
+  private final NetworkDirectory directory;
+  private final Map<ListReference, ByteString> contents = new ConcurrentHashMap<>();
+
+  public Attachments(List<AttachedList> given, NetworkDirectory directory) {
+    this.given = given;
+    this.directory = directory;
+    given.forEach(list -> contents.put(list.reference(), list.content()));
+  }
+
+  public static Attachments none() {
+    return new Attachments(List.of(), NetworkDirectory.NONE);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException}, with a sentence for the analyst, unless these lists
+   * may go with one question.
+   */
+  public static void check(List<AttachedList> lists) {
+    for (AttachedList list : lists) {
+      checkArgument(
+          NAME.matcher(list.name()).matches(),
+          "\"%s\" cannot name a list. Use lower-case letters, digits and underscores.",
+          list.name());
+      checkArgument(
+          Schema.find(list.name()).isEmpty(),
+          "\"%s\" is one of the pact's tables. Give the list another name.",
+          list.name());
+    }
+    checkArgument(
+        lists.stream().mapToLong(list -> list.reference().getRows()).sum()
+            <= ListEncoding.MOST_ROWS,
+        "A question's lists may have 100,000 rows in all.");
+    checkArgument(lists.size() <= ListEncoding.MOST_LISTS, "A question may have 32 lists at most.");
+    checkArgument(
+        lists.stream().map(AttachedList::name).distinct().count() == lists.size(),
+        "Two lists have the same name.");
+  }
+
+  public Optional<AttachedList> find(String name) {
+    return given.stream().filter(list -> list.name().equals(name)).findFirst();
+  }
+
+  public List<String> names() {
+    return given.stream().map(AttachedList::name).toList();
+  }
+
+  public AttachedList networks(NetworkDirectory.Selection selection) {
+    try {
+      AttachedList list = directory.networks(selection);
+      contents.put(list.reference(), list.content());
+      return list;
+    } catch (IllegalArgumentException unavailable) {
+      throw new Rejection(String.valueOf(unavailable.getMessage()));
+    }
+  }
+
+  /** The encoded rows of a list that a plan of this question reads. */
+  public ByteString contentOf(ListReference list) {
+    return Optional.ofNullable(contents.get(list)).orElseThrow();
+  }
+}

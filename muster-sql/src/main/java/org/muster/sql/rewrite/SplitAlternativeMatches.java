@@ -1,0 +1,148 @@
+package org.muster.sql.rewrite;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Equality;
+import org.muster.sql.tree.Home;
+import org.muster.sql.tree.Node;
+import org.muster.sql.tree.Node.Join.Kind;
+import org.muster.sql.tree.Node.Union.Branch;
+import org.muster.sql.tree.Nodes;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Ties;
+import org.muster.sql.tree.Variable;
+import org.muster.sql.tree.Variety;
+
+/**
+ * Splits a join with an attached list on {@code src_ip <<= l.ip OR dst_ip <<= l.ip} into one join
+ * for each alternative (OR-expansion). Each of those can look its matches up, where the whole
+ * condition would have to be tested for every pair of rows.
+ */
+final class SplitAlternativeMatches implements Rule {
+  private static final int MOST_ALTERNATIVES = 8;
+
+  @Override
+  public Node apply(Node node) {
+    if (!(node instanceof Node.Join join)
+        || !(isList(join.left()) || isList(join.right()))
+        || join.conditions().stream().anyMatch(condition -> isKeyed(join, condition))) {
+      return node;
+    }
+    Optional<Term> either =
+        join.conditions().stream()
+            .filter(condition -> isKeyedInEachCase(join, condition))
+            .findFirst();
+    if (either.isEmpty()) {
+      return node;
+    }
+    List<Term> common = new ArrayList<>(join.conditions());
+    common.remove(either.get());
+    // The sides are about to be copied, and every copy must give the same rows.
+    Node.Join settled = join.with(Ties.breakAll(join.left()), Ties.breakAll(join.right()), common);
+    List<Term> alternatives = either.get().argumentsOf(Operator.OR);
+    return join.kind().onlyTests() ? test(settled, alternatives) : pair(settled, alternatives);
+  }
+
+  private static boolean isList(Node side) {
+    return side.contains(Node.ListScan.class::isInstance) && Home.isConstant(side);
+  }
+
+  private static boolean isKeyedInEachCase(Node.Join join, Term condition) {
+    List<Term> alternatives = condition.argumentsOf(Operator.OR);
+    return !alternatives.isEmpty()
+        && alternatives.size() <= MOST_ALTERNATIVES
+        && alternatives.stream()
+            .allMatch(each -> Terms.conjuncts(each).stream().anyMatch(part -> isKeyed(join, part)));
+  }
+
+  private static boolean isKeyed(Node.Join join, Term condition) {
+    return Stream.of(Operator.EQUAL, Operator.IP_IN)
+        .map(condition::argumentsOf)
+        .anyMatch(
+            sides ->
+                !sides.isEmpty()
+                    && (Equality.spans(join, sides.getFirst(), sides.getLast())
+                        || Equality.spans(join, sides.getLast(), sides.getFirst())));
+  }
+
+  /** Marks the left rows once for each alternative. The join has only the other conditions. */
+  private static Node test(Node.Join join, List<Term> alternatives) {
+    Node rows = join.left();
+    List<Term> marks = new ArrayList<>();
+    for (Term alternative : alternatives) {
+      Map<Variable, Variable> renamed = new HashMap<>();
+      Node right = Nodes.copy(join.right(), renamed);
+      Variable mark = new Variable("matched", SqlType.BOOLEAN, Variety.FEW);
+      marks.add(mark);
+      rows =
+          new Node.Join(Kind.MARK, rows, right, with(join.conditions(), alternative), mark)
+              .mapTerms(term -> term.substitute(renamed));
+    }
+    Term any = Terms.or(marks);
+    Map<Variable, Term> outputs = Terms.identity(join.left().outputs());
+    if (join.mark() != null) {
+      outputs.put(join.mark(), any);
+    } else {
+      rows = rows.filter(List.of(join.kind() == Kind.SEMI ? any : Terms.not(any)));
+    }
+    return new Node.Project(rows, outputs);
+  }
+
+  /** A pair comes from the first alternative that it meets. An outer join adds unmatched rows. */
+  private static Node pair(Node.Join join, List<Term> alternatives) {
+    List<Branch> branches = new ArrayList<>();
+    List<Term> conditions = new ArrayList<>(join.conditions());
+    for (Term alternative : alternatives) {
+      branches.add(
+          branch(
+              new Node.Join(Kind.INNER, join.left(), join.right(), with(conditions, alternative)),
+              join));
+      conditions.add(Terms.not(Terms.coalesce(alternative, Constant.FALSE)));
+    }
+    if (join.kind() != Kind.INNER) {
+      branches.add(
+          branch(
+              test(
+                  new Node.Join(Kind.ANTI, join.left(), join.right(), join.conditions()),
+                  alternatives),
+              join));
+    }
+    if (join.kind() == Kind.FULL) {
+      branches.add(
+          branch(
+              test(
+                  new Node.Join(Kind.ANTI, join.right(), join.left(), join.conditions()),
+                  alternatives),
+              join));
+    }
+    return new Node.Union(join.outputs(), branches);
+  }
+
+  /** A copy of the rows, with NULL for those of the join's columns that they lack. */
+  private static Branch branch(Node rows, Node.Join join) {
+    Map<Variable, Variable> renamed = new HashMap<>();
+    Node copy = Nodes.copy(rows, renamed);
+    List<Variable> present = rows.outputs();
+    return new Branch(
+        copy,
+        join.outputs().stream()
+            .map(
+                column ->
+                    present.contains(column)
+                        ? column.substitute(renamed)
+                        : Constant.nullOf(column.type()))
+            .toList());
+  }
+
+  private static List<Term> with(List<Term> conditions, Term alternative) {
+    return Stream.concat(Terms.conjuncts(alternative).stream(), conditions.stream()).toList();
+  }
+}
