@@ -100,9 +100,12 @@ public final class LocalPact implements AutoCloseable {
     return run(plan, Layout.newBuilder().setPartitions(partitions).build());
   }
 
-  public String run(Plan plan, Layout layout) { return run(Query.newBuilder().setPlan(plan).build(), layout); }
+  public String run(Plan plan, Layout layout) {
+    return run(Query.newBuilder().setPlan(plan).build(), layout);
+  }
 
-String run(Query query, Layout layout) { Plan plan = query.getPlan();
+  String run(Query query, Layout layout) {
+    Plan plan = query.getPlan();
     Engine engine = engines.getFirst();
     List<List<Bundle>> inboxes = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {

@@ -10,7 +10,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class IndicatorFileTest {
   @ParameterizedTest
-  @CsvSource(delimiterString = " => ", textBlock = """
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
       203.0.113[.]7 => 203.0.113.7
       203(.)0{.}113[dot]7 => 203.0.113.7
       203 [.] 0 [.] 113 [.] 7 => 203.0.113.7
@@ -31,9 +34,12 @@ class IndicatorFileTest {
 
   @Test
   void saysWhatItLeavesOut() {
-    IndicatorFile file = IndicatorFile.parse("\uFEFF# a feed\r\nevil.example\r\n192.0.2.1, 192.0.2.2\r\n\r\n192.0.2[.]1\r\n192.0.2.10 - 192.0.2.20\r\n999.1.1.1\r\n");
+    IndicatorFile file =
+        IndicatorFile.parse(
+            "\uFEFF# a feed\r\nevil.example\r\n192.0.2.1, 192.0.2.2\r\n\r\n192.0.2[.]1\r\n192.0.2.10 - 192.0.2.20\r\n999.1.1.1\r\n");
     assertThat(file.table().rows()).containsExactly(List.of("192.0.2.1"), List.of("192.0.2.2"));
-    assertThat(file.notes()).containsExactly(
+    assertThat(file.notes())
+        .containsExactly(
             "Line 2 has no address or network, and is left out: evil.example",
             "Line 6 has no address or network, and is left out: 192.0.2.10 - 192.0.2.20",
             "Line 7 has no address or network, and is left out: 999.1.1.1",
@@ -42,20 +48,28 @@ class IndicatorFileTest {
 
   @Test
   void readsCsvWithItsNamesAndTypes() {
-    IndicatorFile file = IndicatorFile.parse("""
+    IndicatorFile file =
+        IndicatorFile.parse(
+            """
         # exported today
         "First Seen", "IOC value", "port", "note"
         "2027-01-04 13:00:00", "192.0.2[.]1", "443", "a, ""b\"""
         2027-01-05T01:00:00Z,evil.example,80,
         ,2001:db8::/32,,c
         """);
-    assertThat(file.summary()).isEqualTo("2 rows of (first_seen timestamp, ioc_value inet, port bigint, note text)");
-    assertThat(file.table().rows()).hasToString("[[2027-01-04 13:00:00, 192.0.2.1, 443, a, \"b\"], [null, 2001:db8::/32, null, c]]");
+    assertThat(file.summary())
+        .isEqualTo("2 rows of (first_seen timestamp, ioc_value inet, port bigint, note text)");
+    assertThat(file.table().rows())
+        .hasToString(
+            "[[2027-01-04 13:00:00, 192.0.2.1, 443, a, \"b\"], [null, 2001:db8::/32, null, c]]");
     assertThat(file.skipped()).isOne();
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = " => ", textBlock = """
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
       heron,192.0.2.1|crane,192.0.2.2 => 2 rows of (column1 text, ip inet)
       192.0.2.1\t7|192.0.2.2\t3 => 2 rows of (ip inet, column2 bigint)
       address;label|192.0.2.1;heron => 1 row of (address inet, label text)
@@ -69,6 +83,7 @@ class IndicatorFileTest {
 
   @Test
   void aFileOfHostNamesIsNotTakenForAList() {
-    assertThatThrownBy(() -> IndicatorFile.parse("evil.example\nworse.example\n")).hasMessageContaining("no address or network");
+    assertThatThrownBy(() -> IndicatorFile.parse("evil.example\nworse.example\n"))
+        .hasMessageContaining("no address or network");
   }
 }

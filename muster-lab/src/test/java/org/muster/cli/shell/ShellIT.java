@@ -1,9 +1,9 @@
 package org.muster.cli.shell;
-import java.nio.file.Files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,16 +60,16 @@ class ShellIT {
     type("\\manifest", "Enter");
     see("site-0002  covered");
     Path iocs = Files.writeString(home.resolve("iocs.txt"), "0.0.0[.]0/0\n::/0\n");
-type("\\attach iocs " + iocs, "Enter");
-see("iocs has 2 rows of (ip inet). Every member that is asked can see them.");
-type("\\context", "Enter");
-type("SELECT DISTINCT ip FROM flows JOIN iocs ON src_ip <<= ip;", "Enter");
-see("This peer has no MMDB files.");
-type("\\detach iocs", "Enter");
-type("SELECT * FROM iocs;", "Enter");
-see("there is no table \"iocs\"");
+    type("\\attach iocs " + iocs, "Enter");
+    see("iocs has 2 rows of (ip inet). Every member that is asked can see them.");
+    type("\\context", "Enter");
+    type("SELECT DISTINCT ip FROM flows JOIN iocs ON src_ip <<= ip;", "Enter");
+    see("This peer has no MMDB files.");
+    type("\\detach iocs", "Enter");
+    type("SELECT * FROM iocs;", "Enter");
+    see("there is no table \"iocs\"");
 
-type("SELECT bites FROM flows;", "Enter");
+    type("SELECT bites FROM flows;", "Enter");
     see("  SELECT bites FROM flows\n         ^");
     type("\\format csv", "Enter");
     type("SELECT site, kind FROM sites;", "Enter");

@@ -1,6 +1,4 @@
 package org.muster.peer.postgres;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +23,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -160,48 +160,90 @@ class PostgresClientsIT {
   }
 
   /** A short array is written into the question, and a long one travels as a list. */
-@Test
-void arraysAreParametersInEveryDriver() throws Exception {
-  String sql = "SELECT count(*) FROM flows WHERE ts < TIMESTAMP '" + END + "' AND src_ip <<= ANY (%s) AND dst_port <> ALL (%s)";
-  List<String> few = List.of("0.0.0.0/2", "192.0.0.0/3");
-  List<Integer> ports = List.of(22, 443);
-  String count = pact.site(3).client().ask(Question.of(sql.formatted("ARRAY['0.0.0.0/2', '192.0.0.0/3']::cidr[]", "ARRAY[22, 443]")).withMinCoverage(0.8)).rows().getFirst().getFirst().asText();
-  assertThat(Long.parseLong(count)).isPositive();
+  @Test
+  void arraysAreParametersInEveryDriver() throws Exception {
+    String sql =
+        "SELECT count(*) FROM flows WHERE ts < TIMESTAMP '"
+            + END
+            + "' AND src_ip <<= ANY (%s) AND dst_port <> ALL (%s)";
+    List<String> few = List.of("0.0.0.0/2", "192.0.0.0/3");
+    List<Integer> ports = List.of(22, 443);
+    String count =
+        pact.site(3)
+            .client()
+            .ask(
+                Question.of(
+                        sql.formatted(
+                            "ARRAY['0.0.0.0/2', '192.0.0.0/3']::cidr[]", "ARRAY[22, 443]"))
+                    .withMinCoverage(0.8))
+            .rows()
+            .getFirst()
+            .getFirst()
+            .asText();
+    assertThat(Long.parseLong(count)).isPositive();
 
-  try (var connection = DriverManager.getConnection("jdbc:" + url(0) + "?prepareThreshold=1", "any", pact.site(0).token());
-      Statement settings = connection.createStatement()) {
-    settings.execute("SET muster.min_coverage = 0.8");
-    for (Map.Entry<String, String> form : Map.of("?", "inet", "?::inet[]", "text", "CAST(? AS cidr[])", "varchar").entrySet()) {
-      try (PreparedStatement question = connection.prepareStatement(sql.formatted(form.getKey(), "?"))) {
-        assertThat(question.getMetaData().getColumnCount()).isOne();
-        question.setObject(2, new int[] {22, 443});
-        for (List<String> networks : List.of(few, padded(few, form.getValue().equals("inet") ? 100_000 : 2_000))) {
-          question.setArray(1, connection.createArrayOf(form.getValue(), networks.toArray(String[]::new)));
-          ResultSet rows = question.executeQuery();
-          rows.next();
-          assertThat(rows.getString(1)).isEqualTo(count);
+    try (var connection =
+            DriverManager.getConnection(
+                "jdbc:" + url(0) + "?prepareThreshold=1", "any", pact.site(0).token());
+        Statement settings = connection.createStatement()) {
+      settings.execute("SET muster.min_coverage = 0.8");
+      for (Map.Entry<String, String> form :
+          Map.of("?", "inet", "?::inet[]", "text", "CAST(? AS cidr[])", "varchar").entrySet()) {
+        try (PreparedStatement question =
+            connection.prepareStatement(sql.formatted(form.getKey(), "?"))) {
+          assertThat(question.getMetaData().getColumnCount()).isOne();
+          question.setObject(2, new int[] {22, 443});
+          for (List<String> networks :
+              List.of(few, padded(few, form.getValue().equals("inet") ? 100_000 : 2_000))) {
+            question.setArray(
+                1, connection.createArrayOf(form.getValue(), networks.toArray(String[]::new)));
+            ResultSet rows = question.executeQuery();
+            rows.next();
+            assertThat(rows.getString(1)).isEqualTo(count);
+          }
         }
       }
     }
+
+    HostAndPort address = HostAndPort.fromString(pact.site(1).sqlAddress());
+    Map<String, String> environment =
+        Map.of(
+            "NODE_PATH",
+            installNodePostgres().toString(),
+            "PGHOST",
+            address.getHost(),
+            "PGPORT",
+            Integer.toString(address.getPort()),
+            "PGUSER",
+            "any",
+            "PGPASSWORD",
+            pact.site(1).token());
+    String scripts = "muster-peer/src/test/resources/org/muster/peer/postgres/";
+    String shortOnes = new ObjectMapper().writeValueAsString(List.of(few, ports));
+    String longOnes = new ObjectMapper().writeValueAsString(List.of(padded(few, 2_000), ports));
+    Launcher.Result node =
+        Launcher.run(
+            environment,
+            List.of("node", scripts + "arrays.js", sql.formatted("$1", "$2"), shortOnes, longOnes));
+    assertThat(node.out().lines()).as(node.err()).containsExactly(count, count);
+    Launcher.Result python =
+        Launcher.run(
+            environment,
+            List.of("/usr/bin/python3", scripts + "arrays.py", sql, shortOnes, longOnes));
+    assertThat(python.out().lines()).as(python.err()).containsExactly(count, count, count, count);
   }
 
-  HostAndPort address = HostAndPort.fromString(pact.site(1).sqlAddress());
-  Map<String, String> environment = Map.of("NODE_PATH", installNodePostgres().toString(), "PGHOST", address.getHost(), "PGPORT", Integer.toString(address.getPort()), "PGUSER", "any", "PGPASSWORD", pact.site(1).token());
-  String scripts = "muster-peer/src/test/resources/org/muster/peer/postgres/";
-  String shortOnes = new ObjectMapper().writeValueAsString(List.of(few, ports));
-  String longOnes = new ObjectMapper().writeValueAsString(List.of(padded(few, 2_000), ports));
-  Launcher.Result node = Launcher.run(environment, List.of("node", scripts + "arrays.js", sql.formatted("$1", "$2"), shortOnes, longOnes));
-  assertThat(node.out().lines()).as(node.err()).containsExactly(count, count);
-  Launcher.Result python = Launcher.run(environment, List.of("/usr/bin/python3", scripts + "arrays.py", sql, shortOnes, longOnes));
-  assertThat(python.out().lines()).as(python.err()).containsExactly(count, count, count, count);
-}
+  /** The networks, after enough others that no log has. */
+  private static List<String> padded(List<String> networks, int size) {
+    return Stream.concat(
+            IntStream.range(networks.size(), size)
+                .mapToObj(n -> "240.%d.%d.%d".formatted(n >> 16, n >> 8 & 255, n & 255)),
+            networks.stream())
+        .toList();
+  }
 
-/** The networks, after enough others that no log has. */
-private static List<String> padded(List<String> networks, int size) {
-  return Stream.concat(IntStream.range(networks.size(), size).mapToObj(n -> "240.%d.%d.%d".formatted(n >> 16, n >> 8 & 255, n & 255)), networks.stream()).toList();
-}
-
-@Test void nodePostgresSeesThemWithUntypedParameters() throws Exception {
+  @Test
+  void nodePostgresSeesThemWithUntypedParameters() throws Exception {
     HostAndPort address = HostAndPort.fromString(pact.site(1).sqlAddress());
     Launcher.Result run =
         Launcher.run(

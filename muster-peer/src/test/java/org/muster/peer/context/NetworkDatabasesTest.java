@@ -33,7 +33,9 @@ class NetworkDatabasesTest {
   private static final Path ONLY_IPV4 = FOLDER.resolve("MaxMind-DB-test-ipv4-24.mmdb");
 
   @ParameterizedTest
-  @CsvSource(textBlock = """
+  @CsvSource(
+      textBlock =
+          """
       1.128.0.1,          1221,  Telstra Pty Ltd,
       ::ffff:1.128.0.1,   1221,  Telstra Pty Ltd,
       1.128.0.0/11,       1221,  Telstra Pty Ltd,
@@ -45,29 +47,44 @@ class NetworkDatabasesTest {
       255.255.255.255,    ,      ,
       ::/0,               ,      ,
       """)
-  void aDetailIsGivenOnlyIfItHoldsThroughout(String network, Long asn, String owner, String country) throws IOException {
+  void aDetailIsGivenOnlyIfItHoldsThroughout(String network, Long asn, String owner, String country)
+      throws IOException {
     List<DatabaseFile> files = NetworkDatabases.open(List.of(ONLY_IPV4, OWNERS, COUNTRIES)).files();
-    assertThat(NetworkDatabases.describe(files, IpNetwork.parse(network))).isEqualTo(new Details(asn, owner, country));
+    assertThat(NetworkDatabases.describe(files, IpNetwork.parse(network)))
+        .isEqualTo(new Details(asn, owner, country));
   }
 
-  /** The other file cuts the networks into smaller ones, so the numbers of addresses are compared. */
+  /**
+   * The other file cuts the networks into smaller ones, so the numbers of addresses are compared.
+   */
   @Test
   void theListHasJustTheAddressesThatTheLibraryEnumerates() throws Exception {
     BigInteger expected = BigInteger.ZERO;
     try (Reader reader = new Reader(OWNERS.toFile())) {
       for (var networks = reader.networks(Map.class); networks.hasNext(); ) {
         var network = networks.next().network();
-        expected = expected.add(size(network.networkAddress().getAddress().length, network.prefixLength()));
+        expected =
+            expected.add(
+                size(network.networkAddress().getAddress().length, network.prefixLength()));
       }
     }
-    AttachedList list = NetworkDatabases.open(List.of(OWNERS, COUNTRIES)).networks(new Selection(Function.AS_NETWORKS, ImmutableSortedSet.of()));
+    AttachedList list =
+        NetworkDatabases.open(List.of(OWNERS, COUNTRIES))
+            .networks(new Selection(Function.AS_NETWORKS, ImmutableSortedSet.of()));
     List<Network> listed = new ArrayList<>();
-    ListEncoding.read(list.reference(), list.content(), (value, column) -> {
+    ListEncoding.read(
+        list.reference(),
+        list.content(),
+        (value, column) -> {
           if (column == 0) {
             listed.add(value.getNetwork());
           }
         });
-    assertThat(listed.stream().map(network -> size(network.getAddress().size(), network.getBits())).reduce(BigInteger.ZERO, BigInteger::add)).isEqualTo(expected);
+    assertThat(
+            listed.stream()
+                .map(network -> size(network.getAddress().size(), network.getBits()))
+                .reduce(BigInteger.ZERO, BigInteger::add))
+        .isEqualTo(expected);
   }
 
   @Test
@@ -77,20 +94,26 @@ class NetworkDatabasesTest {
     Selection sweden = new Selection(Function.COUNTRY_NETWORKS, ImmutableSortedSet.of("SE"));
     assertThat(databases.networks(sweden).reference().getRows()).isZero();
 
-    Path next = Files.setLastModifiedTime(Files.copy(COUNTRIES, folder.resolve("next")), FileTime.fromMillis(1_000));
+    Path next =
+        Files.setLastModifiedTime(
+            Files.copy(COUNTRIES, folder.resolve("next")), FileTime.fromMillis(1_000));
     Files.move(next, file, REPLACE_EXISTING);
     AttachedList list = databases.networks(sweden);
     assertThat(list.reference().getRows()).isPositive();
 
     Files.move(Files.writeString(next, "half a download"), file, REPLACE_EXISTING);
     assertThat(databases.networks(sweden)).isEqualTo(list);
-    assertThatThrownBy(() -> NetworkDatabases.open(List.of(file))).hasMessageContaining("current.mmdb cannot be read");
+    assertThatThrownBy(() -> NetworkDatabases.open(List.of(file)))
+        .hasMessageContaining("current.mmdb cannot be read");
   }
 
   @Test
   void aFileWithAnotherLayoutIsNamed() throws IOException {
-    List<DatabaseFile> files = NetworkDatabases.open(List.of(FOLDER.resolve("MaxMind-DB-string-value-entries.mmdb"))).files();
-    assertThatThrownBy(() -> NetworkDatabases.describe(files, IpNetwork.parse("1.1.1.1"))).hasMessageContaining("string-value-entries.mmdb");
+    List<DatabaseFile> files =
+        NetworkDatabases.open(List.of(FOLDER.resolve("MaxMind-DB-string-value-entries.mmdb")))
+            .files();
+    assertThatThrownBy(() -> NetworkDatabases.describe(files, IpNetwork.parse("1.1.1.1")))
+        .hasMessageContaining("string-value-entries.mmdb");
   }
 
   private static BigInteger size(int addressBytes, int bits) {

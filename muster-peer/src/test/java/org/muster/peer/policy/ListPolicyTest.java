@@ -29,15 +29,27 @@ class ListPolicyTest {
   private static final int ROWS = 1 << 12;
 
   /** A code book, which gives each address a number and a name. */
-  private static final AttachedList BOOK = AttachedList.of(
+  private static final AttachedList BOOK =
+      AttachedList.of(
           "book",
-          List.of(new AttachedList.Column("ip", "inet"), new AttachedList.Column("n", "bigint"), new AttachedList.Column("label", "text")),
-          IntStream.range(0, ROWS).mapToObj(n -> List.<@Nullable String>of("45.0.%d.%d".formatted(n >> 8, n & 255), Long.toString(1L << (n % 60)), "l" + n)).toList());
+          List.of(
+              new AttachedList.Column("ip", "inet"),
+              new AttachedList.Column("n", "bigint"),
+              new AttachedList.Column("label", "text")),
+          IntStream.range(0, ROWS)
+              .mapToObj(
+                  n ->
+                      List.<@Nullable String>of(
+                          "45.0.%d.%d".formatted(n >> 8, n & 255),
+                          Long.toString(1L << (n % 60)),
+                          "l" + n))
+              .toList());
 
   @ParameterizedTest
   @ValueSource(strings = {"ip", "n", "label"})
   void aValueFromAListCostsAsMuchAsChoosingItsRowTells(String column) throws Declined {
-    Map<Resource, Long> cost = cost("SELECT " + column + " FROM flows JOIN book ON src_ip = ip LIMIT 1000");
+    Map<Resource, Long> cost =
+        cost("SELECT " + column + " FROM flows JOIN book ON src_ip = ip LIMIT 1000");
     assertThat(cost.get(Resource.DISCLOSED_BYTES)).isGreaterThanOrEqualTo(1000 * 12 / 8);
     assertThat(cost.get(Resource.DISCLOSED_ROWS)).isGreaterThanOrEqualTo(1000 * 12 / 64);
   }
@@ -45,35 +57,48 @@ class ListPolicyTest {
   /** With a power of two for each address, one sum says which of sixty were seen. */
   @Test
   void aSumOfAListsNumbersIsChargedForItsWholeWidth() throws Declined {
-    Map<Resource, Long> cost = cost("SELECT sum(n) FROM book WHERE ip IN (SELECT src_ip FROM flows) GROUP BY substr(label, 2, 2) LIMIT 50");
+    Map<Resource, Long> cost =
+        cost(
+            "SELECT sum(n) FROM book WHERE ip IN (SELECT src_ip FROM flows) GROUP BY substr(label, 2, 2) LIMIT 50");
     assertThat(cost.get(Resource.DISCLOSED_ROWS)).isGreaterThanOrEqualTo(50);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT count(*) FROM flows WHERE src_ip IN (SELECT ip FROM book)",
-    "SELECT label, count(*) FROM flows JOIN book ON src_ip <<= ip GROUP BY 1",
-    "SELECT count(*) FROM flows JOIN book ON src_port = n",
-    "SELECT count(*) FROM flows JOIN book ON ts = to_timestamp(n)",
-    // The list must pass neither for widespread addresses nor for ten sites.
-    "SELECT ip FROM book WHERE ip IN (SELECT src_ip FROM flows GROUP BY 1)",
-    "SELECT src_ip FROM flows JOIN book ON src_ip = ip GROUP BY 1 HAVING sum(n) >= 10"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM flows WHERE src_ip IN (SELECT ip FROM book)",
+        "SELECT label, count(*) FROM flows JOIN book ON src_ip <<= ip GROUP BY 1",
+        "SELECT count(*) FROM flows JOIN book ON src_port = n",
+        "SELECT count(*) FROM flows JOIN book ON ts = to_timestamp(n)",
+        // The list must pass neither for widespread addresses nor for ten sites.
+        "SELECT ip FROM book WHERE ip IN (SELECT src_ip FROM flows GROUP BY 1)",
+        "SELECT src_ip FROM flows JOIN book ON src_ip = ip GROUP BY 1 HAVING sum(n) >= 10"
+      })
   void aTestAgainstAListIsNeverStatistics(String sql) throws Declined {
-    assertThat(cost(sql)).containsKey(Resource.DISCLOSED_BYTES).doesNotContainKey(Resource.STATISTICS_BYTES);
+    assertThat(cost(sql))
+        .containsKey(Resource.DISCLOSED_BYTES)
+        .doesNotContainKey(Resource.STATISTICS_BYTES);
   }
 
   @Test
   void aListCannotLookMoreFinelyThanAColumnsRuleAllows() throws Declined {
     Policy policy = Policy.STANDARD.with("flows.dst_ip", "/24 /48");
-    assertThatThrownBy(() -> PlanTracer.releasedColumns(plan("SELECT count(*) FROM flows JOIN book ON dst_ip <<= ip"), policy)).isInstanceOf(Declined.class);
-    assertThat(PlanTracer.releasedColumns(plan("SELECT count(*) FROM flows JOIN book ON subnet(dst_ip, 24) <<= ip"), policy)).isNotNull();
+    assertThatThrownBy(
+            () ->
+                PlanTracer.releasedColumns(
+                    plan("SELECT count(*) FROM flows JOIN book ON dst_ip <<= ip"), policy))
+        .isInstanceOf(Declined.class);
+    assertThat(
+            PlanTracer.releasedColumns(
+                plan("SELECT ip FROM flows JOIN book ON subnet(dst_ip, 24) <<= ip"), policy))
+        .isNotNull();
   }
 
   @Test
   void aPlanMustDeclareEveryListThatItReadsAndKeepWithinTheLimits() {
     Plan plan = plan("SELECT count(*) FROM flows JOIN book ON src_ip = ip");
-    for (Plan forged : List.of(
+    for (Plan forged :
+        List.of(
             plan.toBuilder().clearLists().build(),
             plan.toBuilder().setLists(0, BOOK.reference().toBuilder().setRows(1)).build(),
             plan.toBuilder().addLists(BOOK.reference().toBuilder().setBytes(16 << 20)).build(),
@@ -89,6 +114,8 @@ class ListPolicyTest {
 
   private static Plan plan(String sql) {
     Attachments lists = new Attachments(List.of(BOOK), NetworkDirectory.NONE);
-    return new Planner().firstPass(sql, lists, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.NEVER).plan();
+    return new Planner()
+        .firstPass(sql, lists, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.NEVER)
+        .plan();
   }
 }

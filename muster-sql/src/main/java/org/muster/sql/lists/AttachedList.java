@@ -74,7 +74,7 @@ public record AttachedList(
         List.copyOf(types));
   }
 
-  public String name() {
+  String name() {
     return reference.getName();
   }
 

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.lists;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -32,7 +32,11 @@ class ListStoreTest {
   private static final String OTHER = SeededPact.siteName(2);
   private static final String SITE = SeededPact.siteName(3);
   private static final ByteString CONTENT = bytes(1);
-  private static final ListReference LIST = ListReference.newBuilder().setDigest(ListEncoding.digestOf(CONTENT)).setBytes(CONTENT.size()).build();
+  private static final ListReference LIST =
+      ListReference.newBuilder()
+          .setDigest(ListEncoding.digestOf(CONTENT))
+          .setBytes(CONTENT.size())
+          .build();
   private static final Query QUERY = query(ASKER, LIST);
 
   private final World world = new World(5);
@@ -48,7 +52,11 @@ class ListStoreTest {
     sites.forEach(site -> hosts.put(site, world.addHost(site)));
     sites.forEach(this::start);
     world.runFor(3_000);
-    world.network().observe((_, to, frame) -> bytesToSite += to.equals(SITE) ? frame.getReply().getBody().size() : 0);
+    world
+        .network()
+        .observe(
+            (_, to, frame) ->
+                bytesToSite += to.equals(SITE) ? frame.getReply().getBody().size() : 0);
     assertThat(at(ASKER).supply(LIST, CONTENT)).isPresent();
   }
 
@@ -123,7 +131,11 @@ class ListStoreTest {
     honest.cancel();
     for (boolean staysInUse : List.of(false, true)) {
       for (int number = 0; number < 100; number++) {
-        ListReference junk = ListReference.newBuilder().setDigest(ByteString.copyFromUtf8("junk " + number)).setBytes(3 << 20).build();
+        ListReference junk =
+            ListReference.newBuilder()
+                .setDigest(ByteString.copyFromUtf8("junk " + number))
+                .setBytes(3 << 20)
+                .build();
         Cancellable lease = at(SITE).hold(query(OTHER, junk), OTHER);
         if (!staysInUse) {
           lease.cancel();
@@ -150,7 +162,9 @@ class ListStoreTest {
 
   private void start(String site) {
     Host host = Objects.requireNonNull(hosts.get(site));
-    Overlay overlay = new Overlay(site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
+    Overlay overlay =
+        new Overlay(
+            site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
     stores.put(site, new ListStore(overlay, Dht.of(overlay)));
     overlay.start();
   }
