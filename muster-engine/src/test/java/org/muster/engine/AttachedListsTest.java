@@ -37,7 +37,6 @@ import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
-import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.PhysicalPlanner;
@@ -287,7 +286,9 @@ class AttachedListsTest {
                     name ->
                         UsedList.of(list(name, TABLES.getOrDefault(name, "")).reference())
                             .sha256()))
-        .containsExactly("81ca179304bea005c21b1a2a3db0aa8a702778753b76b21c356c8c8c7f75663a", "ff9a12c0e8895b655ae74a97a9e721e7e8c4d477aa6068730668aabbda796939");
+        .containsExactly(
+            "81ca179304bea005c21b1a2a3db0aa8a702778753b76b21c356c8c8c7f75663a",
+            "ff9a12c0e8895b655ae74a97a9e721e7e8c4d477aa6068730668aabbda796939");
   }
 
   private static Stream<Relation> within(Relation relation) {
