@@ -38,6 +38,7 @@ None can run under a seeded simulator, either. The overlay that we wrote is abou
 | messages | Protocol Buffers | |
 | signatures, hashes | Corretto's provider, with Bouncy Castle where it has no native code | [roster.md](roster.md) |
 | CSV, JSON, TOML, compression | FastCSV, Jackson, Commons Compress | |
+| MMDB files | MaxMind's reader | [attached-lists.md](attached-lists.md) |
 | commands, the shell | picocli, JLine | |
 
 ## Wrong guesses

@@ -1,4 +1,5 @@
 package org.muster.peer.context;
+import java.util.Iterator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -78,7 +79,7 @@ public final class NetworkDatabases implements NetworkDirectory {
 
   /** The details that hold for every address in the network. */
   static Details describe(List<DatabaseFile> files, IpNetwork network) {
-    Blocks blocks = new Blocks(files, network);
+    Iterator<Block> blocks = new Blocks(files, network);
     Details common = blocks.next().details();
     for (int seen = 1; !common.equals(Details.UNKNOWN) && blocks.hasNext(); seen++) {
       common = seen < MOST_BLOCKS ? common.and(blocks.next().details()) : Details.UNKNOWN;
@@ -90,7 +91,7 @@ public final class NetworkDatabases implements NetworkDirectory {
       List<DatabaseFile> files, Selection selection) {
     List<List<@Nullable String>> rows = new ArrayList<>();
     for (IpNetwork range : EVERYWHERE) {
-      for (Blocks blocks = new Blocks(files, range); blocks.hasNext(); ) {
+      for (Iterator<Block> blocks = new Blocks(files, range); blocks.hasNext(); ) {
         Block block = blocks.next();
         Details details = block.details();
         String asn = Objects.toString(details.asn(), null);

@@ -1,0 +1,3 @@
+# Attached lists
+
+[docs/lists.md](../docs/lists.md) describes them.
