@@ -1,5 +1,4 @@
 package org.muster.peer.context;
-import java.util.Iterator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
