@@ -3,9 +3,11 @@ package org.muster.cli.asking;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
+import org.muster.cli.options.ListOptions;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
+import org.muster.client.Question;
 import org.muster.client.display.Format;
 import org.muster.client.display.TextTable;
 import picocli.CommandLine.Command;
@@ -22,10 +24,11 @@ public final class SavedCommand {
 
   @Spec private CommandSpec spec;
 
-  @Command(description = "Save a question with its terms, or replace one of yours.")
+  @Command(description = "Save a question with its terms and lists, or replace one of yours.")
   void add(
       @Mixin PeerOptions peer,
       @Mixin TermsOptions terms,
+      @Mixin ListOptions lists,
       @Option(
               names = "--description",
               paramLabel = "<text>",
@@ -36,7 +39,9 @@ public final class SavedCommand {
       @Parameters(paramLabel = "SQL", description = "One SELECT, or - for standard input.")
           String text)
       throws IOException {
-    peer.client().save(name, description, terms.question(QueryCommand.sqlOf(text)));
+    Question question = terms.question(QueryCommand.sqlOf(text));
+    peer.client()
+        .save(name, description, question.withTables(lists.read(spec.commandLine().getErr())));
   }
 
   @Command(description = "List the site's saved questions.")

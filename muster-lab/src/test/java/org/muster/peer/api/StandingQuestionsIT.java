@@ -3,7 +3,7 @@ package org.muster.peer.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.muster.lab.testpact.Launcher.muster;
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
@@ -62,7 +62,8 @@ class StandingQuestionsIT {
     api.call(
         "PUT /v1/saved-questions/scans",
         """
-        {"question": {"sql": "SELECT src_ip, count(*) FROM flows GROUP BY 1",
+        {"question": {"sql": "SELECT src_ip, count(*) FROM flows JOIN iocs ON src_ip <<= ip GROUP BY 1",
+                      "tables": {"iocs": {"columns": [{"name": "ip", "type": "cidr"}], "rows": [["192.0.2.0/24"]]}},
                       "min_coverage": 0.6, "deadline_ms": 5000}}""");
     Map<String, String> peer =
         Map.of("MUSTER_URL", home.url().toString(), "MUSTER_TOKEN", home.token());
@@ -70,6 +71,7 @@ class StandingQuestionsIT {
     assertThat(muster(peer, "standing", "start", "scans", "--every=1s", "--webhook", url).exit())
         .isZero();
 
+    plantScan(2, "198.51.100.1");
     plantScan(2, "192.0.2.1");
     await().atMost(Duration.ofMinutes(1)).until(() -> !received.isEmpty());
     long copies = RunningPact.total(List.of(home), "answer_copies");

@@ -1,6 +1,6 @@
 package org.muster.peer.saved;
 
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
@@ -57,7 +57,7 @@ public final class AnswerHistory {
   /** One file of the history. Pages are numbered from 0, and entries are oldest first. */
   record Page(long number, List<Entry> entries) {}
 
-  private final Records<Page> records;
+  private final JsonFiles<Page> records;
   private final Executor thread;
   private final NavigableMap<Long, List<Entry>> pages = new TreeMap<>();
 
@@ -67,7 +67,7 @@ public final class AnswerHistory {
    * @param thread runs one task at a time, in order
    */
   public AnswerHistory(Disk disk, Executor thread) throws IOException {
-    this.records = new Records<>(disk, Page.class);
+    this.records = new JsonFiles<>(disk, Page.class);
     this.thread = thread;
     records.forEach(page -> pages.put(page.number(), new ArrayList<>(page.entries())));
   }

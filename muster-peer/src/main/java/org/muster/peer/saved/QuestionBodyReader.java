@@ -34,7 +34,7 @@ final class QuestionBodyReader extends JsonDeserializer<ObjectNode> {
 
   private static String textOfObject(JsonParser parser) throws IOException {
     StringWriter text = new StringWriter();
-    try (JsonGenerator copy = Records.JSON.createGenerator(text)) {
+    try (JsonGenerator copy = JsonFiles.JSON.createGenerator(text)) {
       int depth = 0;
       do {
         JsonToken token = depth == 0 ? parser.currentToken() : parser.nextToken();

@@ -32,7 +32,7 @@ public record SavedQuestion(
 
   /** Reads the question as if this analyst had just sent it. */
   public Question askedBy(String analyst) throws HttpException, IOException {
-    byte[] body = Records.JSON.writeValueAsBytes(question);
+    byte[] body = JsonFiles.JSON.writeValueAsBytes(question);
     return QuestionReader.read(analyst, new ByteArrayInputStream(body));
   }
 

@@ -1,16 +1,19 @@
 package org.muster.peer.saved;
 
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.BlockingCalls;
-import org.muster.peer.api.QueryCalls;
+import org.muster.peer.api.LargeRequests;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.HttpException;
@@ -19,6 +22,10 @@ import org.muster.peer.http.HttpException;
 public final class SavedQuestionCalls {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][^/\\p{C}]{0,79}");
   private static final int MOST_DESCRIPTION_CHARACTERS = 2_000;
+
+  private record Request(
+      @Nullable String description,
+      @JsonDeserialize(using = QuestionBodyReader.class) @Nullable ObjectNode question) {}
 
   /** What must be deleted together with a saved question. */
   public interface Dependants {
@@ -40,7 +47,7 @@ public final class SavedQuestionCalls {
     table.add(
         "GET /v1/saved-questions", _ -> JSON.valueToTree(Map.of("saved_questions", saved.list())));
     table.add("GET /v1/saved-questions/{name}", call -> JSON.valueToTree(saved.read(call.name())));
-    table.add("PUT /v1/saved-questions/{name}", QueryCalls.MAX_QUESTION_BYTES, calls::save);
+    table.add("PUT /v1/saved-questions/{name}", LargeRequests.MAX_BYTES, calls::save);
     table.add("DELETE /v1/saved-questions/{name}", calls::delete);
   }
 
@@ -49,13 +56,14 @@ public final class SavedQuestionCalls {
       throw HttpException.badRequest(
           "A name begins with a letter or a digit, and has no slash and at most 80 characters.");
     }
-    JsonNode body = Records.readRequest(call.exchange(), "description", "question");
-    String description = body.path("description").asText("");
+    Request request = JsonFiles.readRequest(call.exchange(), Request.class);
+    String description = Strings.nullToEmpty(request.description());
     if (description.length() > MOST_DESCRIPTION_CHARACTERS) {
       throw HttpException.badRequest(
           "A description may have %d characters.".formatted(MOST_DESCRIPTION_CHARACTERS));
     }
-    if (!(body.path("question") instanceof ObjectNode question)) {
+    ObjectNode question = request.question();
+    if (question == null) {
       throw HttpException.badRequest("Put the body of POST /v1/queries in \"question\".");
     }
     String analyst = call.caller().name();

@@ -18,11 +18,11 @@ public final class SavedQuestions {
   /** A longer text belongs in an attached list, which is not held in memory. */
   private static final int MOST_BRIEF_CHARACTERS = 32_000;
 
-  private final Records<SavedQuestion> records;
+  private final JsonFiles<SavedQuestion> records;
   private final SortedMap<String, SavedQuestion> briefs = new TreeMap<>();
 
   public SavedQuestions(Disk disk) throws IOException {
-    records = new Records<>(disk, SavedQuestion.class);
+    records = new JsonFiles<>(disk, SavedQuestion.class);
     records.forEach(saved -> briefs.put(saved.name(), saved.withoutTables()));
   }
 

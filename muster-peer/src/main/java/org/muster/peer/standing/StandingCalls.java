@@ -1,19 +1,23 @@
 package org.muster.peer.standing;
 
-import static org.muster.peer.saved.Records.JSON;
+import static java.util.Objects.requireNonNullElse;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.muster.peer.api.BlockingCalls;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.http.HttpException;
-import org.muster.peer.saved.Records;
+import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestions;
 
 /** The HTTP calls that start, list, renew and stop standing questions. */
@@ -22,6 +26,14 @@ public final class StandingCalls {
   private static final long USUAL_LIFETIME_MILLIS = Duration.ofDays(7).toMillis();
   private static final long LONGEST_MILLIS = Duration.ofDays(30).toMillis();
   private static final long MOST_BODY_BYTES = 8_192;
+
+  private record Request(
+      long everyMs,
+      @Nullable Long expiresInMs,
+      @Nullable String webhook,
+      @Nullable String webhookSecret,
+      @Nullable List<String> keyColumns,
+      boolean onlyNew) {}
 
   private final StandingQuestions standing;
   private final SavedQuestions saved;
@@ -46,34 +58,18 @@ public final class StandingCalls {
 
   private JsonNode put(Call call) throws HttpException, IOException {
     saved.brief(call.name()).checkMayChange(call.caller());
-    JsonNode body =
-        Records.readRequest(
-            call.exchange(),
-            "every_ms",
-            "expires_in_ms",
-            "webhook",
-            "webhook_secret",
-            "key_columns",
-            "only_new");
-    JsonNode keys = body.path("key_columns");
-    if (body.hasNonNull("key_columns")
-        && !(keys.isArray() && keys.valueStream().allMatch(JsonNode::isTextual))) {
-      throw HttpException.badRequest("key_columns must be an array of columns' names.");
-    }
-    if (body.hasNonNull("only_new") && !body.path("only_new").isBoolean()) {
-      throw HttpException.badRequest("only_new must be true or false.");
-    }
+    Request request = JsonFiles.readRequest(call.exchange(), Request.class);
+    List<String> keyColumns = requireNonNullElse(request.keyColumns(), List.of());
     standing.put(
         new Settings(
             call.name(),
             call.caller().name(),
-            millis(body, "every_ms"),
-            body.hasNonNull("expires_in_ms")
-                ? millis(body, "expires_in_ms")
-                : USUAL_LIFETIME_MILLIS,
-            body.hasNonNull("webhook") ? webhook(body) : null,
-            keys.valueStream().map(JsonNode::asText).toList(),
-            body.path("only_new").asBoolean()));
+            checked("every_ms", request.everyMs()),
+            checked(
+                "expires_in_ms", requireNonNullElse(request.expiresInMs(), USUAL_LIFETIME_MILLIS)),
+            webhook(request),
+            keyColumns.stream().map(String::valueOf).toList(),
+            request.onlyNew()));
     return standing.describe(call.name());
   }
 
@@ -97,23 +93,21 @@ public final class StandingCalls {
     }
   }
 
-  private static long millis(JsonNode body, String field) throws HttpException {
-    JsonNode value = body.path(field);
-    if (!value.isNumber()
-        || value.asDouble() < SHORTEST_MILLIS
-        || value.asDouble() > LONGEST_MILLIS) {
+  private static long checked(String field, long millis) throws HttpException {
+    if (millis < SHORTEST_MILLIS || millis > LONGEST_MILLIS) {
       throw HttpException.badRequest(field + " must be from a second to 30 days, in milliseconds.");
     }
-    return value.asLong();
+    return millis;
   }
 
-  private static Webhook webhook(JsonNode body) throws HttpException {
-    String text = body.path("webhook").asText();
-    if (!SiteConfiguration.isWebUrl(text)) {
+  private static @Nullable Webhook webhook(Request request) throws HttpException {
+    String url = request.webhook();
+    if (url == null) {
+      return null;
+    } else if (!SiteConfiguration.isWebUrl(url)) {
       throw HttpException.badRequest(
           "webhook must be an http or https URL, without a user's name or a password.");
     }
-    String secret = body.path("webhook_secret").asText("");
-    return new Webhook(URI.create(text), secret.isEmpty() ? null : secret);
+    return new Webhook(URI.create(url), Strings.emptyToNull(request.webhookSecret()));
   }
 }

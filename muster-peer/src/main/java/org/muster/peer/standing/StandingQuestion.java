@@ -1,6 +1,6 @@
 package org.muster.peer.standing;
 
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
@@ -17,7 +17,7 @@ import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.http.HttpException;
-import org.muster.peer.saved.Records;
+import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +56,7 @@ final class StandingQuestion {
       Pact pact,
       SavedQuestions saved,
       Permissions permissions,
-      Records<Stored> records,
+      JsonFiles<Stored> records,
       InstantSource clock) {}
 
   private final Services services;

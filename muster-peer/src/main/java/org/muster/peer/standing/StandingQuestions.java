@@ -16,7 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.http.HttpException;
-import org.muster.peer.saved.Records;
+import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +53,8 @@ public final class StandingQuestions implements Closeable {
   /** Reads the questions from the disk. Nothing is asked until {@link #start}. */
   public StandingQuestions(Disk disk, Pact pact, SavedQuestions saved, Permissions permissions)
       throws IOException {
-    Records<StandingQuestion.Stored> records = new Records<>(disk, StandingQuestion.Stored.class);
+    JsonFiles<StandingQuestion.Stored> records =
+        new JsonFiles<>(disk, StandingQuestion.Stored.class);
     services =
         new StandingQuestion.Services(pact, saved, permissions, records, InstantSource.system());
     records.forEach(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,8 +55,8 @@ class SavedRecordsTest {
   }
 
   private static SavedQuestion question(String analyst, String sql) {
-    ObjectNode body = Records.JSON.createObjectNode().put("sql", sql);
-    body.putObject("tables");
+    ObjectNode body = JsonFiles.JSON.createObjectNode().put("sql", sql);
+    body.putRawValue("tables", new RawValue("{\"a\":{\"rows\":[[0.10,1e3,null,\"\\\"\"]]}}"));
     return new SavedQuestion("../scans", "", analyst, "2027-01-04T13:00:00.000Z", body);
   }
 }

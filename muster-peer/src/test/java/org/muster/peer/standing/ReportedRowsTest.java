@@ -2,7 +2,7 @@ package org.muster.peer.standing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;

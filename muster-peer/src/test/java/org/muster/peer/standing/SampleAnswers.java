@@ -1,6 +1,6 @@
 package org.muster.peer.standing;
 
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import java.util.Arrays;
 import java.util.Map;

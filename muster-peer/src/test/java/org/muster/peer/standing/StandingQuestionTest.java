@@ -3,7 +3,7 @@ package org.muster.peer.standing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -35,7 +35,7 @@ import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
-import org.muster.peer.saved.Records;
+import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestion;
 import org.muster.peer.saved.SavedQuestions;
 import org.muster.runtime.files.FileDisk;
@@ -114,14 +114,15 @@ class StandingQuestionTest {
 
     FileDisk savedDisk = new FileDisk(folder.resolve("saved"));
     ObjectNode body = JSON.createObjectNode().put("sql", "SELECT");
-    new Records<>(savedDisk, SavedQuestion.class)
+    new JsonFiles<>(savedDisk, SavedQuestion.class)
         .write("scans", new SavedQuestion("scans", "", "alice", "", body));
     services =
         new StandingQuestion.Services(
             pact,
             new SavedQuestions(savedDisk),
             new Permissions(name -> Optional.ofNullable(analysts.get(name)), List.of(url)),
-            new Records<>(new FileDisk(folder.resolve("standing")), StandingQuestion.Stored.class),
+            new JsonFiles<>(
+                new FileDisk(folder.resolve("standing")), StandingQuestion.Stored.class),
             () -> Instant.ofEpochMilli(now));
     Webhook hook = new Webhook(URI.create(url), "key");
     Settings settings =

@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.http.Exchange;
@@ -20,7 +20,7 @@ import org.muster.peer.http.HttpException;
 import org.slf4j.LoggerFactory;
 
 /** Named records of one type, each in a JSON file that is replaced atomically. Methods block. */
-public final class Records<T> {
+public final class JsonFiles<T> {
   /** Numbers keep all their digits, and the fields of a later release are ignored. */
   public static final ObjectMapper JSON =
       JsonMapper.builder()
@@ -33,23 +33,33 @@ public final class Records<T> {
   private final Disk disk;
   private final Class<T> type;
 
-  public Records(Disk disk, Class<T> type) {
+  public JsonFiles(Disk disk, Class<T> type) {
     this.disk = disk;
     this.type = type;
   }
 
-  /** Reads a request's body, which must be an object with no other fields than these. */
-  public static JsonNode readRequest(Exchange exchange, String... fields)
+  /** Reads a request's body as a record, all of whose fields may be left out. */
+  public static <R extends Record> R readRequest(Exchange exchange, Class<R> type)
       throws HttpException, IOException {
     try {
-      JsonNode body = JSON.readTree(exchange.body());
-      if (!body.isObject()
-          || !body.propertyStream().allMatch(field -> List.of(fields).contains(field.getKey()))) {
-        throw HttpException.badRequest(
-            "The body must be a JSON object with no other fields than %s."
-                .formatted(String.join(", ", fields)));
+      R request =
+          JSON.readerFor(type)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(exchange.body());
+      if (request == null) {
+        throw HttpException.badRequest("The body must be a JSON object.");
       }
-      return body;
+      return request;
+    } catch (UnrecognizedPropertyException unknown) {
+      throw HttpException.badRequest(
+          "There is no field \"%s\". These exist: %s."
+              .formatted(unknown.getPropertyName(), unknown.getKnownPropertyIds()));
+    } catch (JsonMappingException misfit) {
+      throw HttpException.badRequest(
+          misfit.getPath().isEmpty()
+              ? "The body must be a JSON object."
+              : "The value of \"%s\" is malformed, or of the wrong kind."
+                  .formatted(misfit.getPath().getFirst().getFieldName()));
     } catch (JacksonException malformed) {
       throw HttpException.badRequest("The body is not JSON: " + malformed.getOriginalMessage());
     }
