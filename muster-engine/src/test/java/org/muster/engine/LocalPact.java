@@ -101,7 +101,11 @@ public final class LocalPact implements AutoCloseable {
   }
 
   public String run(Plan plan, Layout layout) {
-    Query query = Query.newBuilder().setPlan(plan).build();
+    return run(Query.newBuilder().setPlan(plan).build(), layout);
+  }
+
+  String run(Query query, Layout layout) {
+    Plan plan = query.getPlan();
     Engine engine = engines.getFirst();
     List<List<Bundle>> inboxes = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {

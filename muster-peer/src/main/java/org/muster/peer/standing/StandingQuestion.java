@@ -1,6 +1,6 @@
 package org.muster.peer.standing;
 
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
@@ -17,7 +17,7 @@ import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.http.HttpException;
-import org.muster.peer.saved.Records;
+import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +56,7 @@ final class StandingQuestion {
       Pact pact,
       SavedQuestions saved,
       Permissions permissions,
-      Records<Stored> records,
+      JsonFiles<Stored> records,
       InstantSource clock) {}
 
   private final Services services;
@@ -71,6 +71,9 @@ final class StandingQuestion {
     this.services = services;
     this.settings = stored.settings();
     this.state = stored.state();
+    if (state.unreportedAsOfMillis != 0) {
+      state.tickedAtMillis = 0;
+    }
   }
 
   synchronized Settings settings() {
@@ -118,6 +121,10 @@ final class StandingQuestion {
         : Optional.of(new Pacing.Demand(settings.everyMillis(), state.costMillis));
   }
 
+  synchronized void tickSoon() {
+    state.tickedAtMillis = 0;
+  }
+
   synchronized long tickedAtMillis() {
     return state.tickedAtMillis;
   }
@@ -161,7 +168,7 @@ final class StandingQuestion {
       String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
       Question question = services.saved().read(name).asOf(tick.asOf).askedBy(asker);
       endTick(tick, services.pact().ask(question, tick::isWorthStoring));
-    } catch (HttpException | IOException | ExecutionException trouble) {
+    } catch (HttpException | IOException | ExecutionException | RuntimeException trouble) {
       LOG.warn("A standing question could not be asked", trouble);
       fail(tick, events().unanswered("internal", "The peer failed; its log says why."));
     }
@@ -221,6 +228,11 @@ final class StandingQuestion {
       state.overloadsInARow = 0;
       state.costMillis = Pacing.costMillis(result);
     }
+    // A repeat that can never succeed must not hold up the present ticks.
+    if (result.verdict() instanceof Verdict.Failed
+        || result.verdict() instanceof Verdict.TurnedAway) {
+      state.unreportedAsOfMillis = 0;
+    }
     switch (result.verdict()) {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
       case Verdict.Unstored _ -> answered(tick, null);
@@ -263,7 +275,7 @@ final class StandingQuestion {
             draft.manifest().covered().size(),
             draft.manifest().members());
     if (tick.isRepeat) {
-      state.tickedAtMillis = 0;
+      tickSoon();
     }
     save();
   }
@@ -298,7 +310,8 @@ final class StandingQuestion {
       terms = settings;
     }
     Optional<String> problem = Optional.empty();
-    if (terms.webhook() instanceof Webhook webhook) {
+    Webhook webhook = terms.webhook();
+    if (webhook != null) {
       Optional<String> objection = services.permissions().objection(terms.analyst(), webhook);
       problem = objection.isPresent() ? objection : webhook.post(event);
     }
@@ -333,7 +346,7 @@ final class StandingQuestion {
             .put("every_ms", settings.everyMillis())
             .put("paced_every_ms", intervalMillis(mostLoad))
             .put("expires_at", Timestamps.format(state.expiresAtMillis))
-            .put("webhook", settings.webhook() instanceof Webhook hook ? hook.origin() : null)
+            .put("webhook", settings.webhook() == null ? null : settings.webhook().origin())
             .put("only_new", settings.onlyNew())
             .put("last_answer", state.lastAnswer)
             .put("undelivered", state.outbox.size())

@@ -16,7 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.http.HttpException;
-import org.muster.peer.saved.Records;
+import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +53,8 @@ public final class StandingQuestions implements Closeable {
   /** Reads the questions from the disk. Nothing is asked until {@link #start}. */
   public StandingQuestions(Disk disk, Pact pact, SavedQuestions saved, Permissions permissions)
       throws IOException {
-    Records<StandingQuestion.Stored> records = new Records<>(disk, StandingQuestion.Stored.class);
+    JsonFiles<StandingQuestion.Stored> records =
+        new JsonFiles<>(disk, StandingQuestion.Stored.class);
     services =
         new StandingQuestion.Services(pact, saved, permissions, records, InstantSource.system());
     records.forEach(
@@ -64,9 +65,13 @@ public final class StandingQuestions implements Closeable {
     run(this::reviewForEver, () -> {});
   }
 
-  /** Starts a standing question, or changes the settings of the one with that name. */
+  /**
+   * Starts a standing question, or changes the settings of the one with that name. It is asked at
+   * once.
+   */
   synchronized void put(Settings settings) throws HttpException, IOException {
-    if (settings.webhook() instanceof Webhook webhook) {
+    Webhook webhook = settings.webhook();
+    if (webhook != null) {
       Optional<String> objection = services.permissions().objection(settings.analyst(), webhook);
       if (objection.isPresent()) {
         throw new HttpException(403, "forbidden", objection.get());
@@ -81,6 +86,7 @@ public final class StandingQuestions implements Closeable {
       question = new StandingQuestion(services, new StandingQuestion.Stored(settings, new State()));
     }
     question.renew(settings);
+    question.tickSoon();
     questions.put(settings.name(), question);
     notifyAll();
   }
@@ -92,7 +98,8 @@ public final class StandingQuestions implements Closeable {
 
   /** Stops the standing question with this name, if there is one, and drops its events. */
   public synchronized void delete(String name) throws IOException {
-    if (questions.get(name) instanceof StandingQuestion question) {
+    StandingQuestion question = questions.get(name);
+    if (question != null) {
       question.delete();
       questions.remove(name);
     }

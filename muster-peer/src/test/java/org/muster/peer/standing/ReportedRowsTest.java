@@ -2,7 +2,7 @@ package org.muster.peer.standing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.muster.peer.saved.Records.JSON;
+import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -88,7 +88,7 @@ class ReportedRowsTest {
       String[] missing = away.stream().map(String::valueOf).toArray(String[]::new);
       ticksWithNews += news(String.join(",", rows), missing).equals(NOTHING) ? 0 : 1;
     }
-    System.out.println("TICKS " + ticksWithNews);
+
     assertThat(ticksWithNews).isLessThanOrEqualTo(5);
   }
 
