@@ -21,6 +21,7 @@ import org.muster.peer.access.Tokens;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.configuration.SiteConfiguration.Api;
+import org.muster.peer.configuration.SiteConfiguration.Context;
 import org.muster.peer.configuration.SiteConfiguration.Identity;
 import org.muster.peer.configuration.SiteConfiguration.Links;
 import org.muster.peer.configuration.SiteConfiguration.Sql;
@@ -29,6 +30,7 @@ import org.muster.runtime.files.FileDisk;
 import org.muster.testkit.SeededPact;
 import org.muster.testkit.synthetic.LogDesign;
 import org.muster.testkit.synthetic.LongHistory;
+import org.muster.testkit.synthetic.MadeUpOwners;
 
 /**
  * Writes the files of any of a test pact's sites, with no other site's files at hand. Sites are
@@ -80,6 +82,7 @@ public final class Founding {
     boolean isNew = !Files.exists(folder);
     Files.createDirectories(folder);
     Files.write(folder.resolve("charter"), pact.charter().toByteArray());
+    Context context = writeOwners(folder);
     List<String> command = PeerCommandLine.of(folder, numbers.size(), design);
     List<PactSite> sites = new ArrayList<>();
     for (int number : numbers) {
@@ -94,7 +97,7 @@ public final class Founding {
               design.runsOlderVersion(number))
           .writeBeside(file);
       ConfigurationFile.write(
-          file, configuration(number, writeIdentity(folder, number), state, pidFile));
+          file, configuration(number, writeIdentity(folder, number), context, state, pidFile));
       LogDesign logs = design.logs();
       if (isNew && number == 0 && logs != null && logs.longHistoryGigabytes() > 0) {
         LongHistory.write(logs, state.resolve("logs"), details.getSite());
@@ -166,7 +169,20 @@ public final class Founding {
     return new Identity(key, folder.resolve("charter"), admission);
   }
 
-  private SiteConfiguration configuration(int number, Identity identity, Path state, Path pidFile) {
+  /** Gives a pact with two-way logs a database of its addresses' owners. Others get none. */
+  private @Nullable Context writeOwners(Path folder) throws IOException {
+    if (design.logs() == null || design.logs().twoWay() == null) {
+      return null;
+    }
+    Path file = folder.resolve("owners.mmdb");
+    // A running peer may have the file mapped.
+    Files.deleteIfExists(file);
+    Files.write(file, MadeUpOwners.database(design.logs().originMillis()));
+    return new Context(List.of(file));
+  }
+
+  private SiteConfiguration configuration(
+      int number, Identity identity, @Nullable Context context, Path state, Path pidFile) {
     Endpoints at = endpoints.apply(number);
     int limit = design.limitMegabits(number);
     return new SiteConfiguration(
@@ -180,7 +196,7 @@ public final class Founding {
         new Sql(listening(at.sql())),
         design.defaultPolicy() ? null : SiteConfiguration.Rules.UNLIMITED,
         null,
-        null,
+        context,
         null);
   }
 
