@@ -20,9 +20,10 @@ class DemoIT {
     assertThat(demo.out())
         .containsPattern("(?m)^[0-9.]+/24 +[0-9]+ +[0-9]+$")
         .containsPattern("(?m)^site-0000 +198.51.100.40 +e[0-9a-f:]+ +inbound +true ")
-.contains("declined by the rule disclosed_rows")
-.containsPattern("site-0011 +MISSING")
-        .containsSubsequence("covers 12 of 12 sites", "insists on every site", "Refused.", "byte for byte");
+        .contains("declined by the rule disclosed_rows")
+        .containsPattern("site-0011 +MISSING")
+        .containsSubsequence(
+            "covers 12 of 12 sites", "insists on every site", "Refused.", "byte for byte");
     assertThat(Launcher.processesNaming(temporary.toString())).isEmpty();
     assertThat(temporary).isDirectoryNotContaining("glob:**/muster-demo-*");
   }

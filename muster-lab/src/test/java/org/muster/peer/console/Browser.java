@@ -73,8 +73,6 @@ final class Browser implements AutoCloseable {
     driver.navigate().back();
   }
 
-  
-
   /** Replaces the question with this one, and asks it. */
   void ask(String sql) {
     clearEditor();
@@ -84,7 +82,8 @@ final class Browser implements AutoCloseable {
 
   void clearEditor() {
     editor().click();
-    typeWithControl("a"); type(Keys.DELETE);
+    typeWithControl("a");
+    type(Keys.DELETE);
   }
 
   void type(CharSequence... keys) {
@@ -92,10 +91,10 @@ final class Browser implements AutoCloseable {
   }
 
   void typeWithControl(CharSequence key) {
-new Actions(driver).keyDown(Keys.CONTROL).sendKeys(key).keyUp(Keys.CONTROL).perform();
-}
+    new Actions(driver).keyDown(Keys.CONTROL).sendKeys(key).keyUp(Keys.CONTROL).perform();
+  }
 
-String question() {
+  String question() {
     return editor().getText();
   }
 

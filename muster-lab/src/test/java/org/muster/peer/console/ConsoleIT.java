@@ -1,6 +1,5 @@
 package org.muster.peer.console;
 
-import static java.time.temporal.ChronoUnit.MINUTES;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
@@ -92,7 +91,7 @@ class ConsoleIT {
 
   private static void pivotToTheSitesThatWereHit() throws IOException {
     browser.click("#view", WORM);
-    browser.see("#menu", "SE AS64704 Hazel Hosting");
+    browser.see("#menu", "JP AS64704 Hazel Hosting");
     browser.screenshot("01-scanners");
     browser.click("#menu", "Which sites saw it");
     browser.see("#view table", "site-0003 university sa");
@@ -138,7 +137,7 @@ class ConsoleIT {
     browser.seeInEditor(".cm-content", "time_bucket(INTERVAL '1 minute', ts)");
     browser.see("#verdict", "Covers 3 of 4 sites");
 
-    // The logs go back half an hour, so the first twenty minutes of each series are a gap.
+    // The worm is under half an hour old, so the start of each series is a gap.
     String series = "return " + CHART + ".data.datasets.map";
     assertThat(browser.run(series + "(({label}) => label)"))
         .isEqualTo(List.of("hospital", "isp", "university"));
@@ -238,12 +237,15 @@ class ConsoleIT {
   }
 
   @Test
-void theWalkThroughsCommandsPrintWhatItShows() throws Exception {
-  WalkThrough.follow(pact.site(0), files);
-  pact.site(0).client().call("DELETE", "/v1/saved-questions/smb-scanners", BodyPublishers.noBody());
-}
+  void theWalkThroughsCommandsPrintWhatItShows() throws Exception {
+    WalkThrough.follow(pact.site(0), files);
+    pact.site(0)
+        .client()
+        .call("DELETE", "/v1/saved-questions/smb-scanners", BodyPublishers.noBody());
+  }
 
-@Test void textStaysTextAndNumbersKeepTheirDigits() throws Exception {
+  @Test
+  void textStaysTextAndNumbersKeepTheirDigits() throws Exception {
     String markup = "=<img src=x onerror=alert(1)>";
     String batch =
         "ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule\n%s,192.0.2.1,192.0.2.2,,,6,deny,%s\n"
@@ -276,7 +278,8 @@ void theWalkThroughsCommandsPrintWhatItShows() throws Exception {
     browser.type("SELECT rul FROM firewall w WHERE w.ac");
     browser.seeInEditor(".cm-tooltip-autocomplete", "action");
     browser.screenshot("10-completion");
-    browser.type(Keys.TAB, " = 'drop'"); browser.typeWithControl(Keys.ENTER);
+    browser.type(Keys.TAB, " = 'drop'");
+    browser.typeWithControl(Keys.ENTER);
     browser.see("#verdict", "did you mean \"rule\"?");
     browser.seeInEditor(".mistake", "rul");
 
@@ -289,7 +292,8 @@ void theWalkThroughsCommandsPrintWhatItShows() throws Exception {
   @Test
   void aFixedRangeIsChosenAndShownInTheAnalystsZone() {
     browser.click("#zone", "Times in Asia/");
-    browser.ask("SELECT TIMESTAMP '2027-01-04 13:00' AS at, count(*) FROM flows WHERE ts >= now() - INTERVAL '1 minute'");
+    browser.ask(
+        "SELECT TIMESTAMP '2027-01-04 13:00' AS at, count(*) FROM flows WHERE ts >= now() - INTERVAL '1 minute'");
     browser.see("#view tbody", "2027-01-04 18:30:00");
     browser.click("#time-range");
     browser.set("#range-from", "2027-01-04T18:30");
@@ -345,7 +349,8 @@ void theWalkThroughsCommandsPrintWhatItShows() throws Exception {
   void onlyTheConsolesOwnFilesAreServedWithoutAToken() throws Exception {
     try (HttpClient client = HttpClient.newHttpClient()) {
       for (String path :
-          List.of("/console/../console/main.js", "/console/%2e%2e/api/Pages.class", "/webjars/x.js")) {
+          List.of(
+              "/console/../console/main.js", "/console/%2e%2e/api/Pages.class", "/webjars/x.js")) {
         HttpRequest request = HttpRequest.newBuilder(URI.create(pact.site(0).url() + path)).build();
         assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(404);
       }

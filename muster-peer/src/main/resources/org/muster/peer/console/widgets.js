@@ -3,6 +3,8 @@
 import { button, byId, element, paragraph } from "./dom.js";
 
 const MARGIN_PIXELS = 8;
+/** A menu may gain a line once a look-up returns. */
+const ROOM_TO_GROW_PIXELS = 40;
 
 export function showDialog(heading, ...content) {
   byId("dialog-heading").textContent = heading;
@@ -38,19 +40,20 @@ export const field = (label, input, hint = "") =>
 export const reportingFailure = (heading, action) => () =>
   action().catch((error) => showDialog(heading, paragraph("problem", error.message)));
 
-/** Opens the menu below its anchor, or above it if there is more room. */
+/** Opens the menu below its anchor, or above it if it fits better there. */
 export function showMenu(anchor, ...content) {
   const menu = byId("menu");
   menu.replaceChildren(...content);
+  menu.style.cssText = "";
   menu.showPopover();
   const { left, top, bottom } = anchor.getBoundingClientRect();
   const { clientWidth, clientHeight } = document.documentElement;
-  const isBelow = clientHeight - bottom > top;
+  const isBelow = clientHeight - bottom > Math.min(top, menu.offsetHeight + ROOM_TO_GROW_PIXELS);
   Object.assign(menu.style, {
     left: "0",
     top: isBelow ? `${bottom + 4}px` : "auto",
     bottom: isBelow ? "auto" : `${clientHeight - top + 4}px`,
-    maxHeight: `${Math.max(top, clientHeight - bottom) - MARGIN_PIXELS}px`,
+    maxHeight: `${(isBelow ? clientHeight - bottom : top) - MARGIN_PIXELS}px`,
   });
   menu.style.left = `${Math.max(0, Math.min(left, clientWidth - menu.offsetWidth - MARGIN_PIXELS))}px`;
   menu.querySelector("button")?.focus({ preventScroll: true });

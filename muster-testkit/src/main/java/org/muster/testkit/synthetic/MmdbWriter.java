@@ -22,7 +22,8 @@ import org.muster.core.schema.IpNetwork;
  */
 final class MmdbWriter {
   private static final int SEPARATOR_BYTES = 16;
-  private static final byte[] METADATA_MARKER = "\u00ab\u00cd\u00efMaxMind.com".getBytes(ISO_8859_1);
+  private static final byte[] METADATA_MARKER =
+      "\u00ab\u00cd\u00efMaxMind.com".getBytes(ISO_8859_1);
 
   // The format's numbers for the types of values.
   private static final int STRING = 2;
@@ -35,7 +36,9 @@ final class MmdbWriter {
   /** A value's first byte holds its size if that is below this. */
   private static final int SHORT_SIZE = 29;
 
-  /** Each node's two branches: 0 for none, a node's number, or the complement of a record's offset. */
+  /**
+   * Each node's two branches: 0 for none, a node's number, or the complement of a record's offset.
+   */
   private final List<int[]> nodes = new ArrayList<>(List.of(new int[2]));
 
   private final ByteArrayOutputStream records = new ByteArrayOutputStream();
@@ -71,15 +74,24 @@ final class MmdbWriter {
     file.writeBytes(METADATA_MARKER);
     write(
         Map.of(
-            "binary_format_major_version", (short) 2,
-            "binary_format_minor_version", (short) 0,
-            "build_epoch", builtAtSeconds,
-            "database_type", type,
-            "description", Map.of("en", type),
-            "ip_version", (short) 6,
-            "languages", List.of("en"),
-            "node_count", count,
-            "record_size", (short) Integer.SIZE),
+            "binary_format_major_version",
+            (short) 2,
+            "binary_format_minor_version",
+            (short) 0,
+            "build_epoch",
+            builtAtSeconds,
+            "database_type",
+            type,
+            "description",
+            Map.of("en", type),
+            "ip_version",
+            (short) 6,
+            "languages",
+            List.of("en"),
+            "node_count",
+            count,
+            "record_size",
+            (short) Integer.SIZE),
         file);
     return file.toByteArray();
   }

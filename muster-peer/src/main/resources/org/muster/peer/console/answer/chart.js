@@ -88,13 +88,29 @@ function dataset({ name }, index, data) {
   return { label: name, data, backgroundColor: colour, borderColor: colour };
 }
 
+/** The library would take an entry's colour from the series' first bar, which may be a pale one. */
+const legendEntries = (owner) =>
+  Chart.defaults.plugins.legend.labels
+    .generateLabels(owner)
+    .map((entry) => ({ ...entry, fillStyle: entry.strokeStyle }));
+
+/** Returns the labels of the axis of values. Where all values are whole, so are the labels. */
+function valueTicks(series) {
+  const areWhole = series.every(({ values }) => values.every((value) => Number.isInteger(value ?? 0)));
+  return { callback: brief, maxRotation: 0, precision: areWhole ? 0 : undefined };
+}
+
 function commonOptions(series, tooltipCallbacks = {}) {
   return {
     animation: false,
     maintainAspectRatio: false,
     locale: "en",
     plugins: {
-      legend: { display: series.length > 1, position: "bottom", labels: { boxWidth: 12 } },
+      legend: {
+        display: series.length > 1,
+        position: "bottom",
+        labels: { boxWidth: 12, generateLabels: legendEntries },
+      },
       tooltip: { callbacks: tooltipCallbacks },
     },
   };
@@ -109,7 +125,7 @@ function rankingConfiguration({ names, series }) {
       ...commonOptions(series),
       indexAxis: "y",
       scales: {
-        x: { position: "top", ticks: { callback: brief, maxRotation: 0 } },
+        x: { position: "top", ticks: valueTicks(series) },
         y: { grid: { display: false }, ticks: { callback: shorten, autoSkip: false } },
       },
     },
@@ -149,7 +165,7 @@ function overTimeConfiguration({ times, bucket, partial, series }, type, isSplit
           afterBuildTicks: (axis) => (axis.ticks = roundTimes(min, max, step).map((value) => ({ value }))),
           ticks: { callback: (value) => axisLabel(value, step), maxRotation: 0 },
         },
-        y: { beginAtZero: true, stacked, ticks: { callback: brief } },
+        y: { beginAtZero: true, stacked, ticks: valueTicks(series) },
       },
     },
   };

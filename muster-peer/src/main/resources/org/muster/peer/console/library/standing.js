@@ -3,7 +3,7 @@
 import { table } from "../answer/table.js";
 import { get, send } from "../api.js";
 import { button, byId, element, emit, paragraph, select } from "../dom.js";
-import { DAY, duration, HOUR, MINUTE, plural, share, time } from "../format.js";
+import { DAY, duration, HOUR, MINUTE, plural, SECOND, share, time } from "../format.js";
 import { answerLink, savedLink } from "../navigation.js";
 import { editor } from "../question/editor.js";
 import { readRange } from "../question/time-range.js";
@@ -12,8 +12,9 @@ import { contains, item } from "./item.js";
 import { savingFields } from "./saved.js";
 
 const INTERVALS = [MINUTE, 5 * MINUTE, 15 * MINUTE, HOUR, DAY];
-const LIFETIMES = [7 * DAY, DAY, 30 * DAY];
+const LIFETIMES = [DAY, 7 * DAY, 30 * DAY];
 const ROWS_IN_EVENT = 5;
+const RECHECK_MILLIS = 500;
 
 const pathOf = (name) => `/v1/standing-questions/${encodeURIComponent(name)}`;
 
@@ -30,6 +31,8 @@ function openForm() {
     );
   const every = durations(INTERVALS, "watch-every");
   const lifetime = durations(LIFETIMES, "watch-lifetime");
+  every.value = 5 * MINUTE;
+  lifetime.value = 7 * DAY;
   const reports = select(
     [
       ["new", "new rows"],
@@ -82,19 +85,27 @@ export async function standingItems(search) {
       const state = element("span", { className: `state ${status.state}` }, status.state);
       const problem = status.problem ?? status.webhook_problem;
       return item(
-        { onclick: reportingFailure(status.name, () => showDetails(status.name)) },
+        { onclick: () => openDetails(status.name) },
         status.name,
-        element("span", {}, state, ` · every ${duration(status.paced_every_ms)}`),
+        element("span", {}, state, ` · every ${pace(status)}`),
         lastResult(status),
         problem && element("span", { className: "problem" }, problem),
       );
     });
 }
 
+/** Returns the interval at which the question is really asked, to the second or, if it is long, to the minute. */
+function pace({ paced_every_ms }) {
+  const unit = paced_every_ms < 5 * MINUTE ? SECOND : MINUTE;
+  return duration(Math.round(paced_every_ms / unit) * unit);
+}
+
 function lastResult({ last_tick: tick }) {
   if (!tick) return "Not asked yet";
   return `${time(tick.as_of)}: ${tick.outcome === "unanswered" ? "no answer" : `${plural(tick.rows, "row")} from ${share(tick.covered, tick.members)}`}`;
 }
+
+const openDetails = (name) => reportingFailure(name, () => showDetails(name))();
 
 async function showDetails(name) {
   const status = await get(pathOf(name));
@@ -105,16 +116,15 @@ async function showDetails(name) {
       await then();
     });
   const slowed =
-    status.paced_every_ms > status.every_ms
-      ? `, which the sites' budgets slow to every ${duration(status.paced_every_ms)}`
-      : "";
+    status.paced_every_ms > status.every_ms ? `, which the sites' budgets slow to every ${pace(status)}` : "";
+  const result = paragraph("", `${lastResult(status)}.`);
   showDialog(
     name,
     paragraph(
       "",
       `Asked for ${status.analyst} every ${duration(status.every_ms)}${slowed}. It expires at ${time(status.expires_at)}.`,
     ),
-    paragraph("", `${lastResult(status)}.`),
+    result,
     status.webhook
       ? paragraph("", `Reports go to ${status.webhook}, and ${status.undelivered} wait to be delivered.`)
       : "",
@@ -133,6 +143,11 @@ async function showDetails(name) {
     element("h3", {}, status.events.length ? "Reports, newest first" : "No reports yet"),
     ...status.events.map(report),
   );
+  emit("library");
+  if (!status.last_tick) {
+    const isStillShown = () => result.isConnected && byId("dialog").open;
+    setTimeout(() => isStillShown() && openDetails(name), RECHECK_MILLIS);
+  }
 }
 
 function report({ at, text, answer, columns, appeared = [], changed = [] }) {
