@@ -103,6 +103,7 @@ class ConsoleIT {
     browser.fill("#deadline", "5");
     browser.click("#ask");
     browser.see("#verdict", "Refused: reached only 3 of 4 sites");
+    browser.see("#legend", "3 reached");
     browser.screenshot("02-refused");
     browser.fill("#deadline", "60");
     browser.click("#ask-again");
@@ -266,6 +267,10 @@ class ConsoleIT {
     browser.click("#view th button");
     browser.click("#view th button");
     browser.see("#view tbody tr", "site-0003");
+
+    browser.ask("SELECT ts, src_ip, dst_ip, dst_port FROM flows WHERE site = 'site-0000'");
+    browser.see("#missing", "1 declined by disclosed_rows: site-0000");
+    browser.see("#legend", "3 reached");
 
     browser.click("#explain");
     browser.see("#plan", "Stage 0, at every site");

@@ -32,12 +32,12 @@ export function drawMap(sites = [...members.keys()]) {
  *
  * @param reached the sites that have contributed
  * @param missing the entries of the missing sites, as in a manifest
- * @param named the sites that the answer's rows name
+ * @param named the sites that the answer's rows name, or null if there is no answer
  */
-export function fillMap(reached, missing, named = new Set()) {
+export function fillMap(reached, missing, named = null) {
   const reasons = new Map(missing.map(({ site, reason }) => [site, reason]));
   const stateOf = (site) =>
-    reasons.has(site) ? "missing" : named.has(site) ? "named" : reached.has(site) ? "covered" : "waiting";
+    reasons.has(site) ? "missing" : named?.has(site) ? "named" : reached.has(site) ? "covered" : "waiting";
   const number = (sites, ...states) => sites.filter((site) => states.includes(stateOf(site))).length;
   const hasBegun = reached.size + missing.length > 0;
   const tally = (sites) => (hasBegun ? `${count(number(sites, "covered", "named"))}/` : "") + count(sites.length);
@@ -63,7 +63,7 @@ export function fillMap(reached, missing, named = new Set()) {
 
   const key = (state, sites, label) => (sites ? element("span", {}, mark(state, ""), `${count(sites)} ${label} `) : "");
   byId("legend").replaceChildren(
-    key("covered", number(sitesOnMap, "covered", "named"), "covered"),
+    key("covered", number(sitesOnMap, "covered", "named"), named ? "covered" : "reached"),
     key("named", number(sitesOnMap, "named"), "in the rows"),
     key("waiting", number(sitesOnMap, "waiting"), hasBegun ? "awaited" : "members"),
     key("missing", missing.length, "missing"),
@@ -71,6 +71,9 @@ export function fillMap(reached, missing, named = new Set()) {
   byId("map").ariaLabel = `A map of the pact: ${byId("legend").textContent}`;
   listMissing(missing);
 }
+
+/** Colours the map for a refusal, which names only the missing sites. All the others were reached. */
+export const fillMapWithAllBut = (missing) => fillMap(new Set(sitesOnMap), missing);
 
 const mark = (state, title) => element("i", { className: `mark ${state}`, title });
 

@@ -1,6 +1,6 @@
 // Asks the question in the editor, opens what a link names, and cancels either.
 
-import { drawMap, fillMap, learnMembers } from "../answer/map.js";
+import { drawMap, fillMap, fillMapWithAllBut, learnMembers } from "../answer/map.js";
 import { hideOutcome, showAnswer, showRefusal, showVerdict } from "../answer/outcome.js";
 import { ask, fetchAnswer, get, savedQuestionPath } from "../api.js";
 import { button, byId, element, emit, on, paragraph } from "../dom.js";
@@ -131,15 +131,15 @@ async function askPact() {
     showAnswer(answer, ` in ${seconds().toFixed(2)} s`);
     emit("library");
   } catch (error) {
-    if (!signal.aborted) showFailure(error, reached);
+    if (!signal.aborted) showFailure(error);
   } finally {
     if (!signal.aborted) byId("cancel").hidden = true;
   }
 }
 
-function showFailure(error, reached) {
+function showFailure(error) {
   if (error.details?.code === "refused") {
-    fillMap(reached, error.details.missing);
+    fillMapWithAllBut(error.details.missing);
     showRefusal(error.details, (percent) => {
       byId("coverage").value = percent;
       askPact();

@@ -19,9 +19,9 @@ const highlighting = HighlightStyle.define([
 ]);
 
 const theme = EditorView.theme({
-  "&": { position: "absolute !important", inset: 0 },
+  "&": { flex: "auto", minHeight: 0 },
   "&.cm-focused": { outline: "none" },
-  ".cm-scroller": { font: "12.5px/1.55 var(--mono)" },
+  ".cm-scroller": { flex: "auto", font: "12.5px/1.55 var(--mono)", overflow: "auto" },
   ".cm-content": { padding: "8px 0", caretColor: "var(--text)" },
   ".cm-gutters": { border: "none", background: "none", color: "var(--faint)" },
   ".cm-tooltip": { border: "1px solid var(--line)", borderRadius: "6px", background: "var(--card)" },
