@@ -86,6 +86,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [attacking-the-policy.md](attacking-the-policy.md): an independent attempt to beat the bound on one asker, and the three holes that it found
 - [masking.md](masking.md): showing a site's own hosts as pseudonyms, instead of declining
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
+- [console.md](console.md): the console's libraries, why the time range lives in the SQL, and what only screenshots showed
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
 - [collectors.md](collectors.md): why a starved peer replied late, and four collectors compared
 - [starting-sooner.md](starting-sooner.md): where a joiner's 13 seconds went
