@@ -2,6 +2,7 @@
 
 const { readRange, withRange } = await import("/console/question/time-range.js");
 const { chartable, ranking, timeSeries } = await import("/console/answer/series.js");
+const { rangeToFollow } = await import("/console/answer/pivots.js");
 
 const MINUTE = 60_000;
 const failures = [];
@@ -41,6 +42,10 @@ check(
   withRange(histogram("3 minutes", recent), { last: 1440 * MINUTE }),
   histogram("3 minutes", lastDay),
 );
+
+const afterAnHour = { sql: `SELECT 1 FROM flows WHERE ${recent}`, as_of: "1970-01-01T01:00:00.000Z" };
+check("a pivot from a new answer", rangeToFollow(afterAnHour, 61 * MINUTE), { last: 15 * MINUTE });
+check("a pivot from an old answer", rangeToFollow(afterAnHour, 600 * MINUTE), { from: 45 * MINUTE, to: 60 * MINUTE });
 
 /** Makes an answer from columns such as `kind text`. */
 function answer(sql, columns, rows) {

@@ -1,7 +1,7 @@
 // Calls to the peer that served this page.
 
 /** An error that the peer has replied with. `details` is the error object of its reply. */
-export class PeerError extends Error {
+class PeerError extends Error {
   constructor(details) {
     super(details.message);
     this.details = details;

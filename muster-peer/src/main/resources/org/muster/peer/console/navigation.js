@@ -1,7 +1,7 @@
 // The page's address and the browser's history.
 //
 // Every answer has an entry of its own, `#answer=ID`, so Back and Forward go from answer to answer. A saved question
-// is at `#saved=NAME`. An entry with no fragment holds a question that has no answer yet, whose text is the entry's state.
+// is at `#saved=NAME`. An entry with no fragment holds the text of a question that has no answer yet.
 
 export const fragment = () => new URLSearchParams(location.hash.slice(1));
 

@@ -171,7 +171,7 @@ function overTimeConfiguration({ times, bucket, partial, series }, type, isSplit
   };
 }
 
-/** Draws the buckets that the question's range cuts short as pale or dashed, so that they do not pass for a drop in traffic. */
+/** Makes the buckets that the range cuts short pale or dashed, so that they do not pass for a drop in traffic. */
 function withPartialBuckets(drawing, partial) {
   const colour = drawing.backgroundColor;
   return {

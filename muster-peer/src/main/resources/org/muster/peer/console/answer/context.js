@@ -27,7 +27,8 @@ async function lookUp() {
     const { databases, context } = await send("POST", "/v1/context", {
       addresses: batch.map(({ address }) => address),
     });
-    const source = `Not part of the answer: looked up at this peer, in ${databases.map(({ type }) => type).join(" and ")}.`;
+    const names = databases.map(({ type }) => type).join(" and ");
+    const source = `Not part of the answer: looked up at this peer, in ${names}.`;
     context.forEach((entry, index) => fill(batch[index].label, entry, source));
   } catch {
     batch.forEach(({ label }) => label.append("look-up failed"));

@@ -36,37 +36,29 @@ export function drawMap(sites = [...members.keys()]) {
  */
 export function fillMap(reached, missing, named = null) {
   const reasons = new Map(missing.map(({ site, reason }) => [site, reason]));
-  const stateOf = (site) =>
-    reasons.has(site) ? "missing" : named?.has(site) ? "named" : reached.has(site) ? "covered" : "waiting";
-  const number = (sites, ...states) => sites.filter((site) => states.includes(stateOf(site))).length;
+  const stateOf = (site) => {
+    if (reasons.has(site)) return "missing";
+    if (named?.has(site)) return "named";
+    return reached.has(site) ? "covered" : "waiting";
+  };
+  const sites = sitesOnMap.map((site) => ({
+    ...describeSite(site),
+    site,
+    state: stateOf(site),
+    reason: reasons.get(site),
+  }));
   const hasBegun = reached.size + missing.length > 0;
-  const tally = (sites) => (hasBegun ? `${count(number(sites, "covered", "named"))}/` : "") + count(sites.length);
-  const by = (property) => [...Map.groupBy(sitesOnMap, (site) => describeSite(site)[property])].sort();
+  const tally = (some) => (hasBegun ? `${count(number(some, "covered", "named"))}/` : "") + count(some.length);
 
-  const siteMark = (site) => mark(stateOf(site), `${site} (${describeSite(site).kind}) ${reasons.get(site) ?? ""}`);
-  const isLarge = sitesOnMap.length > MOST_MARKS;
-  byId("map").className = isLarge ? "bars" : "marks";
-  byId("map").replaceChildren(
-    ...by("region").flatMap(([region, sites]) => [
-      element("span", {}, region),
-      element(
-        "div",
-        {},
-        ...(isLarge ? STATES.map((state) => segment(state, number(sites, state))) : sites.map(siteMark)),
-      ),
-      element("span", { className: "tally" }, tally(sites)),
-    ]),
-  );
-  byId("kinds").textContent = by("kind")
-    .map(([kind, sites]) => `${kind}\u00a0${tally(sites)}`)
+  showRegions(sites, tally);
+  byId("kinds").textContent = groupsBy("kind", sites)
+    .map(([kind, some]) => `${kind}\u00a0${tally(some)}`)
     .join(" · ");
-
-  const key = (state, sites, label) => (sites ? element("span", {}, mark(state, ""), `${count(sites)} ${label} `) : "");
   byId("legend").replaceChildren(
-    key("covered", number(sitesOnMap, "covered", "named"), named ? "covered" : "reached"),
-    key("named", number(sitesOnMap, "named"), "in the rows"),
-    key("waiting", number(sitesOnMap, "waiting"), hasBegun ? "awaited" : "members"),
-    key("missing", missing.length, "missing"),
+    legendEntry("covered", number(sites, "covered", "named"), named ? "covered" : "reached"),
+    legendEntry("named", number(sites, "named"), "in the rows"),
+    legendEntry("waiting", number(sites, "waiting"), hasBegun ? "awaited" : "members"),
+    legendEntry("missing", missing.length, "missing"),
   );
   byId("map").ariaLabel = `A map of the pact: ${byId("legend").textContent}`;
   listMissing(missing);
@@ -74,6 +66,28 @@ export function fillMap(reached, missing, named = null) {
 
 /** Colours the map for a refusal, which names only the missing sites. All the others were reached. */
 export const fillMapWithAllBut = (missing) => fillMap(new Set(sitesOnMap), missing);
+
+const number = (sites, ...states) => sites.filter(({ state }) => states.includes(state)).length;
+
+const groupsBy = (property, sites) =>
+  [...Map.groupBy(sites, (site) => site[property])].sort(([a], [b]) => a.localeCompare(b));
+
+function showRegions(sites, tally) {
+  const isLarge = sites.length > MOST_MARKS;
+  const bar = (some) => STATES.map((state) => segment(state, number(some, state)));
+  const marks = (some) => some.map(({ site, kind, state, reason = "" }) => mark(state, `${site} (${kind}) ${reason}`));
+  byId("map").className = isLarge ? "bars" : "marks";
+  byId("map").replaceChildren(
+    ...groupsBy("region", sites).flatMap(([region, some]) => [
+      element("span", {}, region),
+      element("div", {}, ...(isLarge ? bar(some) : marks(some))),
+      element("span", { className: "tally" }, tally(some)),
+    ]),
+  );
+}
+
+const legendEntry = (state, sites, label) =>
+  sites ? element("span", {}, mark(state, ""), `${count(sites)} ${label} `) : "";
 
 const mark = (state, title) => element("i", { className: `mark ${state}`, title });
 
@@ -85,7 +99,7 @@ function segment(state, sites) {
   return part;
 }
 
-/** Gives each reason one line, which opens the list of its sites. Unchanged lines stay, so that they can be clicked during a query. */
+/** Gives each reason one line, which opens the list of its sites. Unchanged lines stay, to be clicked. */
 function listMissing(missing) {
   if (missingShown === JSON.stringify(missing)) return;
   missingShown = JSON.stringify(missing);

@@ -2,23 +2,34 @@
 
 import { get } from "../api.js";
 import { button, element, emit, paragraph } from "../dom.js";
-import { duration, HOUR } from "../format.js";
+import { duration, HOUR, MINUTE, SECOND } from "../format.js";
 import { describeRange } from "../question/time-picker.js";
-import { bucketFor, condition, readRange } from "../question/time-range.js";
+import { boundsOf, bucketFor, condition, readRange } from "../question/time-range.js";
 import { menuItem, showMenu } from "../widgets.js";
 import { isPseudonym } from "./columns.js";
 import { contextLabel } from "./context.js";
 
+const FRESH_MILLIS = 5 * MINUTE;
+
 /** Keeps the side that began a conversation. The cookbook explains it. */
 const BEGAN_IT = "NOT coalesce(reply, src_port < dst_port, false)";
 
-/** Returns a function that shows an address of the answer as a button. Its pivots keep the answer's time range. */
-export function pivotingFrom({ sql }) {
-  const range = readRange(sql) ?? { last: HOUR };
+/** Returns a function that shows an address of the answer as a button. */
+export function pivotingFrom(answer) {
   return (address) => {
-    const link = button(address, () => openMenu(link, address, range), { className: "address", ariaHasPopup: "true" });
+    const link = button(address, () => openMenu(link, address, rangeToFollow(answer, Date.now())), {
+      className: "address",
+      ariaHasPopup: "true",
+    });
     return element("span", {}, link, contextLabel(address));
   };
+}
+
+/** Returns the answer's range of time. For an old answer, "the last hour" is the hour before it was given. */
+export function rangeToFollow({ sql, as_of }, now) {
+  const range = readRange(sql) ?? { last: HOUR };
+  const asOf = Math.ceil(Date.parse(as_of) / SECOND) * SECOND;
+  return now - asOf > FRESH_MILLIS ? boundsOf(range, asOf) : range;
 }
 
 function openMenu(anchor, address, range) {

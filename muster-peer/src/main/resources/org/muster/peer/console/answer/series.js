@@ -75,7 +75,7 @@ function timeAxis({ sql, as_of }, present) {
   const fits = (start, end) => bucket > 0 && (end - start) / bucket < MOST_BUCKETS;
   if (!fits(first, last)) return { times: present, bucket: 0, partial: [] };
 
-  // The axis spans the question's range, unless the rows lie outside it, as they do when it shifts them to another zone.
+  // The axis spans the question's range, unless the rows lie outside it, as when shifted to another zone.
   const range = readRange(sql);
   const { from, to } = range ? boundsOf(range, Date.parse(as_of)) : {};
   const spansRange = range && fits(from, to) && first + bucket > from && last <= to + bucket;

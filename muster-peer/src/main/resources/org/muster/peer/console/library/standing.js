@@ -102,7 +102,11 @@ function pace({ paced_every_ms }) {
 
 function lastResult({ last_tick: tick }) {
   if (!tick) return "Not asked yet";
-  return `${time(tick.as_of)}: ${tick.outcome === "unanswered" ? "no answer" : `${plural(tick.rows, "row")} from ${share(tick.covered, tick.members)}`}`;
+  const outcome =
+    tick.outcome === "unanswered"
+      ? "no answer"
+      : `${plural(tick.rows, "row")} from ${share(tick.covered, tick.members)}`;
+  return `${time(tick.as_of)}: ${outcome}`;
 }
 
 const openDetails = (name) => reportingFailure(name, () => showDetails(name))();
@@ -122,7 +126,8 @@ async function showDetails(name) {
     name,
     paragraph(
       "",
-      `Asked for ${status.analyst} every ${duration(status.every_ms)}${slowed}. It expires at ${time(status.expires_at)}.`,
+      `Asked for ${status.analyst} every ${duration(status.every_ms)}${slowed}. `,
+      `It expires at ${time(status.expires_at)}.`,
     ),
     result,
     status.webhook
