@@ -74,4 +74,4 @@ With 100,000 rows, sorting took 0.2 s and filtering 0.1 s, in one run. The table
 
 ## What the test does not cover
 
-`ConsoleIT` runs only Chromium. Its 3,000 sites are a made-up answer and roster that a script gives to the page, and not a running pact.
+`ConsoleIT` runs only Chromium. A pivot, a drag and completion were tried once in Firefox 153, and worked; Safari was not tried. The test's 3,000 sites are a made-up answer and roster that a script gives to the page, and not a running pact.

@@ -35,7 +35,7 @@ export async function call(path, options = {}) {
   return response;
 }
 
-export const get = async (path, signal) => (await call(path, { signal })).json();
+export const get = async (path, signal) => parse(await (await call(path, { signal })).text());
 
 export const send = async (method, path, body) => (await call(path, { method, body: JSON.stringify(body) })).json();
 
@@ -70,11 +70,13 @@ async function* events(response) {
   }
 }
 
-function parseAnswer(json) {
-  const answer = JSON.parse(json, function (_, value, context) {
+const parseAnswer = (json) => ({ ...parse(json), json });
+
+/** Parses JSON, and makes a Numeral of each number in an array, which is where rows have their values. */
+function parse(json) {
+  return JSON.parse(json, function (_, value, context) {
     if (typeof value !== "number" || !Array.isArray(this)) return value;
     // An older browser gives no source text, and may have rounded.
     return new Numeral(context?.source ?? (Math.abs(value) > Number.MAX_SAFE_INTEGER ? "≈" : "") + value);
   });
-  return { ...answer, json };
 }

@@ -71,7 +71,7 @@ function openForm() {
       field(
         "Webhook",
         webhook,
-        "Optional. Without one, reports are only listed here. The operator must have allowed its address.",
+        "Optional. Without one, reports are only listed here. Unless you are an administrator, the operator must have allowed its address.",
       ),
     ),
   );
@@ -130,9 +130,7 @@ async function showDetails(name) {
       `It expires at ${time(status.expires_at)}.`,
     ),
     result,
-    status.webhook
-      ? paragraph("", `Reports go to ${status.webhook}, and ${status.undelivered} wait to be delivered.`)
-      : "",
+    status.webhook ? paragraph("", `Reports go to ${status.webhook}. Not yet delivered: ${status.undelivered}.`) : "",
     ...[status.problem, status.webhook_problem].filter(Boolean).map((problem) => paragraph("problem", problem)),
     element(
       "div",

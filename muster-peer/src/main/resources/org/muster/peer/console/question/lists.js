@@ -1,5 +1,6 @@
 // The analyst's own lists, which a question reads as tables. The peer parses a file, and the page keeps the rows.
 
+import { isAddress } from "../answer/columns.js";
 import { table } from "../answer/table.js";
 import { call } from "../api.js";
 import { byId, element, emit, paragraph } from "../dom.js";
@@ -76,6 +77,7 @@ function openDialog() {
     if (tables.has(name.value) && !lists.has(name.value))
       throw new Error(`${name.value} is one of the pact's tables. Choose another name.`);
     const list = await parse();
+    if (search.checked && !list.columns.some(isAddress)) throw new Error("The list has no addresses to search for.");
     attach(name.value, list);
     if (search.checked) emit("ask", sightingsOf(name.value, list));
   }
@@ -104,7 +106,7 @@ function describe({ columns, rows, skipped, notes }) {
 }
 
 function sightingsOf(name, { columns }) {
-  const column = (columns.find(({ type }) => type === "inet" || type === "cidr") ?? columns[0]).name;
+  const column = columns.find(isAddress).name;
   return `SELECT f.src_ip, count(*) AS flows, max(f.ts) AS last_seen,
   count(DISTINCT f.site) AS sites
 FROM flows f
