@@ -13,6 +13,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +43,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.PhysicalPlanner;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
@@ -193,6 +195,7 @@ class AttachedListsTest {
         "SELECT * FROM kinds",
         "SELECT sum(w) AS w, sum(n) AS n, max(t) AS t, min(day) AS day FROM kinds",
         "SELECT count(*) FROM hosts",
+        "SELECT n, count(*) FROM flows JOIN generate_series(1, 500) n ON n IN (dst_port, bytes) GROUP BY 1",
         "SELECT count(*) FROM flows JOIN empty ON src_ip <<= ip",
         "SELECT count(*) FROM flows WHERE src_ip NOT IN (SELECT ip FROM hosts)",
         "SELECT src_ip IN (SELECT ip FROM hosts) AS listed, count(*) FROM flows GROUP BY 1",
@@ -238,6 +241,24 @@ class AttachedListsTest {
     assertThat(run(inMemory, query).lines())
         .isEqualTo(run(inDuckDb, query).lines())
         .noneMatch(line -> line.contains("null"));
+  }
+
+  @Test
+  void aLongListIsNotTakenToBeTooExpensiveForALargePact() {
+    List<String> rows =
+        IntStream.range(0, 100_000)
+            .mapToObj(n -> "45.%d.%d.%d,a".formatted(n >> 16, n >> 8 & 255, n & 255))
+            .toList();
+    List<AttachedList> lists = List.of(list("l", "ip cidr,label text\n" + String.join("\n", rows)));
+    for (String shape : SHAPES) {
+      Plan plan =
+          query(RECENT + shape.formatted("l", "src_ip <<= ip OR dst_ip <<= ip"), lists).getPlan();
+      assertThat(
+              TooExpensive.check(
+                  plan, SampleLogs.AS_OF, CostEstimator.TYPICAL, Duration.ofSeconds(20)))
+          .as(shape)
+          .isEmpty();
+    }
   }
 
   /** A policy trusts the plan's description of a list, so the content must not be more. */

@@ -31,7 +31,7 @@ public final class Optimizer {
    */
   public static QueryTree prepare(QueryTree query) {
     Node node = simplify(query.withRoot(RefineInexactNumerics.refine(query.root()))).root();
-    if (node.contains(Node.ListScan.class::isInstance)) {
+    if (node.contains(SplitAlternativeMatches::isList)) {
       node = simplify(query.withRoot(upward(node, new SplitAlternativeMatches()))).root();
     }
     node = once(node, new JoinToTotals());

@@ -22,17 +22,18 @@ import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
 
 /**
- * Splits a join with an attached list on {@code src_ip <<= l.ip OR dst_ip <<= l.ip} into one join
- * for each alternative (OR-expansion). Each of those can look its matches up, where the whole
- * condition would have to be tested for every pair of rows.
+ * Splits a join with a list on {@code src_ip <<= l.ip OR dst_ip <<= l.ip} into one join for each
+ * alternative (OR-expansion). Each of those can look its matches up, where the whole condition
+ * would have to be tested for every pair of rows.
  */
 final class SplitAlternativeMatches implements Rule {
   private static final int MOST_ALTERNATIVES = 8;
+  private static final int MOST_TESTED_IN_TURN = 32;
 
   @Override
   public Node apply(Node node) {
     if (!(node instanceof Node.Join join)
-        || !(isList(join.left()) || isList(join.right()))
+        || !(isMadeOfLists(join.left()) || isMadeOfLists(join.right()))
         || join.conditions().stream().anyMatch(condition -> isKeyed(join, condition))) {
       return node;
     }
@@ -51,8 +52,14 @@ final class SplitAlternativeMatches implements Rule {
     return join.kind().onlyTests() ? test(settled, alternatives) : pair(settled, alternatives);
   }
 
-  private static boolean isList(Node side) {
-    return side.contains(Node.ListScan.class::isInstance) && Home.isConstant(side);
+  /** Whether the node is an attached list, or a long one that the question spells out. */
+  static boolean isList(Node node) {
+    return node instanceof Node.ListScan
+        || (node instanceof Node.Values values && values.rows().size() > MOST_TESTED_IN_TURN);
+  }
+
+  private static boolean isMadeOfLists(Node side) {
+    return side.contains(SplitAlternativeMatches::isList) && Home.isConstant(side);
   }
 
   private static boolean isKeyedInEachCase(Node.Join join, Term condition) {

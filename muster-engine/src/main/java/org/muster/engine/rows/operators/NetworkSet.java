@@ -23,6 +23,7 @@ public final class NetworkSet implements RowSink {
   private static final int MAX_NETWORKS = 2_000_000;
 
   private static final int NEARBY = 8;
+  private static final long IPV4_MASK = 0xffff_ffffL;
 
   private static final int LEAST_PENDING = 100_000;
 
@@ -40,6 +41,14 @@ public final class NetworkSet implements RowSink {
   private int[] firstOfBlock = {};
 
   private int blockShift;
+
+  /**
+   * A bit for each of some finer blocks of IPv4 addresses, which is set if a network reaches into
+   * it. Most addresses are in no network, and this rules them out with one read of memory.
+   */
+  private long[] touched = {0};
+
+  private int touchedShift = Integer.SIZE;
 
   private Rows pending =
       Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
@@ -119,6 +128,7 @@ public final class NetworkSet implements RowSink {
     lows = outermost.vector(2).values();
     lengths = outermost.vector(3).values();
     indexBlocks();
+    markTouchedBlocks();
   }
 
   /** There are about as many blocks as networks, so a search in one takes a step or two. */
@@ -136,6 +146,22 @@ public final class NetworkSet implements RowSink {
     }
   }
 
+  /** There are at least 32 bits for each network, up to half a megabyte in all. */
+  private void markTouchedBlocks() {
+    int blockBits = Math.clamp(Bits.length(families.length) + 5, 6, 22);
+    touchedShift = Integer.SIZE - blockBits;
+    touched = new long[1 << (blockBits - 6)];
+    for (int network = 0; network < families.length; network++) {
+      if (families[network] == 4) {
+        long first = lows[network] & IPV4_MASK;
+        long last = first | (IPV4_MASK >>> (lengths[network] - 96));
+        for (long block = first >>> touchedShift; block <= last >>> touchedShift; block++) {
+          touched[(int) (block >>> 6)] |= 1L << block;
+        }
+      }
+    }
+  }
+
   /** For each of some addresses, whether a network holds it. None holds NULL. */
   public Vector holds(Rows addresses) {
     Vector held = new Vector(Field.BOOLEAN);
@@ -144,8 +170,12 @@ public final class NetworkSet implements RowSink {
     long[] addressHighs = addresses.vector(1).values();
     long[] addressLows = addresses.vector(2).values();
     int candidate = -1;
-    for (int row = 0; row < held.size(); row++) {
+    for (int row = 0, size = held.size(); row < size; row++) {
       long family = addressFamilies[row];
+      long block = (addressLows[row] & IPV4_MASK) >>> touchedShift;
+      if (family == 4 && (touched[(int) (block >>> 6)] >>> block & 1) == 0) {
+        continue;
+      }
 
       long high = addressHighs[row] ^ Long.MIN_VALUE;
       long low = addressLows[row] ^ Long.MIN_VALUE;
@@ -157,7 +187,9 @@ public final class NetworkSet implements RowSink {
   }
 
   public long bytes() {
-    return 4L * Long.BYTES * families.length + (long) Integer.BYTES * firstOfBlock.length;
+    return 4L * Long.BYTES * families.length
+        + (long) Integer.BYTES * firstOfBlock.length
+        + (long) Long.BYTES * touched.length;
   }
 
   private static long[] joined(long[] known, Vector more, Vector into) {
@@ -178,6 +210,8 @@ public final class NetworkSet implements RowSink {
     if (family == 4 && block >= 0 && block < firstOfBlock.length - 1) {
       from = firstOfBlock[(int) block];
       to = firstOfBlock[(int) block + 1];
+    } else if (family == 6 && last < firstOfBlock[firstOfBlock.length - 1]) {
+      from = firstOfBlock[firstOfBlock.length - 1];
     } else if (last < 0 || isAtOrBefore(last, family, high, low)) {
       from = last + 1;
       for (int end = Math.min(to, from + NEARBY); from < end; from++) {
