@@ -146,7 +146,7 @@ final class PushAggregateThroughJoin implements Rule {
           && !alreadyGrouped
           && !Home.isConstant(input)
           && !isBlocklistAtHome(join)
-          && !isLookedUpInList(join)
+          && !(keys.size() > 1 && isLookedUpInList(join))
           && !Variety.greatest(keys.keySet()).atLeast(Variety.NEARLY_UNIQUE)
           && Uniqueness.mostRows(input) == Long.MAX_VALUE
           && !Uniqueness.holds(input, Uniqueness.plain(keys.keySet()));
@@ -180,7 +180,7 @@ final class PushAggregateThroughJoin implements Rule {
           && (!padded || term instanceof Variable);
     }
 
-    /** Looking a row up in an attached list costs less than grouping it, and drops most rows. */
+    /** Looking a row up in an attached list drops most rows. That costs less than grouping them, unless they are grouped by the address alone, for which a site keeps an index. */
     private static boolean isLookedUpInList(Node.Join join) {
       return join.kind().needsMatch()
           && Home.runs(join)
