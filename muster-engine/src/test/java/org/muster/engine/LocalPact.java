@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +27,7 @@ import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.Merged;
 import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.runtime.loop.EventLoops;
+import org.muster.sql.reference.SampleList;
 import org.muster.store.SiteStore;
 
 /** Real stores and engines without a network: takes a plan through every step, in order. */
@@ -39,6 +41,8 @@ public final class LocalPact implements AutoCloseable {
   private final List<SiteProfile> profiles;
   private final List<SiteStore> stores = new ArrayList<>();
   private final List<LocalEngine> engines = new ArrayList<>();
+
+  private Set<Integer> lost = Set.of();
 
   public LocalPact(Path directory, int sites) throws IOException {
     this(directory, sites, 256 << 20);
@@ -78,6 +82,11 @@ public final class LocalPact implements AutoCloseable {
     }
   }
 
+  /** Leaves these sites out of later queries, and no others. */
+  public void lose(Set<Integer> sites) {
+    lost = sites;
+  }
+
   public SiteStore store(int site) {
     return stores.get(site);
   }
@@ -101,7 +110,7 @@ public final class LocalPact implements AutoCloseable {
   }
 
   public String run(Plan plan, Layout layout) {
-    return run(Query.newBuilder().setPlan(plan).build(), layout);
+    return run(SampleList.query(plan), layout);
   }
 
   String run(Query query, Layout layout) {
@@ -131,7 +140,9 @@ public final class LocalPact implements AutoCloseable {
   public List<Bundle> seal(Query query) {
     List<List<Submission>> cells = List.of(new ArrayList<>(), new ArrayList<>());
     for (int site = 0; site < engines.size(); site++) {
-      cells.get(site % 2).add(submission(site, query));
+      if (!lost.contains(site)) {
+        cells.get(site % 2).add(submission(site, query));
+      }
     }
     List<Merged> merges = cells.stream().map(cell -> merge(query, cell)).toList();
     // So every test of the engine or of SQL also shows that no honest contribution is rejected.

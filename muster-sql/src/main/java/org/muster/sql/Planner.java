@@ -3,8 +3,10 @@ package org.muster.sql;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
@@ -15,6 +17,7 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
+import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
@@ -48,13 +51,14 @@ public final class Planner {
     return firstPass(sql, asOf, CostEstimator.TYPICAL, PassPlanner.NEVER).plan();
   }
 
-  /** Plans a statement that has no lists attached. */
+  /** Plans a statement that has no lists attached, and uses no leased filter. */
   public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
-    return firstPass(sql, Attachments.none(), asOf, estimator, passes);
+    return firstPass(sql, Attachments.none(), asOf, estimator, passes, FilterPlanner.NEVER);
   }
 
   /**
-   * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay.
+   * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay. One
+   * that gets no scout may use a leased filter.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
@@ -63,7 +67,8 @@ public final class Planner {
       Attachments attachments,
       Instant asOf,
       CostEstimator estimator,
-      PassPlanner passes) {
+      PassPlanner passes,
+      FilterPlanner filters) {
     try {
       Request request = Request.of(sql);
       QueryTree query =
@@ -72,15 +77,22 @@ public final class Planner {
       var question = new PassPlanner.Question(query, plan, estimator, asOf);
       Function<Plan, List<String>> explain =
           each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
+      Function<UnaryOperator<Plan>, Pass> first =
+          finishing -> {
+            Pass pass = passes.first(question, Planner::checked, finishing);
+            return pass instanceof Pass.Plain ? filters.first(question, finishing) : pass;
+          };
       return switch (request.kind()) {
-        case RUN -> passes.first(question, Planner::checked, each -> each);
-        case EXPLAIN ->
-            new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
+        case RUN -> first.apply(each -> each);
+        case EXPLAIN -> {
+          List<String> texts = new ArrayList<>(passes.explain(question, Planner::checked, explain));
+          if (texts.size() == plan.getStagesCount()) {
+            filters.explain(question).ifPresent(texts::addFirst);
+          }
+          yield new Pass.Plain(listing(texts));
+        }
         case EXPLAIN_ANALYZE ->
-            passes.first(
-                question,
-                Planner::checked,
-                each -> Explanation.analyzing(each, explain.apply(each)));
+            first.apply(each -> Explanation.analyzing(each, explain.apply(each)));
       };
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -62,6 +63,7 @@ class PeerQuestionsTest {
                       frozenStack(),
                       resources,
                       () -> SiteStatistics.NONE,
+                      Map::of,
                       () -> 1,
                       false,
                       NetworkDirectory.NONE)
@@ -85,6 +87,7 @@ class PeerQuestionsTest {
               frozenStack(),
               resources,
               () -> SiteStatistics.NONE,
+              Map::of,
               () -> 1,
               false,
               NetworkDirectory.NONE);
@@ -131,6 +134,7 @@ class PeerQuestionsTest {
                   frozenStack(),
                   resources,
                   () -> SiteStatistics.NONE,
+                  Map::of,
                   () -> 1,
                   false,
                   NetworkDirectory.NONE)
@@ -161,6 +165,7 @@ class PeerQuestionsTest {
               frozenStack(),
               resources,
               () -> SiteStatistics.NONE,
+              Map::of,
               () -> 1,
               false,
               NetworkDirectory.NONE);

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.client.display.DeclineText;
+import org.muster.core.plan.FilterKind;
+import org.muster.core.plan.FilterRole;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.MissingSite;
@@ -38,6 +41,7 @@ import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.policy.AnnouncedRows;
+import org.muster.peer.statistics.MaskingShare;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.dataflow.asking.Asking;
@@ -46,10 +50,13 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers a client's question: plans it off the loop, runs one query on the loop for each pass, and
@@ -57,6 +64,8 @@ import org.muster.sql.passes.PassPlanner;
  */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
 final class PeerQuestions implements Questions {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerQuestions.class);
+
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
   /**
@@ -75,6 +84,8 @@ final class PeerQuestions implements Questions {
   private final ProtocolStack stack;
   private final SharedResources resources;
   private final Supplier<SiteStatistics> statistics;
+  private final MaskingShare masking = new MaskingShare();
+  private final Supplier<? extends Map<FilterKind, FilterRole.Use>> leases;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
   private final NetworkDirectory networks;
@@ -84,6 +95,7 @@ final class PeerQuestions implements Questions {
   /**
    * Takes the questions of one peer.
    *
+   * @param leases the leased filters that a question may use. They are read on the loop
    * @param disclosureLeft the share of its budget for disclosure that this site has left as an
    *     asker, by its own ledger. It is read on the loop
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
@@ -94,10 +106,12 @@ final class PeerQuestions implements Questions {
       ProtocolStack stack,
       SharedResources resources,
       Supplier<SiteStatistics> statistics,
+      Supplier<? extends Map<FilterKind, FilterRole.Use>> leases,
       DoubleSupplier disclosureLeft,
       boolean announcesRows,
       NetworkDirectory networks) {
     this.networks = networks;
+    this.leases = leases;
     this.disclosureLeft = disclosureLeft;
     this.statistics = statistics;
     this.announcesRows = announcesRows;
@@ -180,7 +194,7 @@ final class PeerQuestions implements Questions {
     private Cancellable timer = Cancellable.NOTHING;
     private Cancellable planning = Cancellable.NOTHING;
     private Cancellable query = Cancellable.NOTHING;
-    private final Scope leases = new Scope();
+    private final Scope supplies = new Scope();
     private int corrections;
 
     Inquiry(Question question, @Nullable Consumer<Progress> watcher) {
@@ -235,9 +249,14 @@ final class PeerQuestions implements Questions {
 
     private void startPlanning() {
       PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble());
+      FilterPlanner filters =
+          Double.isInfinite(passes.rowsPerPass())
+              ? FilterPlanner.NEVER
+              : FilterPlanner.standard(leases.get(), Instant.ofEpochMilli(loop.wallClock()));
       plan(
           estimator ->
-              resources.planner.firstPass(question.sql(), attachments, asOf(), estimator, passes),
+              resources.planner.firstPass(
+                  question.sql(), attachments, asOf(), estimator, passes, filters),
           Outcome.getDefaultInstance());
     }
 
@@ -272,7 +291,7 @@ final class PeerQuestions implements Questions {
       @Override
       public void run() {
         try {
-          CostEstimator estimator = new CostEstimator(statistics.get(), members);
+          CostEstimator estimator = new CostEstimator(masking.applyTo(statistics.get()), members);
           Pass pass = planner.apply(estimator);
           Duration allowed = Duration.ofMillis(question.terms().getDeadlineMillis());
           Optional<TooExpensive> objection =
@@ -280,7 +299,7 @@ final class PeerQuestions implements Questions {
           if (objection.isEmpty()) {
             int announced =
                 announcesRows && !(pass instanceof Pass.Scout)
-                    ? AnnouncedRows.guess(pass.plan())
+                    ? AnnouncedRows.guess(pass.plan(), estimator, asOf())
                     : 0;
             loop.execute(() -> put(pass, announced));
           } else if (previous.hasRefusal() || previous.hasOverloaded()) {
@@ -355,11 +374,11 @@ final class PeerQuestions implements Questions {
      */
     private boolean supplyLists(Plan plan) {
       for (ListReference list : plan.getListsList()) {
-        Optional<Cancellable> lease = stack.lists().supply(list, attachments.contentOf(list));
-        if (lease.isEmpty()) {
+        Optional<Cancellable> supply = stack.lists().supply(list, attachments.contentOf(list));
+        if (supply.isEmpty()) {
           return false;
         }
-        leases.add(lease.get());
+        supplies.add(supply.get());
       }
       return true;
     }
@@ -381,6 +400,9 @@ final class PeerQuestions implements Questions {
     /** Asks again if the answer was longer than announced, goes on to the next pass, or ends. */
     private void afterPass(Pass pass, Outcome outcome) {
       timer.cancel();
+      if (pass instanceof Pass.Filtered && outcome.hasFailure()) {
+        LOG.info("event=filtered_pass_failed {}", outcome.getFailure());
+      }
       OptionalInt rows = AnnouncedRows.correction(outcome.getFailure());
       if (rows.isPresent() && ++corrections <= MOST_CORRECTIONS) {
         put(pass, corrections < MOST_CORRECTIONS ? rows.getAsInt() : 0);
@@ -395,8 +417,11 @@ final class PeerQuestions implements Questions {
         case ANSWER ->
             offTheLoop(
                 resources.answerThreads,
-                () ->
-                    verdict.complete(new Verdict.Answered(AnswerCodec.open(outcome.getAnswer()))));
+                () -> {
+                  ByteString answer = AnswerCodec.open(outcome.getAnswer());
+                  masking.learnFrom(answer, loop.now());
+                  verdict.complete(new Verdict.Answered(answer));
+                });
         case REFUSAL -> verdict.complete(new Verdict.Refused(explained(outcome.getRefusal())));
         case OVERLOADED -> overloaded(outcome.getOverloaded());
         case FAILURE, KIND_NOT_SET -> verdict.complete(new Verdict.Failed(outcome.getFailure()));
@@ -428,7 +453,7 @@ final class PeerQuestions implements Questions {
       timer.cancel();
       planning.cancel();
       query.cancel();
-      leases.cancel();
+      supplies.cancel();
     }
   }
 }

@@ -180,7 +180,10 @@ final class PushAggregateThroughJoin implements Rule {
           && (!padded || term instanceof Variable);
     }
 
-    /** Looking a row up in an attached list drops most rows. That costs less than grouping them, unless they are grouped by the address alone, for which a site keeps an index. */
+    /**
+     * Looking a row up in an attached list drops most rows. That costs less than grouping them,
+     * unless they are grouped by the address alone, for which a site keeps an index.
+     */
     private static boolean isLookedUpInList(Node.Join join) {
       return join.kind().needsMatch()
           && Home.runs(join)

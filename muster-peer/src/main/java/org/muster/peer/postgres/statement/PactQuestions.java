@@ -26,6 +26,7 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
@@ -87,7 +88,8 @@ final class PactQuestions {
                       new Attachments(List.of(), NO_NETWORKS),
                       Instant.ofEpochMilli(settings.asOfMillis()),
                       CostEstimator.TYPICAL,
-                      PassPlanner.NEVER)
+                      PassPlanner.NEVER,
+                      FilterPlanner.NEVER)
                   .plan());
     } catch (CancellationException stopped) {
       throw planning.isCancelled()
