@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -62,9 +63,15 @@ class PeerQuestionsTest {
                       frozenStack(),
                       resources,
                       () -> SiteStatistics.NONE,
+<<<<<<< HEAD
                       () -> 1,
                       false,
                       NetworkDirectory.NONE)
+=======
+                      Map::of,
+                      () -> 1,
+                      false)
+>>>>>>> main
                   .ask(new Question("analyst", SQL, 0, terms)))
           .succeedsWithin(Duration.ofMinutes(1))
           .matches(
@@ -85,6 +92,7 @@ class PeerQuestionsTest {
               frozenStack(),
               resources,
               () -> SiteStatistics.NONE,
+              Map::of,
               () -> 1,
               false,
               NetworkDirectory.NONE);
@@ -131,6 +139,7 @@ class PeerQuestionsTest {
                   frozenStack(),
                   resources,
                   () -> SiteStatistics.NONE,
+                  Map::of,
                   () -> 1,
                   false,
                   NetworkDirectory.NONE)
@@ -161,6 +170,7 @@ class PeerQuestionsTest {
               frozenStack(),
               resources,
               () -> SiteStatistics.NONE,
+              Map::of,
               () -> 1,
               false,
               NetworkDirectory.NONE);

@@ -19,7 +19,7 @@ import org.muster.peer.http.HttpException;
 import org.muster.sql.lists.AttachedList;
 
 /** Reads the body of {@code POST /v1/queries}. */
-final class QuestionReader {
+public final class QuestionReader {
 
   private static final List<String> FIELDS =
       List.of(
@@ -40,6 +40,7 @@ final class QuestionReader {
     this.body = body;
   }
 
+<<<<<<< HEAD
   static Question read(String analyst, InputStream input) throws HttpException, IOException {
     byte[] bytes = input.readAllBytes();
     try (JsonParser parser = Replies.JSON.createParser(bytes)) {
@@ -65,6 +66,11 @@ final class QuestionReader {
         }
       }
       return new QuestionReader(fields, lists).question(analyst);
+=======
+  public static Question read(String analyst, InputStream input) throws HttpException, IOException {
+    try {
+      return new QuestionReader(Replies.JSON.readTree(input)).question(analyst);
+>>>>>>> main
     } catch (JacksonException malformed) {
       throw invalid("The body is not JSON: " + malformed.getOriginalMessage());
     } catch (IllegalArgumentException unusable) {

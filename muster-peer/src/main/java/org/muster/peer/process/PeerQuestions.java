@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -18,13 +19,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.Question;
 import org.muster.client.display.DeclineText;
+<<<<<<< HEAD
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
+=======
+import org.muster.core.plan.FilterKind;
+import org.muster.core.plan.FilterRole;
+>>>>>>> main
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -45,10 +52,16 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
+<<<<<<< HEAD
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
+=======
+import org.muster.sql.filter.FilterPlanner;
+>>>>>>> main
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers a client's question: plans it off the loop, runs one query on the loop for each pass, and
@@ -56,6 +69,8 @@ import org.muster.sql.passes.PassPlanner;
  */
 @SuppressWarnings("UndefinedEquals") // A future is equal only to itself, which is what is meant.
 final class PeerQuestions implements Questions {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerQuestions.class);
+
   private static final long PROGRESS_EVERY_MILLIS = 200;
 
   /**
@@ -74,6 +89,7 @@ final class PeerQuestions implements Questions {
   private final ProtocolStack stack;
   private final SharedResources resources;
   private final Supplier<SiteStatistics> statistics;
+  private final Supplier<? extends Map<FilterKind, FilterRole.Use>> leases;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
   private final NetworkDirectory networks;
@@ -83,6 +99,7 @@ final class PeerQuestions implements Questions {
   /**
    * Takes the questions of one peer.
    *
+   * @param leases the leased filters that a question may use. They are read on the loop
    * @param disclosureLeft the share of its budget for disclosure that this site has left as an
    *     asker, by its own ledger. It is read on the loop
    * @param announcesRows whether to tell the sites how long an answer should be, which is needless
@@ -93,10 +110,16 @@ final class PeerQuestions implements Questions {
       ProtocolStack stack,
       SharedResources resources,
       Supplier<SiteStatistics> statistics,
+      Supplier<? extends Map<FilterKind, FilterRole.Use>> leases,
       DoubleSupplier disclosureLeft,
+<<<<<<< HEAD
       boolean announcesRows,
       NetworkDirectory networks) {
     this.networks = networks;
+=======
+      boolean announcesRows) {
+    this.leases = leases;
+>>>>>>> main
     this.disclosureLeft = disclosureLeft;
     this.statistics = statistics;
     this.announcesRows = announcesRows;
@@ -113,6 +136,13 @@ final class PeerQuestions implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
     return new Inquiry(question, watcher).start();
+  }
+
+  @Override
+  public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
+    Inquiry inquiry = new Inquiry(question, null);
+    inquiry.storageTest = test;
+    return inquiry.start();
   }
 
   @Override
@@ -164,6 +194,9 @@ final class PeerQuestions implements Questions {
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     private volatile boolean isPut;
+
+    /** Decides whether the answer is stored. It is set before the start, or never. */
+    private @Nullable Predicate<ByteString> storageTest;
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
@@ -224,9 +257,17 @@ final class PeerQuestions implements Questions {
 
     private void startPlanning() {
       PassPlanner passes = PassPlanner.suiting(disclosureLeft.getAsDouble());
+      FilterPlanner filters =
+          passes.equals(PassPlanner.NEVER)
+              ? FilterPlanner.NEVER
+              : FilterPlanner.standard(leases.get(), Instant.ofEpochMilli(loop.wallClock()));
       plan(
           estimator ->
+<<<<<<< HEAD
               resources.planner.firstPass(question.sql(), attachments, asOf(), estimator, passes),
+=======
+              resources.planner.firstPass(question.sql(), asOf(), estimator, passes, filters),
+>>>>>>> main
           Outcome.getDefaultInstance());
     }
 
@@ -318,9 +359,25 @@ final class PeerQuestions implements Questions {
       long millis = PassRules.millisFor(pass, deadline - loop.now());
       Asking asking = stack.ask(planned, millis, outcome -> afterPass(pass, outcome));
       query = asking;
+      Predicate<ByteString> test = storageTest;
+      if (test != null) {
+        asking.storeOnlyIf((draft, store) -> decideOnStoring(test, draft, store));
+      }
       if (watcher != null) {
         watch(asking, watcher);
       }
+    }
+
+    private void decideOnStoring(Predicate<ByteString> test, PackedAnswer draft, Runnable store) {
+      offTheLoop(
+          Thread::startVirtualThread,
+          () -> {
+            if (test.test(AnswerCodec.open(draft))) {
+              loop.execute(store);
+            } else {
+              verdict.complete(new Verdict.Unstored());
+            }
+          });
     }
 
     /**
@@ -354,6 +411,9 @@ final class PeerQuestions implements Questions {
     /** Asks again if the answer was longer than announced, goes on to the next pass, or ends. */
     private void afterPass(Pass pass, Outcome outcome) {
       timer.cancel();
+      if (pass instanceof Pass.Filtered && outcome.hasFailure()) {
+        LOG.info("event=filtered_pass_failed {}", outcome.getFailure());
+      }
       OptionalInt rows = AnnouncedRows.correction(outcome.getFailure());
       if (rows.isPresent() && ++corrections <= MOST_CORRECTIONS) {
         put(pass, corrections < MOST_CORRECTIONS ? rows.getAsInt() : 0);
