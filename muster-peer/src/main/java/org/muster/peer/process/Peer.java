@@ -21,6 +21,8 @@ import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.access.TokenFile;
 import org.muster.peer.api.ExportCalls;
+import org.muster.peer.api.LargeRequests;
+import org.muster.peer.api.ListCalls;
 import org.muster.peer.api.Pages;
 import org.muster.peer.api.PseudonymCalls;
 import org.muster.peer.api.QueryCalls;
@@ -32,6 +34,8 @@ import org.muster.peer.api.TableCalls;
 import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.context.ContextCalls;
+import org.muster.peer.context.NetworkDatabases;
 import org.muster.peer.health.HealthCalls;
 import org.muster.peer.health.HealthMonitor;
 import org.muster.peer.health.SizeLimits;
@@ -92,6 +96,7 @@ final class Peer implements Closeable {
     this.hooks = hooks;
     this.loop = resources.loops.newLoop();
     try {
+      NetworkDatabases networks = NetworkDatabases.open(configuration.contextDatabases());
       SiteIdentity identity = SiteIdentity.read(configuration, resources);
       SiteProfile profile =
           new SiteProfile(
@@ -122,7 +127,8 @@ final class Peer implements Closeable {
               statistics,
               filters::offers,
               () -> ledger.disclosureLeft(configuration.site()),
-              ledger.policy().limits(Resource.DISCLOSED_ROWS));
+              ledger.policy().limits(Resource.DISCLOSED_ROWS),
+              networks);
       List<String> contacts =
           Objects.requireNonNullElse(configuration.links().contacts(), List.of());
       HealthMonitor monitor =
@@ -145,7 +151,10 @@ final class Peer implements Closeable {
       history.addTo(routes);
       Questions logged =
           new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
-      QueryCalls.addTo(routes, logged);
+      LargeRequests large = new LargeRequests(resources.listThreads);
+      QueryCalls.addTo(routes, logged, large);
+      ListCalls.addTo(routes, large);
+      ContextCalls.addTo(routes, networks, large);
       ExportCalls.addTo(routes, logged, resources.exportThreads);
       StandingQuestions standing =
           keepQuestions(
