@@ -25,7 +25,6 @@ import org.muster.core.plan.Proofs;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.core.query.Batch;
-import org.muster.core.query.Query;
 import org.muster.engine.LocalPact;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
@@ -38,6 +37,7 @@ import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
 import org.muster.sql.reference.ResultRows;
+import org.muster.sql.reference.SampleList;
 import org.muster.sql.reference.SampleLogs;
 
 /**
@@ -106,7 +106,14 @@ final class LeasedFilterTest {
         for (int left = isSuited ? DRAWS_OF_SUITED : 1; left > 0 && isQuestion(line); left--) {
           String sql = draw(line, random);
           Pass pass =
-              new Planner().firstPass(sql, SampleLogs.AS_OF, ESTIMATOR, PassPlanner.NEVER, filters);
+              new Planner()
+                  .firstPass(
+                      sql,
+                      SampleList.ATTACHED,
+                      SampleLogs.AS_OF,
+                      ESTIMATOR,
+                      PassPlanner.NEVER,
+                      filters);
           assertThat(!isSuited || pass instanceof Pass.Filtered).as(sql).isTrue();
           outcomes.add(ask(pass, pact, reference, "%npact %d: ".formatted(seed), sql));
         }
@@ -164,8 +171,7 @@ final class LeasedFilterTest {
   }
 
   private static List<Batch> batches(LocalPact pact, int site, Plan plan) {
-    Query query = Query.newBuilder().setPlan(plan).build();
-    return pact.contribute(site, query).getRows().getBundle().getBatchesList();
+    return pact.contribute(site, SampleList.query(plan)).getRows().getBundle().getBatchesList();
   }
 
   private static String draw(String template, Random random) {

@@ -21,11 +21,13 @@ import org.muster.engine.SiteProfile;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
+import org.muster.sql.reference.SampleList;
 import org.muster.sql.reference.SampleLogs;
 
 /**
@@ -51,6 +53,7 @@ final class OwnHostsTest {
 
   private final List<String> faults = new ArrayList<>();
   private final Set<String> proved = new HashSet<>();
+  private int provedWithList;
   private int disproved;
 
   @Test
@@ -70,8 +73,13 @@ final class OwnHostsTest {
               Postgres.Session reference = postgres.load(logs)) {
             for (int count = 0; count < DRAWS * templates.size(); count++) {
               String template = templates.get(count % templates.size());
-              if (compare(Template.fill(template, random), seed, forged, pact, reference)) {
+              String sql = Template.fill(template, random);
+              if (compare(sql, seed, forged, pact, reference)) {
                 proved.add(template);
+              }
+              if (count < templates.size()
+                  && compare(SampleList.restrict(sql), seed, forged, pact, reference)) {
+                provedWithList++;
               }
             }
           }
@@ -80,6 +88,7 @@ final class OwnHostsTest {
     }
     assertThat(faults).isEmpty();
     assertThat(proved).containsAll(templates);
+    assertThat(provedWithList).isPositive();
     assertThat(disproved).isPositive();
   }
 
@@ -89,7 +98,9 @@ final class OwnHostsTest {
       throws SQLException {
     String where = "%nseed %d, forged %s: %s%n".formatted(seed, forged, sql);
     try {
-      if (!(new Planner().firstPass(sql, SampleLogs.AS_OF, MASKED, EAGER)
+      if (!(new Planner()
+              .firstPass(
+                  sql, SampleList.ATTACHED, SampleLogs.AS_OF, MASKED, EAGER, FilterPlanner.NEVER)
           instanceof Pass.Hinted rewritten)) {
         return false;
       }

@@ -15,7 +15,6 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Layout;
-import org.muster.core.query.Query;
 import org.muster.engine.LocalPact;
 import org.muster.sql.Planner;
 
@@ -60,8 +59,7 @@ public final class LoadedPact implements AutoCloseable {
   private Layout layout(Plan plan, int partitions) {
     Layout.Builder layout = Layout.newBuilder().setPartitions(partitions);
     if (partitions > 1 && plan.getExchangesList().stream().anyMatch(Exchange::hasSpreadAgainst)) {
-      for (Batch batch :
-          pact.seal(Query.newBuilder().setPlan(plan).build()).getFirst().getBatchesList()) {
+      for (Batch batch : pact.seal(SampleList.query(plan)).getFirst().getBatchesList()) {
         if (plan.getExchanges(batch.getExchange()).hasSpreadAgainst()) {
           batch.getHeavyKeysList().stream()
               .limit(2)

@@ -1,7 +1,7 @@
 // Calls to the peer that served this page.
 
-/** The peer said no. `details` is the error object of its reply. */
-export class PeerError extends Error {
+/** An error that the peer has replied with. `details` is the error object of its reply. */
+class PeerError extends Error {
   constructor(details) {
     super(details.message);
     this.details = details;
@@ -27,18 +27,24 @@ export const token = {
   forget: () => [sessionStorage, localStorage].forEach((storage) => storage.removeItem("token")),
 };
 
-async function call(path, options = {}) {
+/** Makes a call with the token, and returns its response. Any status but a success throws a PeerError. */
+export async function call(path, options = {}) {
   const headers = { Authorization: `Bearer ${token.get()}`, ...options.headers };
   const response = await fetch(path, { ...options, headers });
   if (!response.ok) throw new PeerError((await response.json()).error);
   return response;
 }
 
-export const get = async (path) => (await call(path)).json();
+export const get = async (path, signal) => parse(await (await call(path, { signal })).text());
 
-export async function fetchAnswer(idOrLink) {
-  const id = idOrLink.trim().split("=").at(-1);
-  return parseAnswer(await (await call(`/v1/answers/${encodeURIComponent(id)}`)).text());
+export const send = async (method, path, body) => (await call(path, { method, body: JSON.stringify(body) })).json();
+
+export const savedQuestionPath = (name) => `/v1/saved-questions/${encodeURIComponent(name)}`;
+
+export const answerId = (idOrLink) => idOrLink.trim().split("=").at(-1);
+
+export async function fetchAnswer(id, signal) {
+  return parseAnswer(await (await call(`/v1/answers/${encodeURIComponent(id)}`, { signal })).text());
 }
 
 /** Aborting through the signal hangs up, which cancels the query across the pact. */
@@ -64,11 +70,13 @@ async function* events(response) {
   }
 }
 
-function parseAnswer(json) {
-  const answer = JSON.parse(json, function (_, value, context) {
+const parseAnswer = (json) => ({ ...parse(json), json });
+
+/** Parses JSON, and makes a Numeral of each number in an array, which is where rows have their values. */
+function parse(json) {
+  return JSON.parse(json, function (_, value, context) {
     if (typeof value !== "number" || !Array.isArray(this)) return value;
     // An older browser gives no source text, and may have rounded.
     return new Numeral(context?.source ?? (Math.abs(value) > Number.MAX_SAFE_INTEGER ? "≈" : "") + value);
   });
-  return { ...answer, json };
 }

@@ -30,6 +30,7 @@ import org.muster.core.query.Query;
 import org.muster.engine.LocalPact;
 import org.muster.engine.SiteProfile;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.run.PhysicalPlanner;
 import org.muster.peer.policy.AnnouncedRows;
 import org.muster.peer.policy.Charges;
 import org.muster.peer.policy.Resource;
@@ -57,7 +58,7 @@ import org.muster.testkit.synthetic.LogDesign;
  *
  * <p>Arguments: a folder for the logs, which is kept for the next run; the number of sites; the
  * number of questions; a pattern for the shapes to ask; and, in place of the hunt's shapes, a file
- * of others. With {@code -Dexplain=true} the questions are only explained.
+ * of others. With {@code -Dexplain=true} the questions are only explained, and with {@code -Deach=true} each has a row of its own.
  */
 public final class HuntBenchmark {
   private static final int FULL_SIZE = 3000;
@@ -159,6 +160,7 @@ public final class HuntBenchmark {
     for (int number = -questions / 3; number < questions; number++) {
       BenchQuestion question = mix.get();
       String shape = question.questionClass().label() + "/" + question.shapeName();
+      String row = Boolean.getBoolean("each") ? question.sql().replaceAll("\\s+", " ") : shape;
       SiteStatistics own = statistics.get(Math.floorMod(number, statistics.size()));
       if (shape.matches(pattern) && Boolean.getBoolean("explain")) {
         explain(question.sql(), own);
@@ -166,11 +168,11 @@ public final class HuntBenchmark {
         ask(
             question.sql(),
             own,
-            number < 0 ? new Bill() : bills.computeIfAbsent(shape, _ -> new Bill()));
+            number < 0 ? new Bill() : bills.computeIfAbsent(row, _ -> new Bill()));
       }
     }
     Bill whole = new Bill();
-    System.out.printf("%-48s%10s%10s", "", "mix ms", "mix kB");
+    System.out.printf("%10s%10s", "mix ms", "mix kB");
     EnumSet.allOf(Figure.class).forEach(figure -> System.out.printf("%10s", figure));
     bills.entrySet().stream()
         .sorted(Comparator.comparingDouble(entry -> -entry.getValue().millis()))
@@ -182,12 +184,12 @@ public final class HuntBenchmark {
 
   private static void print(String name, Bill bill, int questions) {
     System.out.printf(
-        "%n%-48s%10.2f%10.2f", name, bill.millis() / questions, bill.get(Figure.KB) / questions);
+        "%n%10.2f%10.2f", bill.millis() / questions, bill.get(Figure.KB) / questions);
     for (Figure figure : Figure.values()) {
       double count = figure == Figure.QUESTIONS ? 1 : bill.get(Figure.QUESTIONS);
       System.out.printf("%10.1f", bill.get(figure) / count);
     }
-    System.out.print("  " + String.join(", ", bill.notes));
+    System.out.print("  " + name + "  " + String.join(", ", bill.notes));
   }
 
   private static Pass firstPass(String sql, CostEstimator estimator) {
@@ -249,6 +251,9 @@ public final class HuntBenchmark {
     if (TooExpensive.check(plan, NOW, estimator, DEADLINE).isPresent()) {
       bill.notes.add("TOO EXPENSIVE");
       return "[]";
+    }
+    if (PhysicalPlanner.enginesOf(plan, 0) != PhysicalPlanner.Engines.IN_MEMORY) {
+      bill.notes.add("DuckDB at the sites");
     }
     if (plan.hasFilter()) {
       bill.notes.add("would use a leased filter");
