@@ -40,6 +40,7 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.filter.FilterPlanner;
+import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
@@ -195,7 +196,7 @@ public final class HuntBenchmark {
   private static Pass firstPass(String sql, CostEstimator estimator) {
     return new Planner()
         .firstPass(
-            sql, NOW, estimator, PassPlanner.suiting(1), FilterPlanner.standard(Map.of(), NOW));
+            sql, Attachments.none(), NOW, estimator, PassPlanner.suiting(1), FilterPlanner.standard(Map.of(), NOW));
   }
 
   private void explain(String sql, SiteStatistics own) {
