@@ -112,7 +112,8 @@ final class Peer implements Closeable {
       filters.attachTo(stack);
       stack.keepReceiptsWith(ledger::sealed);
       StatisticsCache statistics =
-          closer.register(new StatisticsCache(store, resources.housekeeping));
+          closer.register(
+              new StatisticsCache(store, identity.pseudonyms(), resources.housekeeping));
       questions =
           new PeerQuestions(
               loop,
