@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb;
 
+import java.util.function.Supplier;
 import com.google.common.base.Ticker;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
@@ -71,6 +72,24 @@ public final class Workspace implements AutoCloseable {
     boolean granted = rows >= 0 && heapKilobytes.tryAcquire(kilobytes);
     reservedKilobytes += granted ? kilobytes : 0;
     return granted;
+  }
+
+  /** Runs work of which nothing is left on the heap if it throws, and then frees what it reserved. */
+  public <T> T releasingOnFailure(Supplier<T> work) {
+    int before = reservedKilobytes;
+    try {
+      return work.get();
+    } catch (RuntimeException failure) {
+      releaseHeap(1024L * (reservedKilobytes - before));
+      throw failure;
+    }
+  }
+
+  /** Gives back some of what was reserved. */
+  public void releaseHeap(long bytes) {
+    int kilobytes = Math.clamp(bytes / 1024, 0, reservedKilobytes);
+    heapKilobytes.release(kilobytes);
+    reservedKilobytes -= kilobytes;
   }
 
   /** Planning takes longer than running does on a few thousand rows, so plans are kept. */

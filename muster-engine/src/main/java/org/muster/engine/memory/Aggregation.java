@@ -101,9 +101,10 @@ final class Aggregation {
   Pipeline.Source run() {
     Pages pages = Pages.of(input, resources);
     Rows groups =
-        pages instanceof StoredPages stored
+        pages instanceof StoredPages stored && !stored.isSelection()
             ? runOverLogs(stored, resources.memory().orElseThrow())
             : runOver(pages);
+    resources.releaseHeap(reservedBytes - groups.bytes());
     Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
     for (int key = 0; key < keys.outputs().size(); key++) {
       if (readsCodes(pages) && resultTypes.get(key).getKind() == Type.Kind.INET) {
@@ -121,7 +122,7 @@ final class Aggregation {
         switch (input.source()) {
           case Pipeline.Encoded encoded -> encoded.rows().size();
           case Pipeline.Held held -> held.rows().count();
-          default -> 0;
+          default -> pages instanceof StoredPages stored ? stored.count() : 0;
         };
     begin(pages, rows);
     pages

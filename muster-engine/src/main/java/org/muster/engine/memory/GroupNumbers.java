@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Expression;
@@ -111,7 +112,14 @@ sealed interface GroupNumbers {
   record Hashed(Scalar keys, KeyTable numbers) implements GroupNumbers {
     @Override
     public void number(Page page, int[] groups) {
-      numbers.add(keys.evaluate(page), groups);
+      List<Vector> fields = keys.evaluate(page);
+      // Rows come nearly in the order of their times, so a whole page is often in one time bucket.
+      if (fields.stream().allMatch(field -> field.isPlain() && field.isConstant())) {
+        numbers.add(new Rows(fields).pick(new int[] {0}, 1).vectors(), groups);
+        Arrays.fill(groups, 1, page.size(), groups[0]);
+      } else {
+        numbers.add(fields, groups);
+      }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,17 +33,30 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     List<Type> types();
   }
 
-  /** A table of the site's, with every column but {@code site}. */
-  record Stored(Table table, List<Type> columns, List<Search> searches) implements CodedSource {
+  /**
+   * A table of the site's, with every column but {@code site}.
+   *
+   * @param selection present if only some of its rows are to be read
+   */
+  record Stored(
+      Table table, List<Type> columns, List<Search> searches, Optional<Selection> selection)
+      implements CodedSource {
     Stored(Table table) {
-      this(table, Schema.ingestedColumns(table).stream().map(Column::getType).toList(), List.of());
+      this(table, Schema.ingestedColumns(table).stream().map(Column::getType).toList(), List.of(), Optional.empty());
     }
 
     @Override
     public Stored withSearches(List<Search> others) {
-      return new Stored(table, columns, others);
+      return new Stored(table, columns, others, selection);
+    }
+
+    Stored only(Selection rows) {
+      return new Stored(table, columns, searches, Optional.of(rows));
     }
   }
+
+  /** Some of a copy's rows, as a bitmap for each of its segments. */
+  record Selection(RecentRows recent, List<long[]> bitmaps) {}
 
   /**
    * The groups of an aggregate, whose addresses are still codes. The dictionaries are by column.

@@ -55,6 +55,20 @@ public final class RecentRows {
     return bytes;
   }
 
+  long count() {
+    return segments.stream().mapToLong(Segment::size).sum();
+  }
+
+  /** The copy as it was when it had so many rows, though with the addresses that came later. */
+  RecentRows first(long count) {
+    List<Segment> kept = new ArrayList<>();
+    for (long left = count; left > 0; left -= kept.getLast().size()) {
+      Segment next = segments.get(kept.size());
+      kept.add(next.size() <= left ? next : new Segment(next.pick(Segment.EVERY_ROW, (int) left)));
+    }
+    return new RecentRows(layout, kept, dictionaries, lineage);
+  }
+
   /** The dictionary of a column of addresses. */
   AddressDictionary dictionaryOf(int column) {
     return dictionaries.getOrDefault(column, AddressDictionary.EMPTY);

@@ -7,6 +7,9 @@ import org.muster.engine.memory.expressions.Interpreter;
 /** What the in-memory engine needs from the place where a step runs. */
 public interface Resources extends Interpreter.Delegate {
 
+  /** Gives back reserved heap that is no longer used. */
+  void releaseHeap(long bytes);
+
   /** What the site keeps between queries. Empty after the first stage. */
   default Optional<Memory> memory() {
     return Optional.empty();

@@ -22,6 +22,7 @@ final class StoredPages implements Pages {
   private final CodedRows stored;
   private final TimeWindow window;
   private final Set<Expression> timeless = new LinkedHashSet<>();
+  private final Optional<Pipeline.Selection> selection;
   private final RecentRows recent;
   private final List<StoredCondition> conditions;
   private final long[] @Nullable [] bitmaps;
@@ -38,7 +39,8 @@ final class StoredPages implements Pages {
       }
     }
     window = asked;
-    recent = resources.recentRows(source.table(), window.from()).orElseThrow(Fallback::new);
+    selection = source.selection();
+    recent = selection.map(Pipeline.Selection::recent).or(() -> resources.recentRows(source.table(), window.from())).orElseThrow(Fallback::new);
     stored = new CodedRows(source, recent::dictionaryOf, resources);
     Page page = new Page(source.types());
     Memory memory = resources.memory().orElseThrow();
@@ -57,6 +59,11 @@ final class StoredPages implements Pages {
 
   RecentRows recent() {
     return recent;
+  }
+
+  /** Whether rows are left out for other reasons than the conditions. */
+  boolean isSelection() {
+    return selection.isPresent();
   }
 
   TimeWindow window() {
@@ -120,7 +127,7 @@ final class StoredPages implements Pages {
   private long[] bitmap(int segment) {
     long[] bitmap = bitmaps[segment];
     if (bitmap == null) {
-      bitmap = Bitmaps.ofRange(0, recent.segments().get(segment).size());
+      bitmap = selection.isPresent() ? selection.get().bitmaps().get(segment) : Bitmaps.ofRange(0, recent.segments().get(segment).size());
       for (StoredCondition condition : conditions) {
         bitmap = condition.narrow(segment, bitmap);
       }

@@ -1,5 +1,8 @@
 package org.muster.engine.memory;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
@@ -27,7 +30,10 @@ public final class TableCopy {
   private static final long MOST_SPAN_MICROS = Duration.ofMinutes(90).toMillis() * 1000;
 
   private static final long MOST_BYTES = 256 << 20;
-  private static final Duration MOST_WAIT = Duration.ofMillis(100);
+  private static final Duration MOST_WAIT = Duration.ofSeconds(1);
+
+  /** A query may still be running on its snapshot when several more batches have been added. */
+  private static final int MOST_EARLIER_VERSIONS = 16;
 
   /** Windows differ by seconds, and the next query should not have to read a little more. */
   private static final long SPAN_STEP_MICROS = 120_000_000;
@@ -53,10 +59,35 @@ public final class TableCopy {
     void into(RowSink sink) throws SQLException;
   }
 
-  /** All the rows that one snapshot has from one time on. */
-  private record Contents(RecentRows rows, long version, long retainedFromMillis, long fromMicros) {
+  /**
+   * All the rows that one snapshot has from one time on.
+   *
+   * @param earlierCounts for some earlier versions, how many of the first rows are theirs
+   */
+  private record Contents(
+      RecentRows rows,
+      long version,
+      long retainedFromMillis,
+      long fromMicros,
+      Map<Long, Long> earlierCounts) {
     Contents with(RecentRows otherRows, long otherFromMicros) {
-      return new Contents(otherRows, version, retainedFromMillis, otherFromMicros);
+      return new Contents(otherRows, version, retainedFromMillis, otherFromMicros, Map.of());
+    }
+
+    /** The counts for contents that will have further rows after these. */
+    Map<Long, Long> countsUpToNow() {
+      NavigableMap<Long, Long> counts = new TreeMap<>(earlierCounts);
+      counts.put(version, rows.count());
+      if (counts.size() > MOST_EARLIER_VERSIONS) {
+        counts.pollFirstEntry();
+      }
+      return counts;
+    }
+
+    Optional<RecentRows> rowsAt(long otherVersion) {
+      return otherVersion == version
+          ? Optional.of(rows)
+          : Optional.ofNullable(earlierCounts.get(otherVersion)).map(rows::first);
     }
   }
 
@@ -85,13 +116,13 @@ public final class TableCopy {
     this.table = table;
     this.sharedRoom = sharedRoom;
     this.ticker = ticker;
-    contents = new Contents(RecentRows.none(table), 0, Long.MIN_VALUE, NOTHING);
+    contents = new Contents(RecentRows.none(table), 0, Long.MIN_VALUE, NOTHING, Map.of());
     trimmedAtNanos = ticker.read();
   }
 
   /**
    * Rows that include all of the snapshot's from this time on. Empty if the window is too long, the
-   * rows would not fit, the snapshot is older than the copy, or the copy is busy.
+   * rows would not fit, the snapshot is much older than the copy, or the copy is busy.
    */
   public Optional<RecentRows> covering(long fromMicros, Head head, Reader reader)
       throws SQLException {
@@ -145,18 +176,21 @@ public final class TableCopy {
   private Optional<RecentRows> ready(long wanted, Head head) {
     Contents held = contents;
     boolean serves =
-        held.version == versionOf(head)
-            && held.retainedFromMillis == head.retainedFromMillis()
+        held.retainedFromMillis == head.retainedFromMillis()
             && held.fromMicros <= wanted
-            && (loadingSpan || (earliestWanted <= wanted && !isTrimDue()));
-    return serves ? Optional.of(held.rows) : Optional.empty();
+            && (loadingSpan
+|| versionOf(head) < held.version
+|| (earliestWanted <= wanted && !isTrimDue()));
+    return serves ? held.rowsAt(versionOf(head)) : Optional.empty();
   }
 
   private Optional<RecentRows> bringUpTo(long wanted, Head head, Reader reader)
       throws SQLException {
+    if (versionOf(head) < contents.version) {
+      return ready(wanted, head);
+    }
     trimIfDue(horizon(head));
-    if (versionOf(head) < contents.version
-        || head.retainedFromMillis() < contents.retainedFromMillis
+    if (head.retainedFromMillis() < contents.retainedFromMillis
         || isTooEarly(wanted)) {
       return Optional.empty();
     }
@@ -239,7 +273,8 @@ public final class TableCopy {
             rows.orElseGet(() -> RecentRows.none(table)),
             versionOf(head),
             head.retainedFromMillis(),
-            rows.isPresent() ? held.fromMicros : NOTHING);
+            rows.isPresent() ? held.fromMicros : NOTHING,
+ rows.isPresent() && head.retainedFromMillis() == held.retainedFromMillis ? held.countsUpToNow() : Map.of());
     measure();
   }
 

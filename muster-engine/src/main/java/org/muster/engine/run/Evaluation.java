@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import org.muster.engine.memory.HeavyGroups;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.common.base.Suppliers;
@@ -82,6 +83,7 @@ final class Evaluation {
 
   private final Place place;
   private final InMemoryEngine engine;
+  private final HeavyGroups heavyGroups;
   private final Inputs inputs = new Inputs();
   private final List<Node> sharedNodes = new ArrayList<>();
   private final List<Relation> shared = new ArrayList<>();
@@ -91,6 +93,7 @@ final class Evaluation {
     this.place = place;
     this.sharedAsPlanned = sharedAsPlanned;
     engine = new InMemoryEngine(place);
+    heavyGroups = new HeavyGroups(engine, place);
   }
 
   static void run(Place place, List<Relation> shared, List<Target> targets) throws SQLException {
@@ -161,9 +164,47 @@ final class Evaluation {
     if (relation.hasJoin()) {
       return evaluateJoin(relation, keysBelow);
     }
+    if (place.siteRow().isPresent() && relation.hasSort()) {
+      return apply(withTiesBroken(relation), List.of(evaluateSorted(relation.getSort())));
+    }
+    Optional<LeastRows> least =
+        place.siteRow().filter(_ -> keysBelow.isEmpty()).flatMap(_ -> LeastRows.of(relation));
+    if (least.isPresent()) {
+      Relation groups = relation.getFilter().getInput();
+      Node rows = evaluateFrequent(groups.getAggregate().getInput(), least.get());
+      return apply(relation, List.of(apply(groups, List.of(rows))));
+    }
     return apply(
-        relation.hasSort() && place.siteRow().isPresent() ? withTiesBroken(relation) : relation,
+        relation,
         RelationTrees.inputs(relation).stream().map(input -> evaluate(input, keysBelow)).toList());
+  }
+
+  /** The input of a sort at a site. It may lack groups that are sure to be beyond the limit. */
+  private Node evaluateSorted(Sort sort) {
+    Relation groups = sort.getInput();
+    if (!groups.hasAggregate()) {
+      return evaluate(groups);
+    }
+    Node rows = evaluate(groups.getAggregate().getInput());
+    Optional<Pipeline> leaders =
+        rows.pipeline.flatMap(input -> attempt(() -> heavyGroups.leaders(input, groups.getAggregate(), sort)));
+    return leaders.isEmpty()
+        ? apply(groups, List.of(rows))
+        : new Node(leaders, () -> RelationTrees.withInputs(groups, List.of(rows.forDuckDb())));
+  }
+
+  /** The result may lack the groups that have too few rows. */
+  private Node evaluateFrequent(Relation relation, LeastRows least) {
+    Optional<LeastRows> below = least.below(relation);
+    if (below.isPresent()) {
+      Relation input = RelationTrees.inputs(relation).getFirst();
+      return apply(relation, List.of(evaluateFrequent(input, below.get())));
+    }
+    Node all = evaluate(relation);
+    Optional<Pipeline> frequent =
+        all.pipeline.flatMap(
+            rows -> attempt(() -> heavyGroups.withAtLeast(least.count(), rows, least.keys())));
+    return frequent.isPresent() ? new Node(frequent, all::forDuckDb) : all;
   }
 
   /** A replay must give the same rows, in whatever order an engine happens to meet them. */
@@ -360,9 +401,9 @@ final class Evaluation {
   }
 
   /** Empty if the in-memory engine falls back. */
-  private static <T> Optional<T> attempt(Supplier<T> operator) {
+  private <T> Optional<T> attempt(Supplier<T> operator) {
     try {
-      return Optional.of(operator.get());
+      return Optional.of(place.workspace().releasingOnFailure(operator));
     } catch (Fallback fallback) {
       return Optional.empty();
     }

@@ -34,6 +34,11 @@ sealed interface Place extends Resources permits AtSite, AfterExchange {
   }
 
   @Override
+  default void releaseHeap(long bytes) {
+    workspace().releaseHeap(bytes);
+  }
+
+  @Override
   default Rows evaluate(Expression expression, List<Type> types, Rows rows) {
     Inputs inputs = new Inputs();
     Relation values = Trees.project(inputs.add(types, HeldRows.of(rows)), List.of(expression));

@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import java.util.List;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -10,27 +11,39 @@ import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.sql.Planner;
 
 /**
- * Has a starting site run one query on its own logs, which loads its recent flows and its blocklist
- * into memory. Under churn some site is always starting, and without this the pact's next question
- * would wait for that loading. Nothing leaves the site.
+ * Has a starting site run a few queries on its own logs, which loads its blocklist and the last hour
+ * of its logs into memory. Otherwise the pact's first questions would wait for that loading, and
+ * those that came meanwhile would each read the store. Nothing leaves the site.
  */
 final class WarmUp {
+  /** The site starts without waiting for the rest. */
   private static final long LONGEST_SECONDS = 5;
-  private static final String LOADING_QUERY =
-      """
-      SELECT src_ip, count(*) FROM flows f
-      WHERE ts >= now() - INTERVAL '15' MINUTE
-        AND EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND ip_in(f.src_ip, b.network))
-      GROUP BY src_ip""";
+
+  /** What most questions read comes first, in case there is no time or no room for it all. */
+  private static final List<String> LOADING_QUERIES =
+      List.of(
+          """
+          SELECT src_ip, count(*) FROM flows f
+          WHERE ts >= now() - INTERVAL '20' MINUTE
+            AND EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND ip_in(f.src_ip, b.network))
+          GROUP BY src_ip""",
+          "SELECT count(*) FROM firewall WHERE ts >= now() - INTERVAL '20' MINUTE",
+          "SELECT count(*) FROM flows WHERE ts >= now() - INTERVAL '70' MINUTE",
+          "SELECT count(*) FROM firewall WHERE ts >= now() - INTERVAL '70' MINUTE");
 
   private WarmUp() {}
 
   static void run(Planner planner, Loop loop, Engine engine) {
-    Query query = query(planner, LOADING_QUERY, Instant.now());
-    CompletableFuture<Contribution> done = new CompletableFuture<>();
-    loop.execute(() -> engine.contribute(query, done::complete));
+    CompletableFuture<Contribution> last =
+        CompletableFuture.completedFuture(Contribution.getDefaultInstance());
+    for (String sql : LOADING_QUERIES) {
+      Query query = query(planner, sql, Instant.now());
+      CompletableFuture<Contribution> done = new CompletableFuture<>();
+      var _ = last.thenRun(() -> loop.execute(() -> engine.contribute(query, done::complete)));
+      last = done;
+    }
     var _ =
-        done.completeOnTimeout(Contribution.getDefaultInstance(), LONGEST_SECONDS, TimeUnit.SECONDS)
+        last.completeOnTimeout(Contribution.getDefaultInstance(), LONGEST_SECONDS, TimeUnit.SECONDS)
             .join();
   }
 

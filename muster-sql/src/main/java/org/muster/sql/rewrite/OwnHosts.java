@@ -95,12 +95,13 @@ public final class OwnHosts {
    * @param rows a tree that runs at home, and of which a copy is faithful
    */
   void relyOn(Node rows, List<Term> addresses) {
+    addresses.forEach(address -> listPrefixes(rows, address));
+  }
+
+  /** A key that reads only one address is computed once for each address, not for each row. */
+  private void listPrefixes(Node rows, Term address) {
     Copy copy = Copy.of(rows);
-    List<Term> copied = addresses.stream().map(copy::term).toList();
-    Term pseudonym = copied.getLast();
-    for (Term address : copied.reversed().subList(1, copied.size())) {
-      pseudonym = Terms.choose(anyIsOwn(List.of(address)), address, pseudonym);
-    }
+    Term pseudonym = copy.term(address);
     Term bits = Constant.integer(PREFIX_BITS);
     Term ownPrefix = Apply.of(Operator.SUBNET, SqlType.CIDR, pseudonym, Constant.integer(0), bits);
     Map<Variable, Term> keys =
@@ -108,7 +109,7 @@ public final class OwnHosts {
             Variable.holding(prefix), ownPrefix, Variable.holding(site), Terms.SITE_NAME);
     Node listed =
         new Node.Aggregate(
-            where(copy.node(), anyIsOwn(copied)),
+            where(copy.node(), anyIsOwn(List.of(pseudonym))),
             keys,
             ImmutableMap.of(),
             Node.Aggregate.Step.GROUPED);

@@ -77,6 +77,11 @@ final class Arithmetic {
   private static void multiply(long[] left, long[] right, Vector result, int size) {
     long[] target = result.values();
     for (int row = 0; row < size; row++) {
+      // The quick compiler has no instruction for the high half, which small factors do not need.
+      if ((left[row] | right[row]) >>> 31 == 0) {
+        target[row] = left[row] * right[row];
+        continue;
+      }
       long product = left[row] * right[row];
       long carry = Math.multiplyHigh(left[row], right[row]) - (product >> 63);
       target[row] = product;
@@ -92,7 +97,10 @@ final class Arithmetic {
     long[] left = Kernel.numbers(arguments.getFirst());
     long[] right = Kernel.numbers(arguments.getLast());
     for (int row = 0; row < size; row++) {
-      if (right[row] == 0 || right[row] == -1) {
+      if (left[row] >= 0 && left[row] < right[row]) {
+        // A division of longs is a call into the JVM for the quick compiler.
+        target[row] = remainder ? left[row] : 0;
+      } else if (right[row] == 0 || right[row] == -1) {
         // A NULL holds zero. With -1, the least number of a type overflows.
         Fallback.unless(arguments.getLast().getFirst().isNull(row));
         target[row] = 0;

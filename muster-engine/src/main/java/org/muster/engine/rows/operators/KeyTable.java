@@ -131,7 +131,7 @@ public final class KeyTable {
     for (int i = 0; i < missing; i++) {
       int row = unresolved[i];
       long key = rows[row];
-      int slot = (int) (hashes[row] >>> Integer.SIZE) & (table.length - 1);
+      int slot = (int) (mix(seed ^ key) >>> Integer.SIZE) & (table.length - 1);
       int number = table[slot];
       while (number != 0 && known[number] != key) {
         slot = (slot + 1) & (table.length - 1);
@@ -238,12 +238,33 @@ public final class KeyTable {
    * and counts them.
    */
   private int tryOwnSlots(int size, int[] numbers, int first) {
+    if (keys.length == 1) {
+      return tryOneWord(words[0], size, numbers, first);
+    }
     hash(words, 0, size, hashes);
     readSlots(slots, hashes, size, numbers, first);
     for (int word = 0; word < keys.length; word++) {
       compare(keys[word], words[word], size, numbers, first, word == 0 ? 0 : -1, differences);
     }
     return selectNonZero(differences, size, unresolved);
+  }
+
+  /** The same for the usual keys, in one loop. */
+  private int tryOneWord(long[] rows, int size, int[] numbers, int first) {
+    int[] table = slots;
+    long[] known = keys[0];
+    int[] places = unresolved;
+    long start = seed;
+    int missing = 0;
+    for (int row = 0; row < size; row++) {
+      long key = rows[row];
+      int number = table[(int) (mix(start ^ key) >>> Integer.SIZE) & (table.length - 1)];
+      numbers[first + row] = number;
+      long difference = known[number] ^ key;
+      places[missing] = row;
+      missing += (int) ((difference | -difference) >>> 63);
+    }
+    return missing;
   }
 
   private void hash(long[][] packed, int from, int to, long[] target) {
@@ -297,7 +318,8 @@ public final class KeyTable {
   /** The slot that holds the key of a row at hand, or the empty one where it belongs. */
   private int slotOf(int row) {
     int[] table = slots;
-    int slot = (int) (hashes[row] >>> Integer.SIZE) & (table.length - 1);
+    long hash = keys.length == 1 ? mix(seed ^ words[0][row]) : hashes[row];
+    int slot = (int) (hash >>> Integer.SIZE) & (table.length - 1);
     while (table[slot] != 0 && !matches(table[slot], row)) {
       slot = (slot + 1) & (table.length - 1);
     }
@@ -334,7 +356,8 @@ public final class KeyTable {
       Arrays.setAll(keys, word -> Arrays.copyOf(keys[word], length));
     }
     if (needed > slots.length / (slots.length < FEW_SLOTS ? 4 : 2)) {
-      enterAll(Integer.highestOneBit(room) * (8L * room <= FEW_SLOTS ? 8 : 4));
+      int power = Integer.highestOneBit(room);
+      enterAll(power * (8L * power <= FEW_SLOTS ? 8 : 4));
     }
   }
 

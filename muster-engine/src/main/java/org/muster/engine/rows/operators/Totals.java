@@ -1,5 +1,7 @@
 package org.muster.engine.rows.operators;
 
+import org.muster.engine.rows.Bits;
+import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -107,13 +109,22 @@ public final class Totals {
   }
 
   private void change(int[] groups, int count, Rows input, int sign) {
+    // Adding to one element again and again would have each row wait for the one before it.
+    boolean isOneGroup = count > 0 && Arrays.mismatch(groups, 0, count - 1, groups, 1, count) < 0;
     int[] counts = rowCounts;
-    for (int row = 0; row < count; row++) {
-      counts[groups[row]] += sign;
+    if (isOneGroup) {
+      counts[groups[0]] += sign * count;
+    } else {
+      for (int row = 0; row < count; row++) {
+        counts[groups[row]] += sign;
+      }
     }
     for (Total total : totals) {
       if (total.step.field >= 0) {
-        total.change(groups, count, total.argument(groups, count, input), sign);
+        Vector argument = total.argument(groups, count, input);
+        if (!isOneGroup || !total.changeOne(groups[0], count, argument, sign)) {
+          total.change(groups, count, argument, sign);
+        }
       }
     }
   }
@@ -149,11 +160,69 @@ public final class Totals {
       nullCounts = nullCounts == null ? null : Arrays.copyOf(nullCounts, groups);
     }
 
+    /** As {@link #change} for the rows of one group. Says if it could, as it can't for huge sums. */
+    boolean changeOne(int group, int count, Vector input, int sign) {
+      boolean[] nulls = input.nulls();
+      if (step.kind == Kind.SUM) {
+        OptionalLong sum = smallSum(input, count);
+        if (sum.isEmpty()) {
+          return false;
+        }
+        Vector one = new Vector(Field.BIGINT);
+        one.repeat(sum.getAsLong(), 1);
+        sum(new int[] {group}, 1, one, sign);
+      } else if (step.kind != Kind.COUNT) {
+        compareOne(group, count, input);
+      }
+      if (nulls != null) {
+        nullCounts()[group] += sign * countTrue(nulls, count);
+      }
+      return true;
+    }
+
+    /** Empty unless the values are too small for any number of them to overflow. */
+    private static OptionalLong smallSum(Vector input, int count) {
+      long[] values = input.values();
+      long sum = 0;
+      long allBits = 0;
+      for (int row = 0; row < count; row++) {
+        sum += values[row];
+        allBits |= values[row];
+      }
+      return input.carries() == null && Bits.length(allBits) + Bits.length(count) < Long.SIZE
+          ? OptionalLong.of(sum)
+          : OptionalLong.empty();
+    }
+
+    private static int countTrue(boolean[] marks, int count) {
+      int found = 0;
+      for (int row = 0; row < count; row++) {
+        found += marks[row] ? 1 : 0;
+      }
+      return found;
+    }
+
+    private void compareOne(int group, int count, Vector input) {
+      long[] values = input.values();
+      long inversion = step.kind == Kind.LEAST ? -1 : 0;
+      long known = results.values()[group] ^ inversion;
+      for (int row = 0; row < count; row++) {
+        if ((values[row] ^ inversion) > known && !input.isNull(row)) {
+          known = values[row] ^ inversion;
+        }
+      }
+      results.values()[group] = known ^ inversion;
+    }
+
+    private int[] nullCounts() {
+      nullCounts = nullCounts == null ? new int[rowCounts.length] : nullCounts;
+      return nullCounts;
+    }
+
     void change(int[] groups, int count, Vector input, int sign) {
       boolean[] nulls = input.nulls();
       if (nulls != null) {
-        int[] counts = nullCounts == null ? new int[rowCounts.length] : nullCounts;
-        nullCounts = counts;
+        int[] counts = nullCounts();
         for (int row = 0; row < count; row++) {
           counts[groups[row]] += nulls[row] ? sign : 0;
         }

@@ -1,0 +1,175 @@
+package org.muster.engine.memory;
+
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.rows.ordering.KeyHashes;
+
+/**
+ * Upper bounds on the totals of the groups in a site's logs: one row of a count-min sketch. Each
+ * row's weight is added to the bucket that its key hashes to, so no group weighs more than its
+ * bucket. Where only heavy groups are wanted, the rows of light buckets need never be grouped.
+ *
+ * <p>The sketch stores no keys and fits in the processor's cache, so a row costs a small part of
+ * what it does in a hash table of millions of groups.
+ */
+final class GroupSketch {
+  /** Fewer rows are grouped about as quickly as they are sketched. */
+  private static final int LEAST_ROWS = 2 * Segment.MOST_ROWS;
+
+  /** A bucket that reaches this weight stays there, and so is heavy by any threshold. */
+  private static final long UNBOUNDED = 1L << 61;
+
+  private final Pipeline input;
+  private final StoredPages pages;
+  private final long[] weights;
+
+  /** For each segment, the bucket of each row that the input has in it. */
+  private final List<int[]> bucketsOfRows = new ArrayList<>();
+
+  private GroupSketch(Pipeline input, StoredPages pages, int buckets) {
+    this.input = input;
+    this.pages = pages;
+    weights = new long[buckets];
+  }
+
+  /**
+   * Throws {@link Fallback} unless the groups are likely to be many. They are if an address is one
+   * of several keys.
+   *
+   * @param keys expressions over the input's outputs
+   * @param weight another such expression, which is a whole number. Without it, each row weighs one
+   */
+  static GroupSketch of(
+      Pipeline input,
+      List<Expression> keys,
+      Optional<Expression> weight,
+      int mostBuckets,
+      Resources resources) {
+    Fallback.unless(input.readsLogs() && input.supports(keys));
+    List<Expression> varying =
+        input.project(keys).outputs().stream().filter(key -> !key.hasLiteral()).toList();
+    List<Type> types = Expressions.typesOf(varying, input.source().types());
+    Fallback.unless(
+        varying.size() > 1
+            && KeyTable.suits(types)
+            && types.stream().anyMatch(type -> type.getKind() == Type.Kind.INET));
+    StoredPages pages = (StoredPages) Pages.of(input, resources);
+    long rows = pages.count();
+    int buckets = (int) Math.min(mostBuckets, 2 * Long.highestOneBit(rows));
+    Fallback.unless(rows >= LEAST_ROWS && resources.reserveHeap(rows + 2L * buckets, Integer.BYTES));
+    CodedRows coded = pages.coded().orElseThrow();
+    GroupSketch sketch = new GroupSketch(input, pages, buckets);
+    sketch.fill(
+        coded.interpreter().compile(varying.stream().map(coded.source()::coded).toList()),
+        weight.map(each -> coded.interpreter().compile(input.project(List.of(each)).outputs())));
+    return sketch;
+  }
+
+  /** The greatest weight that so many buckets reach. */
+  long weightOfHeaviest(int buckets) {
+    LongPriorityQueue heaviest = new LongHeapPriorityQueue();
+    long bar = -1;
+    for (long weight : weights) {
+      if (weight > bar) {
+        heaviest.enqueue(weight);
+        if (heaviest.size() > buckets) {
+          heaviest.dequeueLong();
+        }
+        bar = heaviest.size() < buckets ? -1 : heaviest.firstLong();
+      }
+    }
+    return heaviest.firstLong();
+  }
+
+  /**
+   * The input with only some of its groups, each of them whole. Among them is every group that has
+   * this weight or more, or that has a NULL for a weight.
+   */
+  Pipeline groupsOfAtLeast(long weight) {
+    long least = Math.min(weight, UNBOUNDED);
+    byte[] isHeavy = new byte[weights.length];
+    for (int bucket = 0; bucket < isHeavy.length; bucket++) {
+      isHeavy[bucket] = (byte) (weights[bucket] >= least ? 1 : 0);
+    }
+    List<long[]> bitmaps = new ArrayList<>();
+    int[] rows = new int[Page.MOST_ROWS];
+    for (int[] buckets : bucketsOfRows) {
+      var _ = pages.select(bitmaps.size(), 0, Page.MOST_ROWS, pages.window(), rows);
+      bitmaps.add(Bitmaps.ofRows(rows, keep(isHeavy, buckets, rows)));
+    }
+    Pipeline.Stored all = (Pipeline.Stored) input.source();
+    return new Pipeline(
+        all.only(new Pipeline.Selection(pages.recent(), bitmaps)),
+        input.conditions(),
+        input.outputs());
+  }
+
+  private static int keep(byte[] isHeavy, int[] buckets, int[] rows) {
+    int kept = 0;
+    for (int i = 0; i < buckets.length; i++) {
+      rows[kept] = rows[i];
+      kept += isHeavy[buckets[i]];
+    }
+    return kept;
+  }
+
+  private void fill(Scalar keys, Optional<Scalar> weight) {
+    Page page = new Page(input.source().types());
+    int[] rows = new int[Page.MOST_ROWS];
+    long[] hashes = new long[Page.MOST_ROWS];
+    for (Segment segment : pages.recent().segments()) {
+      int count = pages.select(bucketsOfRows.size(), 0, Page.MOST_ROWS, pages.window(), rows);
+      int[] buckets = new int[count];
+      bucketsOfRows.add(buckets);
+      if (count > 0) {
+        page.turnTo(pages.coded().orElseThrow().blockOf(segment), rows, count);
+        Arrays.fill(hashes, 0, count, 0);
+        keys.evaluate(page).forEach(field -> KeyHashes.include(hashes, field));
+        toBuckets(hashes, weights.length - 1, buckets);
+        weight.ifPresentOrElse(
+            each -> add(each.evaluate(page).getFirst(), buckets, weights),
+            () -> count(buckets, weights));
+      }
+    }
+  }
+
+  private static void toBuckets(long[] hashes, int mask, int[] buckets) {
+    for (int row = 0; row < buckets.length; row++) {
+      buckets[row] = (int) hashes[row] & mask;
+    }
+  }
+
+  private static void count(int[] buckets, long[] weights) {
+    for (int bucket : buckets) {
+      weights[bucket]++;
+    }
+  }
+
+  /** A negative number would lower the bound on the other groups in its bucket, so it weighs 0. */
+  private static void add(Vector added, int[] buckets, long[] weights) {
+    long[] values = added.narrowValues();
+    for (int row = 0; row < buckets.length; row++) {
+      long positive = values[row] & ~(values[row] >> 63);
+      long room = UNBOUNDED - weights[buckets[row]];
+      weights[buckets[row]] = positive < room ? UNBOUNDED - room + positive : UNBOUNDED;
+    }
+    boolean[] nulls = added.nulls();
+    for (int row = 0; nulls != null && row < buckets.length; row++) {
+      if (nulls[row]) {
+        weights[buckets[row]] = UNBOUNDED;
+      }
+    }
+  }
+}
