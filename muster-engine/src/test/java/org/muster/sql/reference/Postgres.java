@@ -98,6 +98,7 @@ public final class Postgres implements AutoCloseable {
           connection.unwrap(PGConnection.class).getCopyAPI().copyIn(copy, new StringReader(rows));
         }
       }
+      SampleList.load(statement);
       statement.execute("ANALYZE flows, firewall, blocklist, sites");
     }
     return new Session(connection);

@@ -12,6 +12,7 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.filter.FilterPlanner;
+import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.PassPlanner;
 import org.muster.testkit.synthetic.SyntheticQuestion;
 
@@ -55,7 +56,9 @@ final class SampleQuestions {
 
   private static Plan firstPass(String sql, Map<FilterKind, FilterRole.Use> offers) {
     FilterPlanner filters = FilterPlanner.standard(offers, NOW);
-    return PLANNER.firstPass(sql, NOW, CostEstimator.TYPICAL, PassPlanner.NEVER, filters).plan();
+    return PLANNER
+        .firstPass(sql, Attachments.none(), NOW, CostEstimator.TYPICAL, PassPlanner.NEVER, filters)
+        .plan();
   }
 
   static Plan plan(String sql) {

@@ -95,6 +95,7 @@ final class DependenceAnalysis {
       }
       case SHARED -> shared.get(relation.getShared());
       case VALUES -> Dependence.none(relation.getValues().getTypesCount());
+      case LIST -> Dependence.none(relation.getList().getColumnsCount());
       case FILTER ->
           filter(follow(relation.getFilter().getInput()), relation.getFilter().getCondition());
       case PROJECT -> project(relation.getProject());
