@@ -145,6 +145,58 @@ class InMemoryEngineTest {
     }
   }
 
+  /** Among the weights are NULLs, negative numbers, ties, and sums of more than 64 bits. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(bytes)",
+        "count(*)",
+        "count(DISTINCT dst_port)",
+        "sum(1000 - bytes)",
+        "sum(bytes % 1001 - 500)",
+        "sum(bytes % 2)",
+        "sum(CASE WHEN bytes % 997 <> 0 THEN bytes END)",
+        "sum(bytes) FILTER (WHERE proto = 17)",
+        "sum(CASE WHEN bytes % 97 = 0 THEN 4611686018427387904 ELSE 1 END)"
+      })
+  void theSketchKeepsEveryLeadingGroup(String measure) {
+    for (String order : List.of("DESC", "DESC NULLS LAST", "ASC")) {
+      for (String limit : List.of("1", "40", "300 OFFSET 20")) {
+        String sql =
+            """
+            SELECT site, src_ip, dst_ip, %s FROM flows WHERE ts >= now() - INTERVAL '20 minutes'
+            GROUP BY 1, 2, 3 ORDER BY 4 %s LIMIT %s"""
+                .formatted(measure, order, limit);
+        assertThat(agreed(sql).hasRows()).isTrue();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "flows WHERE %s",
+        "(SELECT DISTINCT site, dst_port, dst_ip, src_ip, direction FROM flows WHERE %s) f",
+        "(SELECT site, dst_ip AS src_ip, src_ip AS dst_ip, direction FROM flows WHERE %s GROUP BY 1, 2, 3, 4) f",
+        """
+        (SELECT *, row_number() OVER (PARTITION BY site, src_ip, dst_ip ORDER BY ts) AS n
+         FROM flows WHERE %s) f WHERE n > 1""",
+        """
+        (SELECT *, count(*) OVER (PARTITION BY site, src_ip) AS n
+         FROM flows WHERE %s) f WHERE n > 20"""
+      })
+  void theSketchKeepsEveryFrequentGroup(String rows) {
+    for (String keys : List.of("src_ip, dst_ip", "dst_ip, direction")) {
+      for (String test :
+          List.of("count(*) > 2", "count(*) >= 4", "count(*) = 3", "count(*) < 4", "sum(2) >= 4")) {
+        String sql =
+            "SELECT site, %1$s, count(*) FROM %2$s GROUP BY site, %1$s HAVING %3$s"
+                .formatted(keys, recent(rows), test);
+        assertThat(agreed(sql).hasRows()).isTrue();
+      }
+    }
+  }
+
   private static String recent(String sql) {
     return sql.formatted("ts >= now() - INTERVAL '10 minutes'");
   }

@@ -184,6 +184,26 @@ class SharedWorkTest {
     }
   }
 
+  /** The copy in memory has gone on, so the later replays read its first rows. */
+  @Test
+  void anEarlierSnapshotOfTheLogsInMemoryLacksTheLaterBatches(@TempDir Path directory)
+      throws IOException {
+    try (LocalPact pact = new LocalPact(directory, 1)) {
+      Query query = Query.newBuilder().setPlan(buckets((START - 20 * MINUTE) * 1000)).build();
+      List<Contribution.Rows> earlier = new ArrayList<>();
+      for (int round = 0; round < 24; round++) {
+        append(List.of(pact), flows(START, 10 * MINUTE, 1_500));
+        earlier.add(pact.contribute(0, query).getRows());
+      }
+      for (Contribution.Rows rows : earlier.reversed()) {
+        assertThat(
+                LocalPact.<Contribution.Rows>value(
+                    done -> pact.engine(0).replay(query, rows.getSnapshot(), done)))
+            .isEqualTo(rows);
+      }
+    }
+  }
+
   /** The groups take several runs, and the replay reads the store because its snapshot is old. */
   @Test
   void aReplayOfManyGroupsGivesTheSameBytes(@TempDir Path directory) throws IOException {
@@ -199,8 +219,11 @@ class SharedWorkTest {
         append(List.of(pact), flows(START, 10 * MINUTE, 65_000));
       }
       Contribution.Rows first = pact.contribute(0, query).getRows();
-      append(List.of(pact), flows(START, MINUTE, 10));
-      pact.contribute(0, query);
+      Query recent = Query.newBuilder().setPlan(buckets(START * 1000)).build();
+      for (int batch = 0; batch < 20; batch++) {
+        append(List.of(pact), flows(START, MINUTE, 10));
+        pact.contribute(0, recent);
+      }
       Contribution.Rows again =
           LocalPact.value(done -> pact.engine(0).replay(query, first.getSnapshot(), done));
       assertThat(again.getBundle().equals(first.getBundle())).isTrue();

@@ -26,9 +26,11 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.NumberTemplate;
 import org.muster.core.schema.TimeText;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.Vector;
 
 /** Functions of one row's values, written in Java because DuckDB's differ from PostgreSQL's. */
 final class ValueFunctions {
@@ -39,7 +41,13 @@ final class ValueFunctions {
   private ValueFunctions() {}
 
   static void register(Connection connection) throws SQLException {
-    rowWise(connection, scalar("finite", DOUBLE, DOUBLE), ValueFunctions::finite);
+    try (var finite = scalar("finite", DOUBLE, DOUBLE)) {
+      finite
+          .withVectorizedFunction(
+              (arguments, result) ->
+                  Execution.current().inFunction(() -> finite(arguments, result)))
+          .register(connection);
+    }
     arithmetic(connection, "sum_digits", BigDecimal::add);
     arithmetic(connection, "product_digits", BigDecimal::multiply);
     arithmetic(connection, "quotient_digits", Numerics::divide);
@@ -116,16 +124,22 @@ final class ValueFunctions {
                     arguments.vector(0).getString(row), arguments.vector(1).getString(row))));
   }
 
-  private static void finite(
-      DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
-    double value = arguments.vector(0).getDouble(row);
-    if (Double.isNaN(value)) {
-      throw new QueryException("the result is not a real number");
+  /** It checks each step of arithmetic on doubles, so it takes a whole vector at a time. */
+  private static boolean finite(DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
+    Vector doubles = new Vector(Field.DOUBLE);
+    VectorMemory.read(arguments.vector(0), doubles);
+    long[] bits = doubles.values();
+    for (int row = 0, size = doubles.size(); row < size; row++) {
+      double value = Double.longBitsToDouble(bits[row]);
+      if (!Double.isFinite(value)) {
+        throw new QueryException(
+            Double.isNaN(value)
+                ? "the result is not a real number"
+                : "value out of range: overflow");
+      }
     }
-    if (Double.isInfinite(value)) {
-      throw new QueryException("value out of range: overflow");
-    }
-    result.setDouble(row, value);
+    VectorMemory.write(doubles, 0, doubles.size(), result, 0);
+    return true;
   }
 
   private static void arithmetic(

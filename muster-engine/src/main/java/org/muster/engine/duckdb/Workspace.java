@@ -1,6 +1,5 @@
 package org.muster.engine.duckdb;
 
-import java.util.function.Supplier;
 import com.google.common.base.Ticker;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Properties;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.muster.store.DuckDbSettings;
@@ -43,6 +43,15 @@ public final class Workspace implements AutoCloseable {
   /** At a calm site those uses take half an hour, over which memory would rise and rise. */
   private static final Duration LIFE_OF_A_DATABASE = Duration.ofMinutes(3);
 
+  /** Work that has reserved no more than this is small. */
+  private static final int FEW_KILOBYTES = 4 << 10;
+
+  /**
+   * Large work leaves this much of the allowance. Without room even for a filter's buffers, a scan
+   * of the logs in memory would have to read the store instead.
+   */
+  private static final int KILOBYTES_FOR_SMALL_WORK = 4 * FEW_KILOBYTES;
+
   private record Prepared(PreparedStatement statement, long usedAtNanos) {}
 
   private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
@@ -69,12 +78,17 @@ public final class Workspace implements AutoCloseable {
   public boolean reserveHeap(long rows, int bytesPerRow) {
     int kilobytes =
         Ints.saturatedCast(Math.ceilDiv(LongMath.saturatedMultiply(rows, bytesPerRow), 1024));
-    boolean granted = rows >= 0 && heapKilobytes.tryAcquire(kilobytes);
+    boolean mayTake =
+        (long) reservedKilobytes + kilobytes <= FEW_KILOBYTES
+            || (long) heapKilobytes.availablePermits() - kilobytes >= KILOBYTES_FOR_SMALL_WORK;
+    boolean granted = rows >= 0 && mayTake && heapKilobytes.tryAcquire(kilobytes);
     reservedKilobytes += granted ? kilobytes : 0;
     return granted;
   }
 
-  /** Runs work of which nothing is left on the heap if it throws, and then frees what it reserved. */
+  /**
+   * Runs work of which nothing is left on the heap if it throws, and then frees what it reserved.
+   */
   public <T> T releasingOnFailure(Supplier<T> work) {
     int before = reservedKilobytes;
     try {

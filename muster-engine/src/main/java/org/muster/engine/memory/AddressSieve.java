@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
@@ -23,16 +22,11 @@ interface AddressSieve {
   /** A bitmap of the segment's rows. */
   long[] candidates(Segment segment);
 
-  /** For an address that equals a constant, or is in a list or a network, and for AND and OR. */
+  /** For an address that equals a constant, or is in a list or a network, and for AND. */
   static Optional<AddressSieve> of(Expression condition, CodedRows rows) {
     List<Expression> operands = condition.getCall().getArgumentsList();
-    Stream<Optional<AddressSieve>> parts = operands.stream().map(operand -> of(operand, rows));
     return switch (condition.getCall().getOperator()) {
-      case AND -> parts.flatMap(Optional::stream).findFirst();
-      case OR ->
-          parts
-              .reduce((one, other) -> one.flatMap(first -> other.map(first::or)))
-              .flatMap(either -> either);
+      case AND -> operands.stream().flatMap(operand -> of(operand, rows).stream()).findFirst();
       case EQUAL -> of(operands, rows).or(() -> of(operands.reversed(), rows));
       case IN, IP_IN -> of(operands, rows);
       default -> Optional.empty();
@@ -106,9 +100,5 @@ interface AddressSieve {
       }
       bitmap[first >>> 6] = bits;
     }
-  }
-
-  private AddressSieve or(AddressSieve other) {
-    return segment -> Bitmaps.or(candidates(segment), other.candidates(segment));
   }
 }

@@ -68,7 +68,8 @@ final class GroupSketch {
     StoredPages pages = (StoredPages) Pages.of(input, resources);
     long rows = pages.count();
     int buckets = (int) Math.min(mostBuckets, 2 * Long.highestOneBit(rows));
-    Fallback.unless(rows >= LEAST_ROWS && resources.reserveHeap(rows + 2L * buckets, Integer.BYTES));
+    Fallback.unless(
+        rows >= LEAST_ROWS && resources.reserveHeap(rows + 2L * buckets, Integer.BYTES));
     CodedRows coded = pages.coded().orElseThrow();
     GroupSketch sketch = new GroupSketch(input, pages, buckets);
     sketch.fill(

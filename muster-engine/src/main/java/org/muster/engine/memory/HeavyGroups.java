@@ -1,8 +1,8 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Aggregate;
 import java.util.List;
 import java.util.Optional;
+import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
@@ -41,7 +41,8 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
   public Pipeline leaders(Pipeline input, Aggregate aggregate, Sort sort) {
     Grouping grouping = Grouping.of(aggregate, input.types()).orElseThrow(Fallback::new);
     Fallback.unless(
- input.supports(grouping.columns()) &&         InMemoryEngine.canFindLeading(sort, grouping.resultTypes())
+        input.supports(grouping.columns())
+            && InMemoryEngine.canFindLeading(sort, grouping.resultTypes())
             && sort.getKeys(0).getDescending()
             && sort.getKeys(0).getColumn() >= grouping.keyCount());
     int ranked = sort.getKeys(0).getColumn();

@@ -1,9 +1,9 @@
 package org.muster.engine.memory;
 
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
@@ -42,7 +42,11 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
       Table table, List<Type> columns, List<Search> searches, Optional<Selection> selection)
       implements CodedSource {
     Stored(Table table) {
-      this(table, Schema.ingestedColumns(table).stream().map(Column::getType).toList(), List.of(), Optional.empty());
+      this(
+          table,
+          Schema.ingestedColumns(table).stream().map(Column::getType).toList(),
+          List.of(),
+          Optional.empty());
     }
 
     @Override

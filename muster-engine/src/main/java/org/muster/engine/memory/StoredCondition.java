@@ -10,17 +10,20 @@ import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Fallback;
 
 /**
- * One conjunct of a filter on a site's recent rows.
+ * One conjunct of a filter, or one alternative of such, on a site's recent rows.
  *
  * <p>Whole questions seldom repeat, but their conjuncts do: a direction, a list of ports, "not a
  * reply". Segments never change, so the rows of each that pass are kept as a bitmap for later
  * queries, whatever their windows and other conjuncts are. This is known as predicate caching.
  */
-final class StoredCondition {
+final class StoredCondition implements SegmentFilter {
   /** If other conjuncts have left fewer rows of a segment, only those rows are tested. */
   private static final int FEW_ROWS = Segment.MOST_ROWS / 16;
 
   private record Name(Object lineage, Expression condition, List<CodedSource.Search> searches) {}
+
+  /** Stands for a name that has been used once. A collision only has a bitmap kept in vain. */
+  private record Seen(int hashOfName) {}
 
   /** The rows that pass, among the first so many of a segment. The last segment grows. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -50,13 +53,13 @@ final class StoredCondition {
             new Name(recent.lineage(), condition, stored.source().searchesOf(condition)), memory);
   }
 
-  /** Whether it asks for particular addresses, and so is likely to leave the fewest rows. */
-  boolean isLookUp() {
+  @Override
+  public boolean isLookUp() {
     return sieve.isPresent();
   }
 
-  /** Those of the segment's rows in the bitmap that meet the condition. */
-  long[] narrow(int place, long[] bitmap) {
+  @Override
+  public long[] narrow(int place, long[] bitmap) {
     Segment segment = segments.get(place);
     Known known = cache.bitmaps.get(place);
     if (known != null && known.size >= segment.size()) {
@@ -87,7 +90,10 @@ final class StoredCondition {
         : Bitmaps.ofRows(rows, test.select(page, rows, rows));
   }
 
-  /** The kept bitmaps, with room for all the segments and some that are still to come. */
+  /**
+   * The kept bitmaps, with room for all the segments and some that are still to come. They are kept
+   * from a condition's second use on, since the many that never recur would push out those that do.
+   */
   private Cache cacheOf(Name name, Memory memory) {
     Optional<Cache> kept = memory.find(name, Cache.class);
     int length = kept.map(earlier -> earlier.bitmaps.length()).orElse(0);
@@ -95,6 +101,11 @@ final class StoredCondition {
       return kept.get();
     }
     Cache larger = new Cache(new AtomicReferenceArray<>(segments.size() + 16));
+    Seen seen = new Seen(name.hashCode());
+    if (kept.isEmpty() && memory.find(seen, Seen.class).isEmpty()) {
+      memory.keep(seen, seen, 0);
+      return larger;
+    }
     for (int place = 0; place < length; place++) {
       larger.bitmaps.set(place, kept.get().bitmaps.get(place));
     }

@@ -24,7 +24,7 @@ final class StoredPages implements Pages {
   private final Set<Expression> timeless = new LinkedHashSet<>();
   private final Optional<Pipeline.Selection> selection;
   private final RecentRows recent;
-  private final List<StoredCondition> conditions;
+  private final List<SegmentFilter> conditions;
   private final long[] @Nullable [] bitmaps;
 
   StoredPages(Pipeline.Stored source, List<Expression> all, Resources resources) {
@@ -40,13 +40,20 @@ final class StoredPages implements Pages {
     }
     window = asked;
     selection = source.selection();
-    recent = selection.map(Pipeline.Selection::recent).or(() -> resources.recentRows(source.table(), window.from())).orElseThrow(Fallback::new);
+    recent =
+        selection
+            .map(Pipeline.Selection::recent)
+            .or(() -> resources.recentRows(source.table(), window.from()))
+            .orElseThrow(Fallback::new);
     stored = new CodedRows(source, recent::dictionaryOf, resources);
     Page page = new Page(source.types());
     Memory memory = resources.memory().orElseThrow();
     conditions =
         timeless.stream()
-            .map(each -> new StoredCondition(each, recent, stored, page, memory))
+            .map(
+                each ->
+                    SegmentFilter.of(
+                        each, part -> new StoredCondition(part, recent, stored, page, memory)))
             .sorted(Comparator.comparing(condition -> !condition.isLookUp()))
             .toList();
     bitmaps = new long[recent.segments().size()][];
@@ -127,8 +134,11 @@ final class StoredPages implements Pages {
   private long[] bitmap(int segment) {
     long[] bitmap = bitmaps[segment];
     if (bitmap == null) {
-      bitmap = selection.isPresent() ? selection.get().bitmaps().get(segment) : Bitmaps.ofRange(0, recent.segments().get(segment).size());
-      for (StoredCondition condition : conditions) {
+      bitmap =
+          selection.isPresent()
+              ? selection.get().bitmaps().get(segment)
+              : Bitmaps.ofRange(0, recent.segments().get(segment).size());
+      for (SegmentFilter condition : conditions) {
         bitmap = condition.narrow(segment, bitmap);
       }
       bitmaps[segment] = bitmap;

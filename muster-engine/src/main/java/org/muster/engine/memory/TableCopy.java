@@ -1,13 +1,13 @@
 package org.muster.engine.memory;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -179,8 +179,8 @@ public final class TableCopy {
         held.retainedFromMillis == head.retainedFromMillis()
             && held.fromMicros <= wanted
             && (loadingSpan
-|| versionOf(head) < held.version
-|| (earliestWanted <= wanted && !isTrimDue()));
+                || versionOf(head) < held.version
+                || (earliestWanted <= wanted && !isTrimDue()));
     return serves ? held.rowsAt(versionOf(head)) : Optional.empty();
   }
 
@@ -190,8 +190,7 @@ public final class TableCopy {
       return ready(wanted, head);
     }
     trimIfDue(horizon(head));
-    if (head.retainedFromMillis() < contents.retainedFromMillis
-        || isTooEarly(wanted)) {
+    if (head.retainedFromMillis() < contents.retainedFromMillis || isTooEarly(wanted)) {
       return Optional.empty();
     }
     catchUp(head, reader);
@@ -274,7 +273,9 @@ public final class TableCopy {
             versionOf(head),
             head.retainedFromMillis(),
             rows.isPresent() ? held.fromMicros : NOTHING,
- rows.isPresent() && head.retainedFromMillis() == held.retainedFromMillis ? held.countsUpToNow() : Map.of());
+            rows.isPresent() && head.retainedFromMillis() == held.retainedFromMillis
+                ? held.countsUpToNow()
+                : Map.of());
     measure();
   }
 

@@ -1,6 +1,5 @@
 package org.muster.engine.run;
 
-import org.muster.engine.memory.HeavyGroups;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.common.base.Suppliers;
@@ -28,6 +27,7 @@ import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.memory.GroupLeaders;
 import org.muster.engine.memory.Grouping;
 import org.muster.engine.memory.HashJoin;
+import org.muster.engine.memory.HeavyGroups;
 import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.ListJoin;
 import org.muster.engine.memory.Pipeline;
@@ -199,7 +199,8 @@ final class Evaluation {
     }
     Node rows = evaluate(groups.getAggregate().getInput());
     Optional<Pipeline> leaders =
-        rows.pipeline.flatMap(input -> attempt(() -> heavyGroups.leaders(input, groups.getAggregate(), sort)));
+        rows.pipeline.flatMap(
+            input -> attempt(() -> heavyGroups.leaders(input, groups.getAggregate(), sort)));
     return leaders.isEmpty()
         ? apply(groups, List.of(rows))
         : new Node(leaders, () -> RelationTrees.withInputs(groups, List.of(rows.forDuckDb())));

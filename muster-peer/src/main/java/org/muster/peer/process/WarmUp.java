@@ -1,7 +1,7 @@
 package org.muster.peer.process;
 
-import java.util.List;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.muster.core.query.Contribution;
@@ -11,9 +11,9 @@ import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.sql.Planner;
 
 /**
- * Has a starting site run a few queries on its own logs, which loads its blocklist and the last hour
- * of its logs into memory. Otherwise the pact's first questions would wait for that loading, and
- * those that came meanwhile would each read the store. Nothing leaves the site.
+ * Has a starting site run a few queries on its own logs, which loads its blocklist and the last
+ * hour of its logs into memory. Otherwise the pact's first questions would wait for that loading,
+ * and those that came meanwhile would each read the store. Nothing leaves the site.
  */
 final class WarmUp {
   /** The site starts without waiting for the rest. */

@@ -1,11 +1,11 @@
 package org.muster.engine.rows.operators;
 
-import org.muster.engine.rows.Bits;
-import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.muster.engine.rows.Bits;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
@@ -160,7 +160,9 @@ public final class Totals {
       nullCounts = nullCounts == null ? null : Arrays.copyOf(nullCounts, groups);
     }
 
-    /** As {@link #change} for the rows of one group. Says if it could, as it can't for huge sums. */
+    /**
+     * As {@link #change} for the rows of one group. Says if it could, as it can't for huge sums.
+     */
     boolean changeOne(int group, int count, Vector input, int sign) {
       boolean[] nulls = input.nulls();
       if (step.kind == Kind.SUM) {
