@@ -62,6 +62,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
 - [zones-addresses-and-arrays.md](zones-addresses-and-arrays.md): adding the SQL that analysts missed, without new kinds of value
+- [attached-lists.md](attached-lists.md): sending 100,000 indicators once, joining with them by an index, and owners and countries that stay exact
 - [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
 - [one-pass-rewrites.md](one-pass-rewrites.md): extremes, series, ranks, moments and band joins, and why bitmaps lost
 - [estimating-costs.md](estimating-costs.md): estimates from the asking site's own logs, and when a question is too expensive
@@ -86,6 +87,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [attacking-the-policy.md](attacking-the-policy.md): an independent attempt to beat the bound on one asker, and the three holes that it found
 - [masking.md](masking.md): showing a site's own hosts as pseudonyms, instead of declining
 - [analyst-tools.md](analyst-tools.md), [postgres-protocol.md](postgres-protocol.md): the clients
+- [console.md](console.md): the console's libraries, why the time range lives in the SQL, and what only screenshots showed
 - [standing-questions.md](standing-questions.md): telling news from churn, ticks that store nothing, pacing, webhooks and exports
 - [peer-footprint.md](peer-footprint.md): what a peer's JVM costs
 - [collectors.md](collectors.md): why a starved peer replied late, and four collectors compared

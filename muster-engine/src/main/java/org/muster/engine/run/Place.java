@@ -28,9 +28,16 @@ sealed interface Place extends Resources permits AtSite, AfterExchange {
 
   Workspace workspace();
 
+  QueryLists lists();
+
   @Override
   default boolean reserveHeap(long rows, int bytesPerRow) {
     return workspace().reserveHeap(rows, bytesPerRow);
+  }
+
+  @Override
+  default void releaseHeap(long bytes) {
+    workspace().releaseHeap(bytes);
   }
 
   @Override

@@ -27,6 +27,8 @@ import org.muster.client.Question;
 import org.muster.client.display.DeclineText;
 import org.muster.core.plan.FilterKind;
 import org.muster.core.plan.FilterRole;
+import org.muster.core.plan.ListReference;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -49,6 +51,8 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.filter.FilterPlanner;
+import org.muster.sql.lists.Attachments;
+import org.muster.sql.lists.NetworkDirectory;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 import org.slf4j.Logger;
@@ -84,6 +88,7 @@ final class PeerQuestions implements Questions {
   private final Supplier<? extends Map<FilterKind, FilterRole.Use>> leases;
   private final DoubleSupplier disclosureLeft;
   private final boolean announcesRows;
+  private final NetworkDirectory networks;
   private final Set<CompletableFuture<Verdict>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean leaving;
 
@@ -103,7 +108,9 @@ final class PeerQuestions implements Questions {
       Supplier<SiteStatistics> statistics,
       Supplier<? extends Map<FilterKind, FilterRole.Use>> leases,
       DoubleSupplier disclosureLeft,
-      boolean announcesRows) {
+      boolean announcesRows,
+      NetworkDirectory networks) {
+    this.networks = networks;
     this.leases = leases;
     this.disclosureLeft = disclosureLeft;
     this.statistics = statistics;
@@ -142,6 +149,16 @@ final class PeerQuestions implements Questions {
     return packed.thenApplyAsync(found -> found.map(AnswerCodec::open), resources.answerThreads);
   }
 
+  /** Those of the plan's lists that this peer still has. */
+  CompletableFuture<List<ByteString>> keptLists(Plan plan) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            plan.getListsList().stream()
+                .flatMap(list -> stack.lists().find(list).stream())
+                .toList(),
+        loop::execute);
+  }
+
   /** Takes no more questions. Completes when those that were taken have ended. */
   CompletableFuture<?> finish() {
     leaving = true;
@@ -164,6 +181,7 @@ final class PeerQuestions implements Questions {
   /** One question, from its arrival to its verdict, through all of its passes. */
   private final class Inquiry {
     private final Question question;
+    private final Attachments attachments;
     private final @Nullable Consumer<Progress> watcher;
     private final long deadline;
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
@@ -176,10 +194,12 @@ final class PeerQuestions implements Questions {
     private Cancellable timer = Cancellable.NOTHING;
     private Scope planning = new Scope();
     private Cancellable query = Cancellable.NOTHING;
+    private final Scope supplies = new Scope();
     private int corrections;
 
     Inquiry(Question question, @Nullable Consumer<Progress> watcher) {
       this.question = question;
+      this.attachments = new Attachments(question.lists(), networks);
       this.watcher = watcher;
       long allowed = question.terms().getDeadlineMillis();
       // If this process has just been paused, the request may have waited unread for that long.
@@ -235,7 +255,8 @@ final class PeerQuestions implements Questions {
               : FilterPlanner.standard(leases.get(), Instant.ofEpochMilli(loop.wallClock()));
       plan(
           estimator ->
-              resources.planner.firstPass(question.sql(), asOf(), estimator, passes, filters),
+              resources.planner.firstPass(
+                  question.sql(), attachments, asOf(), estimator, passes, filters),
           Outcome.getDefaultInstance());
     }
 
@@ -309,6 +330,10 @@ final class PeerQuestions implements Questions {
       if (verdict.isDone()) {
         return;
       }
+      if (!supplyLists(pass.plan())) {
+        overloaded("Too many long lists are in use at this peer. Ask again soon, or ask another.");
+        return;
+      }
       isPut = true;
       Terms terms =
           PassRules.termsFor(pass, question.terms()).toBuilder()
@@ -346,6 +371,20 @@ final class PeerQuestions implements Questions {
               verdict.complete(new Verdict.Unstored());
             }
           });
+    }
+
+    /**
+     * Offers the plan's lists to other peers until the question ends. Says whether there was room.
+     */
+    private boolean supplyLists(Plan plan) {
+      for (ListReference list : plan.getListsList()) {
+        Optional<Cancellable> supply = stack.lists().supply(list, attachments.contentOf(list));
+        if (supply.isEmpty()) {
+          return false;
+        }
+        supplies.add(supply.get());
+      }
+      return true;
     }
 
     /**
@@ -418,6 +457,7 @@ final class PeerQuestions implements Questions {
       timer.cancel();
       planning.cancel();
       query.cancel();
+      supplies.cancel();
     }
   }
 }

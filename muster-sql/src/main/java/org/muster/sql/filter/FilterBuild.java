@@ -12,6 +12,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.schema.Schema;
 import org.muster.sql.bind.QueryBinder;
 import org.muster.sql.distribute.Distributor;
+import org.muster.sql.lists.Attachments;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
 import org.muster.sql.tree.Aggregation;
@@ -45,7 +46,8 @@ public record FilterBuild(FilterKind kind) {
   }
 
   public Plan plan(Instant asOf) {
-    QueryTree common = Optimizer.prepare(QueryBinder.bind(Parser.parse(sql()), asOf));
+    QueryTree common =
+        Optimizer.prepare(QueryBinder.bind(Parser.parse(sql()), asOf, Attachments.none()));
     Term hashed =
         Apply.of(
             Operator.BUCKET,

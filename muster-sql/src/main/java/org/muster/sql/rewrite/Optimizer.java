@@ -32,6 +32,9 @@ public final class Optimizer {
    */
   public static QueryTree prepare(QueryTree query) {
     Node node = simplify(query.withRoot(RefineInexactNumerics.refine(query.root()))).root();
+    if (node.contains(SplitAlternativeMatches::isList)) {
+      node = simplify(query.withRoot(upward(node, new SplitAlternativeMatches()))).root();
+    }
     node = once(node, new JoinToTotals());
     node = once(node, new TotalRowsRatherThanGroups());
     return query.withRoot(once(node, new TakeFirstRowsEarly()));
@@ -67,6 +70,7 @@ public final class Optimizer {
     node = once(node, new ExpandOrderStatistics());
     node = once(node, new SplitDistinctAggregates());
     node = once(node, new TestGroupsRatherThanRows());
+    node = once(node, new CountSitesBelowJoin());
     node = once(node, new PushAggregateThroughJoin());
     return query.withRoot(narrow(node, query.columns()));
   }
