@@ -98,7 +98,7 @@ Each part of the rule was then switched off in turn.
 | --- | --- | --- |
 | A rate is believed only if it is level | No case of the unit test changed, and the same simulated surges were taken for floods | Removed, with its field in the load report |
 | Look-ups pass the higher limit (de5fcab3) | `simulate overload` passes. With it, analysts who were turned away drew new questions until they got a look-up. That gave 28 answers a second where the usual mix gives 16, and the scenario failed | Removed, with the second check after planning |
-| Separate thresholds for a long queue, a late one, and lasting lateness | Nothing changed when they were tied to the other constants | Merged |
+| Separate thresholds for a long queue, a late one, and lasting lateness | The unit test and the simulated floods still pass when they are tied to the other constants | Merged |
 | Twice the measured wait is believed | A threefold flood from idle gets 695 refusals, not 120 | Kept |
 | The capacity | A pact that is known to be slow sees a flood late (`FloodRuleTest`) | Kept |
 | The higher limit | Analysts who were late once get 3,854 429s in the next minute, not 0 (`FloodRuleTest`) | Kept |
