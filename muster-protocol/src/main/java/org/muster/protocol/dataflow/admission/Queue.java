@@ -18,6 +18,9 @@ final class Queue {
   /** A queue that grows by less than this share in a step has merely fluctuated. */
   private static final double LEAST_GROWTH = 0.1;
 
+  /** Reports differ in age, so even steady growth shows steps that are this far apart. */
+  private static final double MOST_UNEVENNESS = 3;
+
   /** A false sum beyond this would swamp the others' digits, and could not be taken out again. */
   private static final long LARGEST_SUM = 1L << 36;
 
@@ -102,7 +105,8 @@ final class Queue {
    */
   double steadyGrowth() {
     DoubleSummaryStatistics steps = Arrays.stream(growth).summaryStatistics();
-    boolean isSteady = steps.getMin() > LEAST_GROWTH * open && steps.getMax() <= 2 * steps.getMin();
+    boolean isSteady =
+        steps.getMin() > LEAST_GROWTH * open && steps.getMax() <= MOST_UNEVENNESS * steps.getMin();
     return isSteady ? steps.getSum() / Math.max(1, open) : 0;
   }
 }
