@@ -43,11 +43,11 @@ final class FloodRule {
    */
   private static final double MOST_EXTRAPOLATION = 2;
 
-  /** The rate is believed if the queue grows this many times as fast as it is served. */
+  /** The rate is believed if the queue keeps growing this many times as fast as it is served. */
   private static final double STEEP_RATIO = 1.75;
 
   /** Nor is it believed if it already predicts more than this share, as it does in a burst. */
-  private static final double BELIEVABLE_SHARE = 0.65;
+  private static final double BELIEVABLE_SHARE = 0.6;
 
   /**
    * If queries have waited for this share of their time, the pact was working as fast as it can.

@@ -74,9 +74,13 @@ final class Queue {
     return Math.max(1, ended - late) / WINDOW_MILLIS;
   }
 
-  /** How many times as fast as it is served the queue has just grown; 0 if too few have ended. */
+  /**
+   * How many times as fast as it is served the queue has grown, in the step when it grew least.
+   * This is zero if too few queries have ended.
+   */
   double steepness() {
-    return ended < ENOUGH_ENDS ? 0 : growth[0] / OwnLoad.STEP_MILLIS / rate();
+    double least = Arrays.stream(growth).min().orElseThrow();
+    return ended < ENOUGH_ENDS ? 0 : least / OwnLoad.STEP_MILLIS / rate();
   }
 
   /** How long a new query would take, by Little's law: those open, over the rate of timely ends. */
