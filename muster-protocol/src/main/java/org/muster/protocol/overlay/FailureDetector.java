@@ -152,6 +152,14 @@ public final class FailureDetector {
     return test(site, contact -> contact.heardAt > moment);
   }
 
+  /** Whether the site has been suspected for too long for a busy moment to be the cause. */
+  public boolean isAbsent(String site) {
+    return test(
+        site,
+        contact ->
+            contact.state.isSuspected() && loop.now() - contact.suspectedAt > ABSENCE_MILLIS);
+  }
+
   /** Whether the site is suspected, and has not been heard for five minutes. */
   public boolean isLongSilent(String site) {
     return test(

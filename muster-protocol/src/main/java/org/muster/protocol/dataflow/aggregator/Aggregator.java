@@ -209,6 +209,11 @@ public final class Aggregator implements BlockStore.Listener {
       }
       return true;
     }
+    // The root needs every cell to be complete at once. In a large pact sites come back all the
+    // time, so that moment would never come if each of them made its cell wait again.
+    if (sites.lacksOnlyAbsentSites()) {
+      return true;
+    }
     if (awaited.isEmpty() || !stragglers.areAll(awaited, sites::members, allowedMillis)) {
       graceEndsAt = Long.MAX_VALUE;
       return false;

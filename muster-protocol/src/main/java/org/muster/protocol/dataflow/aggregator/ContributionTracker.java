@@ -52,6 +52,9 @@ final class ContributionTracker implements Cancellable {
   private static final long SHORTEST_GAP_MILLIS = 200;
   private static final long LONGEST_GAP_MILLIS = 1_000;
 
+  /** If fewer have contributed, the cause is more likely a partition than churn. */
+  private static final double NEARLY_ALL = 7 / 8.0;
+
   /** Where one site stands. */
   private enum State {
     /** It is thought to be alive, and has not replied. */
@@ -130,6 +133,14 @@ final class ContributionTracker implements Cancellable {
         .map(site -> site.name)
         .filter(job.context().overlay().detector()::isLongSilent)
         .toList();
+  }
+
+  /** Whether nearly every site has contributed, and none of the rest may be merely busy. */
+  boolean lacksOnlyAbsentSites() {
+    FailureDetector detector = job.context().overlay().detector();
+    return contributed() >= NEARLY_ALL * sites.size()
+        && in(State.AWAITED).findAny().isEmpty()
+        && in(State.UNREACHABLE).allMatch(site -> detector.isAbsent(site.name));
   }
 
   /** How many sites' rows have come, whether or not they have been taken. */
