@@ -105,12 +105,15 @@ final class Queue {
 
   /**
    * By what share the queue would grow in one more window. This is zero unless every step has
-   * brought about as much as the others, which a burst of questions does not do.
+   * brought about as much as the others, and the newest at least half as much as any. A burst of
+   * questions can take several steps to be counted, but its growth fades.
    */
   double steadyGrowth() {
     DoubleSummaryStatistics steps = Arrays.stream(growth).summaryStatistics();
     boolean isSteady =
-        steps.getMin() > LEAST_GROWTH * open && steps.getMax() <= MOST_UNEVENNESS * steps.getMin();
+        steps.getMin() > LEAST_GROWTH * open
+            && steps.getMax() <= MOST_UNEVENNESS * steps.getMin()
+            && steps.getMax() <= 2 * growth[0];
     return isSteady ? steps.getSum() / Math.max(1, open) : 0;
   }
 }
