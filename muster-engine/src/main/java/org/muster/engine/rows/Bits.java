@@ -34,8 +34,15 @@ public final class Bits {
     return position;
   }
 
+  /**
+   * The number of bits up to the highest one. It is read from a double's exponent, because the
+   * JVM's quick compiler has no instruction for counting zeros.
+   */
   public static int length(long unsigned) {
-    return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
+    // With the bit below the highest cleared, the conversion cannot round up to the next power.
+    long exponent = Double.doubleToRawLongBits((double) (unsigned & ~(unsigned >>> 1))) >>> 52;
+    // Zero has the exponent 0, and the sign makes it too large when the highest of all bits is set.
+    return Math.min(Long.SIZE, Math.max(0, (int) exponent - 1022));
   }
 
   /** The value must fit in the width. */
@@ -127,7 +134,7 @@ public final class Bits {
         check(++word * Long.SIZE < end);
         ones = source[word];
       }
-      int one = word * Long.SIZE + Long.numberOfTrailingZeros(ones);
+      int one = word * Long.SIZE + length(ones & -ones) - 1;
       ones &= ones - 1;
       numbers[i] = one - at;
       room |= most - (one - at);
