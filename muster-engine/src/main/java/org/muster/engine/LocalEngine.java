@@ -6,15 +6,19 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Layout;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
+import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.engine.filter.Leases;
+import org.muster.engine.rows.deltas.DeltaDecoder;
+import org.muster.engine.rows.deltas.DeltaEncoder;
 import org.muster.engine.run.Computation;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
@@ -123,6 +127,17 @@ public final class LocalEngine implements Engine {
   @Override
   public PlanVersion planVersion() {
     return PlanVersion.CURRENT;
+  }
+
+  @Override
+  public Cancellable encodeDeltas(
+      List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
+    return queue(AHEAD_OF_ALL, _ -> DeltaEncoder.encode(batches, MOST_DELTA_BYTES), done);
+  }
+
+  @Override
+  public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
+    return queue(AHEAD_OF_ALL, _ -> DeltaDecoder.decode(batches), done);
   }
 
   @Override

@@ -13,12 +13,14 @@ import org.muster.core.identity.Notary;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
+import org.muster.core.query.TypedBatch;
 import org.muster.core.roster.Directory;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -202,6 +204,18 @@ public final class TamperedPact {
     @Override
     public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
       return give(rows, done);
+    }
+
+    @Override
+    public Cancellable encodeDeltas(
+        List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
+      return give(batches, done);
+    }
+
+    @Override
+    public Cancellable decodeDeltas(
+        List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
+      return give(batches.stream().map(TypedBatch::getBatch).toList(), done);
     }
 
     @Override

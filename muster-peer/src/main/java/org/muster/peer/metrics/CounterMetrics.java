@@ -40,6 +40,9 @@ final class CounterMetrics {
           .put("cells_collected", "Cells that this peer collected, as an aggregator.")
           .put("connections_made", "Connections that were established with other peers.")
           .put("contribution_bytes", "The size of this site's contributions.")
+          .put(
+              "contributions_as_deltas",
+              "Contributions that waited for the link, and left as deltas.")
           .put("contributions", "Contributions that this site computed.")
           .put("failed_callbacks", "Exceptions that escaped a callback on the event loop.")
           .put("frames_dropped", "Frames that could not be sent to other peers.")

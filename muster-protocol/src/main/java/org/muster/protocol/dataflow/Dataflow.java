@@ -68,7 +68,7 @@ public final class Dataflow {
             overlay,
             dht,
             engine,
-            new Transfers(dht, engine, limits),
+            new Transfers(overlay.self(), dht, engine, limits),
             new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),
             new Attestations(overlay, overlay.notary()),
             new Appointments(overlay),

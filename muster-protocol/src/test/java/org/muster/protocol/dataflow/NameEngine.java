@@ -15,6 +15,7 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
+import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.engine.Computed;
@@ -132,6 +133,17 @@ final class NameEngine implements Engine {
   @Override
   public PlanVersion planVersion() {
     return PlanVersion.CURRENT;
+  }
+
+  @Override
+  public Cancellable encodeDeltas(
+      List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
+    return give(batches, done);
+  }
+
+  @Override
+  public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
+    return give(batches.stream().map(TypedBatch::getBatch).toList(), done);
   }
 
   @Override

@@ -56,7 +56,7 @@ final class RoleMessages {
     ByteString body = request.getBody();
     return switch (request.getProcedure()) {
       case "aggregate" -> instruction(AggregateRequest.parseFrom(body));
-      case "contribute" -> ContributeRequest.parseFrom(body).hasStore() ? "credit" : "contribute";
+      case "contribute" -> ContributeRequest.parseFrom(body).getCredit() ? "credit" : "contribute";
       case "reduce" -> instruction(ReduceRequest.parseFrom(body));
       case "chunk" -> {
         Chunk chunk = Chunk.parseFrom(body);

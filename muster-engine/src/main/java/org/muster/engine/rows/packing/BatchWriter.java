@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Field;
@@ -49,6 +50,17 @@ public final class BatchWriter {
     this.packing = packing;
     firstColumn = FirstColumn.of(exchange.getTypesList());
     sorted = exchange.getKeysCount() == 0 || exchange.getKeys(0) == 0;
+  }
+
+  /** Packs a few rows in the order that they have, as a batch of no particular exchange. */
+  public static Batch pack(Rows rows) {
+    // The exchange only decides whether the batch is marked as sorted.
+    Exchange any = Exchange.newBuilder().addTypes(Type.getDefaultInstance()).build();
+    BatchWriter writer =
+        new BatchWriter(
+            any, Rows.empty(rows.fields()), new NumberPacking(), new OutputBudget(null));
+    writer.write(rows, null, rows.size());
+    return writer.finish(0).clearSorted().build();
   }
 
   /**

@@ -2,6 +2,8 @@ package org.muster.engine.rows.packing;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.muster.engine.rows.QueryException;
 import org.muster.protocol.dataflow.engine.Engine;
 
@@ -15,10 +17,11 @@ public final class OutputBudget {
   /** Each spilled piece is a mapped file, and a process may have only so many. */
   private static final int SMALLEST_PIECE_BYTES = 256 << 10;
 
-  private final Spool spool;
+  private final @Nullable Spool spool;
   private long writtenBytes;
 
-  public OutputBudget(Spool spool) {
+  /** Without a spool, everything stays on the heap. */
+  public OutputBudget(@Nullable Spool spool) {
     this.spool = spool;
   }
 
@@ -30,10 +33,12 @@ public final class OutputBudget {
   }
 
   boolean wantsSpilled(int unspilledBytes) {
-    return writtenBytes > Engine.MOST_UNSPILLED_BYTES && unspilledBytes >= SMALLEST_PIECE_BYTES;
+    return spool != null
+        && writtenBytes > Engine.MOST_UNSPILLED_BYTES
+        && unspilledBytes >= SMALLEST_PIECE_BYTES;
   }
 
   ByteString spill(ByteString data) throws IOException {
-    return spool.spill(data);
+    return Objects.requireNonNull(spool).spill(data);
   }
 }

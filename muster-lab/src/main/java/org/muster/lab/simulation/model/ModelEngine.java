@@ -18,6 +18,7 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Layout;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
+import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.engine.Computed;
@@ -143,8 +144,26 @@ public final class ModelEngine implements Engine {
   }
 
   @Override
+  public Cancellable encodeDeltas(
+      List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
+    return computeDeltas(batches, () -> ModelDeltas.encode(batches), done);
+  }
+
+  @Override
+  public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
+    return computeDeltas(batches, () -> ModelDeltas.decode(batches), done);
+  }
+
+  @Override
   public long backlogMillis() {
     return work.backlogMillis();
+  }
+
+  private <T> Cancellable computeDeltas(
+      List<TypedBatch> batches, Supplier<T> result, Consumer<Computed<T>> done) {
+    long rows = batches.stream().mapToLong(typed -> typed.getBatch().getRows()).sum();
+    Query aheadOfAll = Query.newBuilder().setIssuedAtMillis(Long.MIN_VALUE).build();
+    return compute(aheadOfAll, rows * ModelDeltas.MILLIS_PER_ROW, result, done);
   }
 
   private <T> Cancellable compute(

@@ -6,10 +6,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
+import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.engine.Computed;
@@ -64,6 +66,17 @@ record SteppedEngine(Engine real, Loop loop) implements Engine {
   @Override
   public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
     return step(result -> real.spill(query, rows, result), done);
+  }
+
+  @Override
+  public Cancellable encodeDeltas(
+      List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
+    return step(result -> real.encodeDeltas(batches, result), done);
+  }
+
+  @Override
+  public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
+    return step(result -> real.decodeDeltas(batches, result), done);
   }
 
   @Override

@@ -143,6 +143,11 @@ public final class Aggregator implements BlockStore.Listener {
   }
 
   @Override
+  public boolean admitsSmallBlock(String sender) {
+    return sites.admitsSmallBlock(sender);
+  }
+
+  @Override
   public void changed() {
     job.reviewSoon();
   }

@@ -52,6 +52,9 @@ final class ContributionTracker implements Cancellable {
   private static final long SHORTEST_GAP_MILLIS = 200;
   private static final long LONGEST_GAP_MILLIS = 1_000;
 
+  /** A site needs one, and another only if a frame is lost. */
+  private static final int MOST_SMALL_BLOCKS = 3;
+
   /** Where one site stands. */
   private enum State {
     /** It is thought to be alive, and has not replied. */
@@ -92,6 +95,7 @@ final class ContributionTracker implements Cancellable {
             .setAppointment(order.getAppointment())
             .setPrecedence(order.getPrecedence())
             .addAllRosterSummary(order.getRosterSummaryList())
+            .setStore(storeNumber)
             .build();
     this.store = store;
     this.storeNumber = storeNumber;
@@ -186,6 +190,12 @@ final class ContributionTracker implements Cancellable {
     return site != null && site.hasCredit;
   }
 
+  /** Whether the site may send one more small block without credit. Each call counts. */
+  boolean admitsSmallBlock(String name) {
+    Site site = sites.get(name);
+    return site != null && site.session != null && site.smallBlocks++ < MOST_SMALL_BLOCKS;
+  }
+
   /**
    * Gives credit to the sites that have offered large contributions, unless the group seems to have
    * too many rows for one peer.
@@ -234,6 +244,7 @@ final class ContributionTracker implements Cancellable {
 
     boolean hasOffered;
     boolean hasCredit;
+    int smallBlocks;
     long bytes;
     @Nullable MissingSite absence;
     @Nullable Arrival arrival;
@@ -264,7 +275,7 @@ final class ContributionTracker implements Cancellable {
 
     void giveCredit() {
       hasCredit = true;
-      requireNonNull(session).update(request.toBuilder().setStore(storeNumber).build());
+      requireNonNull(session).update(request.toBuilder().setCredit(true).build());
     }
 
     MissingSite asMissing() {
@@ -375,6 +386,8 @@ final class ContributionTracker implements Cancellable {
       }
       long block = reply.hasBlock() ? reply.getBlock() : storeNumber;
       if (!reply.hasBlock()) {
+        // The site may have pushed other rows under this name, which it has not signed.
+        store.remove(name, block);
         store.add(name, block, rows);
       }
       state = State.ARRIVED;

@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.contributor;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
@@ -36,7 +37,7 @@ public final class Contributor {
   /** A contribution that is being computed, or is kept. */
   private static final class Entry {
     final Query query;
-    final List<Delivery> waiting = new ArrayList<>();
+    final List<Consumer<Contribution>> waiting = new ArrayList<>();
     final Scope work = new Scope();
     @Nullable Contribution contribution;
     long keptBytes;
@@ -51,11 +52,14 @@ public final class Contributor {
   /** By signature, which has been checked, and so stands for the whole query. */
   private final SoftTable<ByteString, Entry> entries;
 
+  private final DeltaQueue queue;
   private long keptBytes;
 
   public Contributor(Context context) {
     this.context = context;
     this.entries = new SoftTable<>(context.loop(), this::drop);
+    this.queue = new DeltaQueue(context);
+    context.admission().watch(queue::backlogMillis);
   }
 
   public int size() {
@@ -109,19 +113,20 @@ public final class Contributor {
       return;
     }
     Entry entry = known == null ? start(key, query) : known;
-    Delivery delivery = new Delivery(context, request, responder);
+    Consumer<Contribution> deliver =
+        contribution ->
+            new Delivery(context, entry.query, contribution, request, responder).start(queue);
+    if (entry.contribution != null) {
+      deliver.accept(entry.contribution);
+      return;
+    }
+    entry.waiting.add(deliver);
     responder.onAbandoned(
         () -> {
-          delivery.cancel();
-          if (entry.waiting.remove(delivery) && entry.waiting.isEmpty()) {
+          if (entry.waiting.remove(deliver) && entry.waiting.isEmpty()) {
             entries.expire(key);
           }
         });
-    if (entry.contribution == null) {
-      entry.waiting.add(delivery);
-    } else {
-      delivery.send(entry.query, entry.contribution);
-    }
   }
 
   private long underWayFor(String asker) {
@@ -160,7 +165,7 @@ public final class Contributor {
     int bytes = contribution.getSerializedSize();
     context.counters().add(Counter.CONTRIBUTIONS, 1);
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
-    entry.waiting.forEach(delivery -> delivery.send(entry.query, contribution));
+    entry.waiting.forEach(deliver -> deliver.accept(contribution));
     entry.waiting.clear();
     entries.remove(key, entry);
     // Of a large contribution, the engine has left only the first part on the heap.

@@ -1,10 +1,14 @@
 package org.muster.protocol.dataflow.contributor;
 
+import java.util.List;
 import java.util.Optional;
+import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
+import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
@@ -12,86 +16,141 @@ import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.overlay.SessionResponder;
 
 /**
- * One aggregator's request for this site's contribution, from its arrival until it is answered.
+ * One contribution on its way to one aggregator.
  *
- * <p>A contribution that fits in a chunk goes in the reply. A larger one is offered first. When the
- * aggregator has given credit the rows are pushed, and the reply follows once they are delivered.
+ * <p>A contribution that fits in a chunk goes in the reply, or with others from the {@link
+ * DeltaQueue}. A larger one is offered first. When the aggregator has given credit the rows are
+ * pushed, and the reply follows once they are delivered.
  */
 final class Delivery implements Cancellable {
   private final Context context;
-  private final ContributeRequest request;
-  private final SessionResponder<ContributeRequest, ContributeReply> aggregator;
-  private Cancellable push = Cancellable.NOTHING;
+  private final Query query;
+  private final long store;
+  private final SessionResponder<ContributeRequest, ContributeReply> responder;
+  private final ContributeReply reply;
+  private final long readyAt;
+  private final Scope scope = new Scope();
 
   Delivery(
       Context context,
+      Query query,
+      Contribution contribution,
       ContributeRequest request,
-      SessionResponder<ContributeRequest, ContributeReply> aggregator) {
+      SessionResponder<ContributeRequest, ContributeReply> responder) {
     this.context = context;
-    this.request = request;
-    this.aggregator = aggregator;
-  }
-
-  void send(Query query, Contribution contribution) {
-    ContributeReply.Builder reply =
+    this.query = query;
+    this.store = request.getStore();
+    this.responder = responder;
+    this.readyAt = context.loop().now();
+    this.reply =
         ContributeReply.newBuilder()
             .setContribution(contribution)
             .addAllOtherMembers(
-                context.overlay().roster().namesBeyond(request.getRosterSummaryList()));
-    Contribution.Rows rows = contribution.getRows();
-    int bytes = rows.getBundle().getSerializedSize();
-    if (!contribution.hasRows()) {
-      aggregator.reply(reply.build());
-    } else if (!context.engine().release(query, rows, aggregator.caller())) {
+                context.overlay().roster().namesBeyond(request.getRosterSummaryList()))
+            .build();
+  }
+
+  void start(DeltaQueue queue) {
+    responder.onAbandoned(this::cancel);
+    int bytes = rows().getSerializedSize();
+    if (!reply.getContribution().hasRows()) {
+      responder.reply(reply);
+    } else if (!mayGoTo(Optional.of(aggregator()))) {
       decline();
     } else if (bytes > context.transfers().limits().chunkBytes()) {
-      aggregator.onUpdate(credit -> push(query, reply, credit.getStore()));
-      aggregator.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
-    } else if (mayPass(query, rows, aggregator.relay())) {
-      aggregator.reply(reply.build());
+      responder.onUpdate(this::pushOnCredit);
+      responder.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
+    } else {
+      scope.add(queue.add(this));
     }
+  }
+
+  Query query() {
+    return query;
+  }
+
+  String aggregator() {
+    return responder.caller();
+  }
+
+  long store() {
+    return store;
+  }
+
+  long readyAt() {
+    return readyAt;
+  }
+
+  Bundle rows() {
+    return reply.getContribution().getRows().getBundle();
+  }
+
+  List<TypedBatch> typedBatches() {
+    return rows().getBatchesList().stream()
+        .map(
+            batch ->
+                TypedBatch.newBuilder()
+                    .addAllTypes(query.getPlan().getExchanges(batch.getExchange()).getTypesList())
+                    .setBatch(batch)
+                    .build())
+        .toList();
+  }
+
+  void replyWithRows() {
+    if (isCancelled()) {
+      return;
+    }
+    if (mayGoTo(responder.relay())) {
+      responder.reply(reply);
+    } else {
+      decline();
+    }
+  }
+
+  /** Replies without the rows, which the aggregator has stored under that name. */
+  void replyWithBlock(long block) {
+    ContributeReply.Builder without = reply.toBuilder().setBlock(block);
+    without.getContributionBuilder().getRowsBuilder().clearBundle();
+    responder.reply(without.build());
+  }
+
+  void whenCancelled(Cancellable action) {
+    scope.add(action);
+  }
+
+  boolean isCancelled() {
+    return scope.isCancelled();
   }
 
   @Override
   public void cancel() {
-    push.cancel();
+    scope.cancel();
   }
 
-  private void push(Query query, ContributeReply.Builder reply, long store) {
-    aggregator.onUpdate(_ -> {});
-    String site = aggregator.caller();
-    Contribution.Rows rows = reply.getContribution().getRows();
-    if (mayPass(query, rows, context.overlay().calls().relayTo(site))) {
-      long block = context.loop().random().nextLong();
-      reply.setBlock(block).getContributionBuilder().getRowsBuilder().clearBundle();
-      Destination to = Destination.newBuilder().setSite(site).setStore(store).build();
-      push =
-          context
-              .transfers()
-              .push(
-                  query,
-                  site,
-                  to,
-                  block,
-                  rows.getBundle(),
-                  1,
-                  () -> aggregator.reply(reply.build()));
+  private void pushOnCredit(ContributeRequest update) {
+    if (!update.getCredit()) {
+      return;
     }
-  }
-
-  /**
-   * Whether the site's policy lets the rows pass through the relay, which could read them. If not,
-   * this also sends the aggregator a reply that declines.
-   */
-  private boolean mayPass(Query query, Contribution.Rows rows, Optional<String> relay) {
-    boolean allowed = relay.isEmpty() || context.engine().release(query, rows, relay.get());
-    if (!allowed) {
+    responder.onUpdate(_ -> {});
+    if (!mayGoTo(context.overlay().calls().relayTo(aggregator()))) {
       decline();
+      return;
     }
-    return allowed;
+    long block = context.loop().random().nextLong();
+    Destination to = Destination.newBuilder().setSite(aggregator()).setStore(store).build();
+    scope.add(
+        context
+            .transfers()
+            .push(query, aggregator(), to, block, rows(), 1, () -> replyWithBlock(block)));
+  }
+
+  /** Whether the site's policy lets that peer, if there is one, read the rows. A relay can. */
+  private boolean mayGoTo(Optional<String> peer) {
+    return peer.isEmpty()
+        || context.engine().release(query, reply.getContribution().getRows(), peer.get());
   }
 
   private void decline() {
-    aggregator.reply(Contributor.absent(MissingSite.Reason.DECLINED));
+    responder.reply(Contributor.absent(MissingSite.Reason.DECLINED));
   }
 }

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
+import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 
 /** An engine that has its own say over this site's contributions, and passes on all other work. */
@@ -59,6 +61,17 @@ public abstract class ContributionFilter implements Engine {
   @Override
   public PlanVersion planVersion() {
     return engine.planVersion();
+  }
+
+  @Override
+  public Cancellable encodeDeltas(
+      List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
+    return engine.encodeDeltas(batches, done);
+  }
+
+  @Override
+  public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
+    return engine.decodeDeltas(batches, done);
   }
 
   @Override

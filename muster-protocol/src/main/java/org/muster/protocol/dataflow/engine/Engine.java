@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
+import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 
 /**
@@ -23,6 +25,9 @@ public interface Engine {
 
   /** The engine leaves no more than this of one step's result on the heap. See {@link #spill}. */
   int MOST_UNSPILLED_BYTES = 8 << 20;
+
+  /** A thin link sends this much in about half a second, during which the first query waits. */
+  int MOST_DELTA_BYTES = 1 << 20;
 
   /** The version of the plan language that this engine computes. It is given no other plans. */
   PlanVersion planVersion();
@@ -68,6 +73,15 @@ public interface Engine {
    * nothing refers to them. The engine does this by itself with the large results of its own steps.
    */
   Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done);
+
+  /**
+   * Encodes each batch as a delta from an earlier one, where that is shorter. It stops once the
+   * result has {@link #MOST_DELTA_BYTES}, so it may give only the first of the batches.
+   */
+  Cancellable encodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done);
+
+  /** Gives back the very bytes that were encoded. The input may come from a hostile member. */
+  Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done);
 
   /** About how long a contribution asked for now would wait for its turn. */
   long backlogMillis();

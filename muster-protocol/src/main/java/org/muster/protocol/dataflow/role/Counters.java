@@ -25,6 +25,8 @@ public final class Counters {
     ROUND_PARTITIONS,
     CONTRIBUTIONS,
     CONTRIBUTION_BYTES,
+    /** Contributions that waited for the link, and left behind another as deltas. */
+    CONTRIBUTIONS_AS_DELTAS,
     CELLS_COLLECTED,
     SEALS,
     GROUPS_SPLIT,

@@ -26,6 +26,11 @@ public final class BlockStore implements Cancellable {
     /** Whether that site may push to this store. */
     boolean accepts(String sender);
 
+    /** Whether that site may send one block that fits in a chunk, as part of a delta group. */
+    default boolean admitsSmallBlock(String sender) {
+      return false;
+    }
+
     /** A block has become complete. */
     void changed();
 
@@ -89,6 +94,10 @@ public final class BlockStore implements Cancellable {
 
   boolean accepts(String sender) {
     return listener.accepts(sender);
+  }
+
+  boolean admitsSmallBlock(String sender) {
+    return listener.admitsSmallBlock(sender);
   }
 
   void add(String sender, Chunk chunk, Responder<Empty> responder) {

@@ -4,13 +4,18 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.attestation.Claim;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -20,6 +25,8 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.wire.Chunk;
+import org.muster.protocol.dataflow.wire.DeltaGroup;
+import org.muster.protocol.dataflow.wire.DeltaGroupReply;
 import org.muster.protocol.dataflow.wire.Destination;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dht.Dht;
@@ -46,6 +53,7 @@ public final class Transfers {
    */
   private record Name(String creator, long number) {}
 
+  private final String self;
   private final Dht dht;
   private final Engine engine;
   private final Limits limits;
@@ -54,11 +62,13 @@ public final class Transfers {
   private long heapBytes;
   private long spilledBytes;
 
-  public Transfers(Dht dht, Engine engine, Limits limits) {
+  public Transfers(String self, Dht dht, Engine engine, Limits limits) {
+    this.self = self;
     this.dht = dht;
     this.engine = engine;
     this.limits = limits;
     dht.subscribe(Procedures.CHUNK, this::received);
+    dht.subscribe(Procedures.DELTAS, this::receivedGroup);
   }
 
   public Limits limits() {
@@ -150,6 +160,56 @@ public final class Transfers {
     } else {
       store.add(sender, chunk, responder);
     }
+  }
+
+  /**
+   * Stores the group's blocks that an aggregator here still wants. The sender puts any others in
+   * its replies.
+   */
+  private void receivedGroup(DeltaGroup group, Responder<DeltaGroupReply> responder) {
+    String sender = responder.caller();
+    Set<DeltaGroup.Part> wanted = new HashSet<>();
+    for (DeltaGroup.Part part : group.getPartsList()) {
+      BlockStore store = stores.get(new Name(self, part.getStore()));
+      if (store != null && store.admitsSmallBlock(sender)) {
+        wanted.add(part);
+      }
+    }
+    if (wanted.isEmpty()) {
+      responder.reply(DeltaGroupReply.getDefaultInstance());
+      return;
+    }
+    Consumer<Computed<List<Batch>>> decoded =
+        result -> {
+          Iterator<Batch> batches =
+              result instanceof Computed.Value(List<Batch> all)
+                  ? all.iterator()
+                  : Collections.emptyIterator();
+          DeltaGroupReply.Builder reply = DeltaGroupReply.newBuilder();
+          for (DeltaGroup.Part part : group.getPartsList()) {
+            Bundle.Builder rows = Bundle.newBuilder();
+            while (batches.hasNext() && rows.getBatchesCount() < part.getBatches()) {
+              rows.addBatches(batches.next());
+            }
+            if (wanted.remove(part) && store(sender, part, rows.build())) {
+              reply.addStoredBlocks(part.getBlock());
+            }
+          }
+          responder.reply(reply.build());
+        };
+    responder.onAbandoned(engine.decodeDeltas(group.getBatchesList(), decoded)::cancel);
+  }
+
+  /** Whether the block can now be read. One that must first be spilled cannot. */
+  private boolean store(String sender, DeltaGroup.Part part, Bundle rows) {
+    BlockStore store = stores.get(new Name(self, part.getStore()));
+    if (store == null
+        || rows.getBatchesCount() != part.getBatches()
+        || rows.getSerializedSize() > limits.chunkBytes()) {
+      return false;
+    }
+    store.add(sender, part.getBlock(), rows);
+    return store.has(sender, part.getBlock());
   }
 
   /** One block on its way. Each acknowledgement lets one more chunk go. */

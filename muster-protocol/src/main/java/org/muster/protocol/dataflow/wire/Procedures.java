@@ -19,6 +19,9 @@ public final class Procedures {
       new Procedure<>(
           "contribute", ContributeRequest.parser(), ContributeReply.parser(), RenewalPolicy.NORMAL);
 
+  public static final Procedure<DeltaGroup, DeltaGroupReply> DELTAS =
+      new Procedure<>(
+          "deltas", DeltaGroup.parser(), DeltaGroupReply.parser(), RenewalPolicy.NORMAL);
   public static final Procedure<ReduceRequest, ReduceReport> REDUCE =
       new Procedure<>("reduce", ReduceRequest.parser(), ReduceReport.parser(), RenewalPolicy.CLOSE);
 
