@@ -28,6 +28,9 @@ final class Estimation {
   /** A peer that takes in this many rows, and far more than its share, is a funnel. */
   private static final double FUNNEL_ROWS = 1e6;
 
+  /** An outside address with this share of one site's rows is likely to be busy at all of them. */
+  private static final double WIDESPREAD_SHARE = 0.01;
+
   private final Plan plan;
   private final SampleRelations.Setting setting;
   private final Outlook outlook;
@@ -38,6 +41,8 @@ final class Estimation {
   private final Volume[] sent;
 
   private final SampledRows[] arriving;
+
+  private double resultRows;
 
   Estimation(Plan plan, SampleRelations.Setting setting) {
     this.plan = plan;
@@ -60,7 +65,15 @@ final class Estimation {
     for (int stage = 1; stage < plan.getStagesCount(); stage++) {
       reducers.add(reduce(stage));
     }
-    return new Cost(setting.sites(), perSite, Arrays.asList(sent), sites, aggregators, reducers);
+    return new Cost(
+        setting.sites(),
+        perSite,
+        atSite.work,
+        Arrays.asList(sent),
+        sites,
+        aggregators,
+        reducers,
+        resultRows);
   }
 
   /** At best, the coverage can do without the large sites, and the others skip most rows. */
@@ -138,16 +151,37 @@ final class Estimation {
     }
     List<SampledColumn> key = rows.at(exchange.getKeysList());
     long[] hashes = rows.keys(key);
-    Frequencies frequencies = new Frequencies(hashes, rows.weights());
+    Frequencies frequencies = new Frequencies(hashes, unmergedWeights(exchange, rows));
     double hottest = 0;
     for (int row = 0; row < hashes.length; row++) {
-      if (frequencies.times(hashes[row]) > 1 && !exchange.hasMerge()) {
+      if (frequencies.times(hashes[row]) > 1) {
         double elsewhere = SampledRows.chanceElsewhere(key, row, outlook);
-        hottest = Math.max(hottest, frequencies.weight(hashes[row]) * elsewhere);
+        boolean isEverywhere =
+            elsewhere > 0
+                && !outlook.isHopeful()
+                && frequencies.times(hashes[row]) > WIDESPREAD_SHARE * TableSample.ROWS;
+        hottest =
+            Math.max(hottest, frequencies.weight(hashes[row]) * (isEverywhere ? 1 : elsewhere));
       }
     }
     double busy = Math.clamp(rows.distinct(key, Outlook.EXPECTED), 1, partitions);
     return Math.max(1 / busy, hottest / rows.count());
+  }
+
+  /**
+   * The weights of the rows that merging leaves apart. A key can still have many of those, such as
+   * one for each host whose distinct count it wants.
+   */
+  private double[] unmergedWeights(Exchange exchange, SampledRows rows) {
+    double[] weights = rows.weights().clone();
+    if (exchange.hasMerge()) {
+      List<Integer> further = new ArrayList<>(exchange.getMerge().getAggregate().getKeysList());
+      further.removeAll(exchange.getKeysList());
+      List<SampledColumn> groups = rows.at(further);
+      Arrays.setAll(
+          weights, row -> weights[row] * (1 - SampledRows.chanceElsewhere(groups, row, outlook)));
+    }
+    return weights;
   }
 
   private SampleRelations run(int stage, int places) {
@@ -159,7 +193,7 @@ final class Estimation {
       sent[number] = PackedSize.of(exchange, arriving[number], outlook);
     }
     if (stage == plan.getStagesCount() - 1) {
-      var _ = relations.estimate(plan.getResult());
+      resultRows = relations.estimate(plan.getResult()).count();
     }
     return relations;
   }
