@@ -71,7 +71,14 @@ final class BatchReader extends AbstractIterator<Rows> {
         vector.intern(in.readStringRequireUtf8());
       }
     }
+    long unit = (flags & BatchWriter.HAS_UNIT) == 0 ? 1 : in.readUInt64();
     packing.read(in, vector, present);
+    if (unit != 1) {
+      long[] values = vector.values();
+      for (int row = 0; row < present; row++) {
+        values[row] *= unit;
+      }
+    }
     checkRange(vector);
     if (marks != null && present < count) {
       vector.grow(count - present);

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.packing;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -19,7 +20,8 @@ import org.muster.engine.rows.ordering.FirstColumn;
  * Writes a batch as a sequence of pages.
  *
  * <p>A page is its number of rows and then each field: a byte of flags, which rows are NULL if any
- * is, the dictionary if it is text, the values that are not NULL, and the carries if there are any.
+ * is, the dictionary if it is text, the unit if it is a time, the values that are not NULL, and the
+ * carries if there are any.
  */
 public final class BatchWriter {
   /** One of DuckDB's vectors. */
@@ -27,6 +29,7 @@ public final class BatchWriter {
 
   static final int HAS_NULLS = 1;
   static final int HAS_CARRIES = 2;
+  static final int HAS_UNIT = 4;
 
   private final Rows page;
   private final NumberPacking packing;
@@ -128,6 +131,26 @@ public final class BatchWriter {
         : null;
   }
 
+  /**
+   * The greatest common divisor of some times, or 1 if they are all equal. Times count
+   * microseconds, but logs have milliseconds and buckets have minutes, so this saves 10 to 26 bits
+   * a value.
+   */
+  private static long commonDivisor(long[] times, int count) {
+    if (count < 2 || Arrays.mismatch(times, 0, count - 1, times, 1, count) < 0) {
+      return 1;
+    }
+    long divisor = 0;
+    for (int row = 0; row < count && divisor != 1; row++) {
+      if (times[row] < 0) {
+        return 1;
+      } else if (divisor == 0 || times[row] % divisor != 0) {
+        divisor = LongMath.gcd(divisor, times[row]);
+      }
+    }
+    return divisor;
+  }
+
   /** Spoils the vector, which is the page's own copy. */
   private void write(Vector vector) throws IOException {
     if (vector.repeats()) {
@@ -146,7 +169,11 @@ public final class BatchWriter {
       present += 1 - (int) marks[row];
     }
     boolean hasNulls = nulls != null;
-    out.writeUInt32NoTag((hasNulls ? HAS_NULLS : 0) | (carries == null ? 0 : HAS_CARRIES));
+    long unit = vector.field() == Field.TIMESTAMP ? commonDivisor(values, present) : 1;
+    out.writeUInt32NoTag(
+        (hasNulls ? HAS_NULLS : 0)
+            | (carries == null ? 0 : HAS_CARRIES)
+            | (unit > 1 ? HAS_UNIT : 0));
     if (hasNulls) {
       packing.write(marks, marks.length, out);
     }
@@ -155,6 +182,12 @@ public final class BatchWriter {
       out.writeUInt32NoTag(vector.dictionary().size());
       for (String text : vector.dictionary()) {
         out.writeStringNoTag(text);
+      }
+    }
+    if (unit > 1) {
+      out.writeUInt64NoTag(unit);
+      for (int row = 0; row < present; row++) {
+        values[row] /= unit;
       }
     }
     packing.write(values, present, out);

@@ -55,6 +55,24 @@ class PackingTest {
   }
 
   @Test
+  void timesComeBackAndCostNothingForTheirUnit() {
+    long start = 1_800_000_000_000_000L;
+    for (long unit : new long[] {1, 1_000, 60_000_000, -60_000_000}) {
+      Rows times = Rows.empty(List.of(Field.TIMESTAMP));
+      times.vector(0).grow(2_000);
+      Arrays.setAll(
+          times.vector(0).values(), _ -> Long.signum(unit) * start + unit * random.nextInt(16));
+      times.vector(0).setNull(7);
+
+      Batch batch = BatchWriter.pack(times);
+
+      Vector read = new Batches(times.fields(), List.of(batch)).read().next().vector(0);
+      assertThat(read.values()).startsWith(times.vector(0).values());
+      assertThat(unit < 0 || batch.getData().size() < 2_000).isTrue();
+    }
+  }
+
+  @Test
   void damagedBytesAreRejectedOrReadButNeverCrashTheReader() {
     Batch batch = addresses(300);
     int rejected = 0;
