@@ -41,15 +41,14 @@ public final class StartupCache {
     try {
       TrainingPact pact = TrainingPact.found(folder);
       List<String> command =
-          new ArrayList<>(
-              List.of(
-                  "-XX:TieredStopAtLevel=1",
-                  "-XX:AOTMode=record",
-                  recording,
-                  "-jar",
-                  jar.toString(),
-                  "peer"));
+          new ArrayList<>(List.of("-XX:AOTMode=record", recording, "-jar", jar.toString(), "peer"));
+
       command.addAll(pact.configurations());
+      command.addAll(
+          0,
+          com.google.common.base.Splitter.on(" ")
+              .omitEmptyStrings()
+              .splitToList(System.getenv().getOrDefault("TRAIN", "")));
       Process peers = java(command, folder);
       try {
         pact.exercise(peers::isAlive);

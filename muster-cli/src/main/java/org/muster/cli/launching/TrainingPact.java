@@ -12,10 +12,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.muster.client.MusterClient;
 import org.muster.client.Question;
 import org.muster.core.identity.SigningKey;
+import org.muster.core.plan.Table;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.Roster;
@@ -23,26 +26,16 @@ import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.Steward;
 import org.muster.core.schema.IpNetwork;
 import org.muster.peer.enrolment.NewSite;
+import org.muster.peer.process.Rehearsal;
+import org.muster.peer.process.RehearsalLogs;
 
 /** A throw-away pact on loopback, which runs the code that a peer needs for its first questions. */
 record TrainingPact(List<String> configurations, List<MusterClient> clients) {
   private static final int SITES = 3;
-  private static final int ROWS = 300;
+  private static final int SOURCES = 30_000;
+  private static final int FLOWS_A_MINUTE = Integer.getInteger("flows", 6_000);
+  private static final int ROUNDS = Integer.getInteger("rounds", 12);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
-  private static final List<String> QUESTIONS =
-      List.of(
-          """
-          SELECT subnet(src_ip, 24), count(DISTINCT src_ip), sum(bytes) FROM flows f
-          WHERE ts >= now() - INTERVAL '15 minutes'
-            AND src_ip IN (SELECT src_ip FROM flows GROUP BY 1 HAVING count(DISTINCT site) > 1)
-            AND EXISTS (SELECT 1 FROM blocklist b WHERE ip_in(f.src_ip, b.network))
-          GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 10""",
-          """
-          SELECT site, min(ts), count(*) FROM flows
-          WHERE ts >= now() - INTERVAL '1 day' AND src_ip = '203.0.113.7' GROUP BY site""",
-          """
-          SELECT kind, date_trunc('minute', ts), avg(bytes), rank() OVER (ORDER BY count(*))
-          FROM flows JOIN sites USING (site) WHERE dst_port IN (22, 443) GROUP BY 1, 2""");
 
   /** Writes the sites' files. Nothing runs yet. */
   static TrainingPact found(Path folder) throws IOException {
@@ -69,7 +62,7 @@ record TrainingPact(List<String> configurations, List<MusterClient> clients) {
               .setAddress(own.get(0).toString())
               .setLinkMegabits(1000)
               .build();
-      List<IpNetwork> networks = List.of(IpNetwork.parse("10.0.0.0/8"));
+      List<IpNetwork> networks = List.of(IpNetwork.parse(RehearsalLogs.OWN_NETWORK));
       draft.addFounders(
           new NewSite(
                   details,
@@ -102,17 +95,36 @@ record TrainingPact(List<String> configurations, List<MusterClient> clients) {
         }
         Thread.sleep(100);
       }
-      site.ingest("flows", BodyPublishers.ofString(flows()), "flows");
-      site.ingest(
-          "blocklist",
-          BodyPublishers.ofString("network,reason,added_at\n203.0.113.0/24,,\n"),
-          "list");
     }
-    for (MusterClient site : clients) {
-      for (String sql : QUESTIONS) {
-        site.fetch(site.ask(Question.of(sql).withDeadline(PATIENCE)).id());
+    for (int round = 0; round < ROUNDS; round++) {
+      for (int site = 0; site < SITES; site++) {
+        RehearsalLogs logs = new RehearsalLogs(round * SITES + site, SOURCES);
+        // The first round brings a history, and each later one a little more.
+        Duration span = round == 0 ? Duration.ofMinutes(20) : Duration.ofSeconds(5);
+        int flows = (int) (FLOWS_A_MINUTE * span.toSeconds() / 60);
+        ingest(site, logs, Table.FLOWS, flows, span);
+        ingest(site, logs, Table.FIREWALL, flows / 4, span);
+        if (round == 0) {
+          ingest(site, logs, Table.BLOCKLIST, SOURCES / 10, span);
+        }
+      }
+      MusterClient asker = clients.get(round % SITES);
+      for (String sql : Rehearsal.questions()) {
+        String varied = sql.replace("'10' MINUTE", "'" + (4 + round) + "' MINUTE");
+        asker.fetch(asker.ask(Question.of(varied).withDeadline(PATIENCE)).id());
       }
     }
+  }
+
+  private void ingest(int site, RehearsalLogs logs, Table table, int rows, Duration span)
+      throws IOException {
+    String csv = logs.csv(table, rows, span, Instant.now());
+    clients
+        .get(site)
+        .ingest(
+            table.name().toLowerCase(Locale.ROOT),
+            BodyPublishers.ofString(csv),
+            UUID.randomUUID().toString());
   }
 
   private static boolean isReady(MusterClient site) {
@@ -121,19 +133,6 @@ record TrainingPact(List<String> configurations, List<MusterClient> clients) {
     } catch (IOException notYet) {
       return false;
     }
-  }
-
-  private static String flows() {
-    StringBuilder csv =
-        new StringBuilder(
-            "ts,src_ip,dst_ip,src_port,dst_port,proto,duration_ms,tcp_flags,packets,bytes\n");
-    for (int row = 0; row < ROWS; row++) {
-      Instant time = Instant.ofEpochMilli(System.currentTimeMillis()).minusSeconds(row);
-      csv.append(
-          "%s,203.0.113.%s,10.0.0.%s,40000,443,6,10,2,1,%s\n"
-              .formatted(time, row % 50, row % 7, 40 + row));
-    }
-    return csv.toString();
   }
 
   private static List<HostAndPort> freeAddresses(int count) throws IOException {

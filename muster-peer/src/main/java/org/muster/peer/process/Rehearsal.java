@@ -3,10 +3,12 @@ package org.muster.peer.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +16,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.muster.core.plan.Table;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
@@ -38,10 +42,12 @@ import org.slf4j.LoggerFactory;
  * workers' databases are open before an analyst waits for them. A site's own logs will not do, as
  * it may have none yet.
  */
-final class Rehearsal {
+public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final SiteProfile SITE = new SiteProfile("site-0001", "rehearsal", "rehearsal");
   private static final Layout TWO_PARTITIONS = Layout.newBuilder().setPartitions(2).build();
+  private static final Map<Table, Integer> ROWS =
+      ImmutableMap.of(Table.FLOWS, 2_000, Table.FIREWALL, 500, Table.BLOCKLIST, 100);
   private static final long LONGEST_STEP_SECONDS = 20;
 
   private final NettyLoop loop;
@@ -64,7 +70,7 @@ final class Rehearsal {
       remove(scratchFolder);
       try (SiteStore store = SiteStore.open(scratchFolder, SITE.site())) {
         Instant now = Instant.now();
-        RehearsalLogs.fill(store, now);
+        fill(store, now);
         var rehearsal = new Rehearsal(loop, new LocalEngine(loop, resources.workers, store, SITE));
         for (String question : questions()) {
           if (Instant.now().isBefore(now.plus(allowed))) {
@@ -82,10 +88,19 @@ final class Rehearsal {
     return answers;
   }
 
-  static List<String> questions() throws IOException {
+  /** Questions that use each kind of operator and exchange between them. */
+  public static List<String> questions() throws IOException {
     String script =
         Resources.toString(Resources.getResource(Rehearsal.class, "rehearsal.sql"), UTF_8);
     return Splitter.on(';').trimResults().omitEmptyStrings().splitToList(script);
+  }
+
+  private static void fill(SiteStore store, Instant now) throws IOException {
+    RehearsalLogs logs = new RehearsalLogs(1, 1_000);
+    for (var rows : ROWS.entrySet()) {
+      String csv = logs.csv(rows.getKey(), rows.getValue(), Duration.ofMinutes(10), now);
+      var _ = store.appendCsv(rows.getKey(), new ByteArrayInputStream(csv.getBytes(UTF_8)), null);
+    }
   }
 
   private ByteString answer(Query query) {

@@ -1,77 +1,96 @@
 package org.muster.peer.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Timestamps;
-import org.muster.store.SiteStore;
 
-/** Fills the scratch store of the {@link Rehearsal} with a few thousand random rows. */
-final class RehearsalLogs {
-  private static final int SOURCES = 1_000;
-  private static final int SPAN_MILLIS = 10 * 60_000;
+/**
+ * Random logs for the {@link Rehearsal}'s questions. They are skewed as real logs are, so that they
+ * take the same branches of the engine's loops.
+ */
+public final class RehearsalLogs {
+  /** The network of the site that the logs pretend to be from. */
+  public static final String OWN_NETWORK = "10.0.0.0/16";
 
-  private final RandomGenerator random = new SplittableRandom(1);
-  private final Instant now;
+  private final RandomGenerator random;
+  private final int sources;
 
-  private RehearsalLogs(Instant now) {
-    this.now = now;
+  /** Logs with different seeds have most of their sources in common. */
+  public RehearsalLogs(long seed, int sources) {
+    this.random = new SplittableRandom(seed);
+    this.sources = sources;
   }
 
-  static void fill(SiteStore store, Instant now) throws IOException {
-    RehearsalLogs logs = new RehearsalLogs(now);
-    String shared = "ts,src_ip,dst_ip,dst_port,proto,src_port,";
-    append(store, Table.FLOWS, shared + "duration_ms,packets,bytes,tcp_flags", 2_000, logs::flow);
-    append(store, Table.FIREWALL, shared + "action,rule", 500, logs::firewallEvent);
-    append(store, Table.BLOCKLIST, "network,reason,added_at", 100, logs::blockedNetwork);
+  /** Rows of a table as CSV, spread evenly over the span that ends at that time. */
+  public String csv(Table table, int rows, Duration span, Instant end) {
+    String shared = "ts,src_ip,dst_ip,src_port,dst_port,proto,";
+    return switch (table) {
+      case FLOWS ->
+          csv(shared + "duration_ms,packets,bytes,tcp_flags", rows, span, end, this::flow);
+      case FIREWALL -> csv(shared + "action,rule", rows, span, end, this::firewallEvent);
+      default -> csv("network,reason,added_at", rows, span, end, _ -> blockedNetwork());
+    };
   }
 
-  private static void append(
-      SiteStore store, Table table, String header, int rows, Supplier<String> line)
-      throws IOException {
+  private static String csv(
+      String header, int rows, Duration span, Instant end, LongFunction<String> lineAt) {
     StringBuilder csv = new StringBuilder(header).append('\n');
-    for (int row = 0; row < rows; row++) {
-      csv.append(line.get()).append('\n');
+    for (int toCome = rows - 1; toCome >= 0; toCome--) {
+      csv.append(lineAt.apply(end.toEpochMilli() - span.toMillis() * toCome / rows)).append('\n');
     }
-    var _ = store.appendCsv(table, new ByteArrayInputStream(csv.toString().getBytes(UTF_8)), null);
+    return csv.toString();
   }
 
-  private String flow() {
-    int packets = random.nextInt(1, 50);
-    return connection() + "," + random.nextInt(5_000) + "," + packets + "," + 80 * packets + ",2";
+  private String flow(long millis) {
+    int packets = 1 + skewed(20_000);
+    long bytes = packets * random.nextLong(40, 1_500);
+    return connection(millis)
+        + ","
+        + skewed(60_000)
+        + ","
+        + packets
+        + ","
+        + bytes
+        + ","
+        + skewed(32);
   }
 
-  private String firewallEvent() {
-    return connection() + (random.nextBoolean() ? ",allow," : ",drop,default");
+  private String firewallEvent(long millis) {
+    return connection(millis) + (random.nextInt(3) == 0 ? ",allow," : ",drop,rule-" + skewed(50));
   }
 
   private String blockedNetwork() {
-    IpAddress address = source();
+    IpAddress address = address(random.nextInt(sources));
     return address + "/" + address.width() + ",,";
   }
 
-  private String connection() {
-    return String.join(
-        ",",
-        Timestamps.format(now.toEpochMilli() - random.nextInt(SPAN_MILLIS)),
-        source().toString(),
-        "192.0.2." + random.nextInt(256),
-        Integer.toString(random.nextInt(1_024)),
-        "6",
-        Integer.toString(random.nextInt(1_024, 65_536)));
+  /** Three connections in ten are outgoing. */
+  private String connection(long millis) {
+    String other = address(skewed(sources)).toString();
+    String own = "10.0." + skewed(8) + "." + random.nextInt(256);
+    int service = skewed(65_536);
+    int ephemeral = random.nextInt(1_024, 65_536);
+    return Timestamps.format(millis)
+        + (random.nextInt(10) < 3
+            ? "," + own + "," + other + "," + service + "," + ephemeral
+            : "," + other + "," + own + "," + ephemeral + "," + service)
+        + (random.nextInt(5) == 0 ? ",17" : ",6");
   }
 
-  private IpAddress source() {
-    int number = random.nextInt(SOURCES);
+  /** A number below the bound, from a distribution with a long tail. */
+  private int skewed(int bound) {
+    return (int) Math.pow(bound, Math.sqrt(random.nextDouble())) - 1;
+  }
+
+  /** One address in ten is IPv6. */
+  private static IpAddress address(int number) {
     return number % 10 == 0
         ? IpAddress.ipv6(0x2001_0db8L << 32 | number, number)
-        : IpAddress.ipv4(number * 2_000_003);
+        : IpAddress.ipv4(0x2000_0000 + number * 40_503);
   }
 }

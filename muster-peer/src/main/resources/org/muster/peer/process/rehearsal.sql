@@ -29,3 +29,28 @@ SELECT w.action, count(*), min(f.ts)
 FROM flows f JOIN firewall w ON w.src_ip = f.src_ip AND w.ts <= f.ts
 WHERE f.ts >= now() - INTERVAL '10' MINUTE AND w.ts >= now() - INTERVAL '10' MINUTE
 GROUP BY w.action ORDER BY w.action;
+
+-- A ranking of pairs.
+SELECT src_ip, dst_port, sum(bytes) AS total
+FROM flows WHERE ts >= now() - INTERVAL '10' MINUTE AND bytes > 500
+GROUP BY 1, 2 ORDER BY total DESC, 1, 2 LIMIT 10;
+
+-- Distinct counts of two columns for each key.
+SELECT src_ip, count(DISTINCT dst_port) AS ports, count(DISTINCT dst_ip)
+FROM flows WHERE ts >= now() - INTERVAL '10' MINUTE AND proto = 6 AND packets < 100
+GROUP BY 1 ORDER BY ports DESC, 1 LIMIT 10;
+
+-- Sources that several sites saw.
+SELECT count(*), sum(total) FROM (
+  SELECT src_ip, sum(bytes) AS total
+  FROM flows WHERE ts >= now() - INTERVAL '10' MINUTE AND dst_port <> 53
+  GROUP BY 1 HAVING count(DISTINCT site) > 1) widespread;
+
+-- A look-up of some addresses.
+SELECT site, count(*), min(ts), max(ts)
+FROM flows WHERE ts >= now() - INTERVAL '10' MINUTE AND src_ip IN ('32.0.158.55', '32.1.60.110')
+GROUP BY site ORDER BY site;
+
+-- The largest rows.
+SELECT ts, src_ip, bytes FROM flows WHERE ts >= now() - INTERVAL '10' MINUTE
+ORDER BY bytes DESC, ts LIMIT 5;
