@@ -104,6 +104,7 @@
               <target>
                 <condition property="platform" value="osx_universal"><os family="mac"/></condition>
                 <condition property="platform" value="linux_arm64" else="linux_amd64"><os arch="aarch64"/></condition>
+                <copy file="src/main/jvm/compiler-directives.json" todir="${program.folder}/lib"/>
                 <basename property="duckdb.jar" file="${org.duckdb:duckdb_jdbc:jar}"/>
                 <unzip src="${org.duckdb:duckdb_jdbc:jar}" dest="${program.folder}/lib" overwrite="false">
                   <patternset includes="libduckdb_java.so_${platform}"/>

@@ -28,6 +28,32 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
           "-XX:MetaspaceSize=128m",
           "-XX:TrimNativeHeapInterval=10000");
 
+  /** Leaves out the optimisations that take the compiler longest, and gain the engine least. */
+  private static final List<String> OPTIMISE_LIGHTLY =
+      List.of(
+          // Code that assumes nothing about its input is never thrown away and compiled again.
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=600",
+          "-XX:MaxInlineLevel=5",
+          "-XX:LoopMaxUnroll=1",
+          "-XX:LoopOptsCount=8",
+          "-XX:-UseSuperWord",
+          "-XX:-DoEscapeAnalysis",
+          "-XX:-SplitIfBlocks",
+          "-XX:-LoopUnswitching",
+          "-XX:-PartialPeelLoop");
+
+  /** Code that gathers a profile is about twice as slow, and the cache has profiles already. */
+  private static final List<String> GATHER_NO_PROFILES =
+      List.of(
+          "-XX:-C1ProfileBranches",
+          "-XX:-C1ProfileCalls",
+          "-XX:-C1ProfileVirtualCalls",
+          "-XX:-C1ProfileInlinedCalls",
+          "-XX:-C1ProfileCheckcasts");
+
   private static final long LEAST_MEGABYTES = 512;
   private static final long MOST_YOUNG_MEGABYTES = 512;
 
@@ -61,7 +87,7 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
   /** For a peer that runs this jar. Options that follow these override them. */
   public List<String> options(Path jar) {
     List<String> options = new ArrayList<>(ALWAYS);
-    options.addAll(compilers());
+    options.addAll(compilers(jar));
     options.addAll(heap());
     // Even a fraction of a core needs two threads, so that a long task does not hold up a short
     // one.
@@ -73,19 +99,26 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
     return options;
   }
 
-  /** With less than a core, the optimising compiler takes the CPU that questions need. */
-  private List<String> compilers() {
+  /** The options that have only the engine's loops over rows optimised, and those lightly. */
+  static List<String> optimiseRowLoops(Path jar) {
+    List<String> options = new ArrayList<>(OPTIMISE_LIGHTLY);
+    options.add("-XX:CompilerDirectivesFile=" + jar.resolveSibling("lib/compiler-directives.json"));
+    // The JVM would announce the directives on the standard output.
+    options.add("-XX:-DisplayVMOutput");
+    return options;
+  }
+
+  /** With less than a core, optimising everything would take the CPU that questions need. */
+  private List<String> compilers(Path jar) {
     if (cpus.orElse(1) >= 1) {
-      // Otherwise whatever the cache's recording compiled would stay with the quick compiler.
+      // Otherwise all but the row loops would stay unoptimised, as in the cache's recording.
       return List.of("-XX:-AOTReplayTraining");
     }
-    return List.of(
-        "-XX:TieredStopAtLevel=1",
-        // The usual size with both compilers. Filling a smaller one sets off full collections.
-        "-XX:ReservedCodeCacheSize=240m",
-        // Compiles what the cache's recording found hot while the peer starts.
-        "-XX:+UnlockExperimentalVMOptions",
-        "-XX:+AOTCompileEagerly");
+    List<String> options = optimiseRowLoops(jar);
+    options.addAll(GATHER_NO_PROFILES);
+    // Compiles what the cache's recording found hot while the peer starts.
+    options.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:+AOTCompileEagerly"));
+    return options;
   }
 
   /**

@@ -10,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -40,15 +39,9 @@ public final class StartupCache {
     String recording = "-XX:AOTConfiguration=" + folder.resolve("recording");
     try {
       TrainingPact pact = TrainingPact.found(folder);
-      List<String> command =
-          new ArrayList<>(List.of("-XX:AOTMode=record", recording, "-jar", jar.toString(), "peer"));
-
+      List<String> command = PeerJvm.optimiseRowLoops(jar);
+      command.addAll(List.of("-XX:AOTMode=record", recording, "-jar", jar.toString(), "peer"));
       command.addAll(pact.configurations());
-      command.addAll(
-          0,
-          com.google.common.base.Splitter.on(" ")
-              .omitEmptyStrings()
-              .splitToList(System.getenv().getOrDefault("TRAIN", "")));
       Process peers = java(command, folder);
       try {
         pact.exercise(peers::isAlive);

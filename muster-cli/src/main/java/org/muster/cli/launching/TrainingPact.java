@@ -33,8 +33,8 @@ import org.muster.peer.process.RehearsalLogs;
 record TrainingPact(List<String> configurations, List<MusterClient> clients) {
   private static final int SITES = 3;
   private static final int SOURCES = 30_000;
-  private static final int FLOWS_A_MINUTE = Integer.getInteger("flows", 6_000);
-  private static final int ROUNDS = Integer.getInteger("rounds", 12);
+  private static final int FLOWS_A_MINUTE = 6_000;
+  private static final int ROUNDS = 12;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** Writes the sites' files. Nothing runs yet. */

@@ -17,17 +17,16 @@ class PeerJvmTest {
   @Test
   void aPeerThatIsGivenNothingTakesNoMemoryAheadAndOptimisesEverything() {
     assertThat(options("", "").toString())
-        .doesNotContain("-Xmx", "PreTouch", "TieredStop", "ActiveProcessorCount");
+        .doesNotContain("-Xmx", "PreTouch", "Directives", "ActiveProcessorCount");
   }
 
   @Test
   void theCpuDecidesTheCompilersAndTheMemoryDecidesTheHeap() {
     assertThat(options("0.33", "2G"))
-        .contains(
-            "-Xms1024m", "-Xmx1024m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
+        .contains("-Xms1024m", "-Xmx1024m", "-XX:ActiveProcessorCount=2", "-XX:+AOTCompileEagerly");
     assertThat(options("3.5", "").toString())
         .contains("ActiveProcessorCount=4")
-        .doesNotContain("TieredStop");
+        .doesNotContain("Directives");
   }
 
   @Test

@@ -93,6 +93,7 @@ final class Peer implements Closeable {
       closer.register(ledger::close);
       logs = closer.register(new PeerLogs(configuration, store, resources));
       WarmUp.run(resources.planner, loop, engine);
+
       NettyTransport transport = listenToPeers(identity);
       ProtocolStack stack = protocol(identity, transport, ledger);
       stack.keepReceiptsWith(ledger::sealed);
