@@ -18,7 +18,9 @@ import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.testkit.world.World;
 
-/** The life of leased filters in a pact of ten sites, which is asked a flagship every two seconds. */
+/**
+ * The life of leased filters in a pact of ten sites, which is asked a flagship every two seconds.
+ */
 class LeasedFiltersTest {
   private static final Terms TERMS =
       Terms.newBuilder().setMinCoverage(0.8).setDeadlineMillis(20_000).build();
