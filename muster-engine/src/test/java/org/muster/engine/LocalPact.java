@@ -27,6 +27,7 @@ import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.Merged;
 import org.muster.protocol.dataflow.engine.Submission;
 import org.muster.runtime.loop.EventLoops;
+import org.muster.sql.reference.SampleList;
 import org.muster.store.SiteStore;
 
 /** Real stores and engines without a network: takes a plan through every step, in order. */
@@ -109,7 +110,11 @@ public final class LocalPact implements AutoCloseable {
   }
 
   public String run(Plan plan, Layout layout) {
-    Query query = Query.newBuilder().setPlan(plan).build();
+    return run(SampleList.query(plan), layout);
+  }
+
+  String run(Query query, Layout layout) {
+    Plan plan = query.getPlan();
     Engine engine = engines.getFirst();
     List<List<Bundle>> inboxes = new ArrayList<>();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {

@@ -24,6 +24,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.fuzz.HintedQuestions.Kind;
 import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
@@ -31,6 +32,7 @@ import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
 import org.muster.sql.reference.ResultRows;
+import org.muster.sql.reference.SampleList;
 import org.muster.sql.reference.SampleLogs;
 
 /**
@@ -92,6 +94,8 @@ final class HintsTest {
     outcomes.forEach((kind, counts) -> System.out.println(kind + ": " + counts));
 
     assertThat(trials.stream().filter(trial -> trial.outcome == Outcome.WRONG).limit(5)).isEmpty();
+    assertThat(trials)
+        .anyMatch(trial -> trial.outcome == Outcome.PROVED && trial.detail.contains("watched"));
     assertThat(outcomes)
         .allSatisfy((_, counts) -> assertThat(counts).contains(Outcome.PROVED, Outcome.NOT_PROVED));
   }
@@ -106,18 +110,28 @@ final class HintsTest {
       for (int seed : seeds) {
         Random random = new Random(new SplittableRandom(seed).nextLong());
         Kind kind = KINDS.get(seed % KINDS.size());
-        String sql = new HintedQuestions(random, reference).draw(kind);
-        Question question = new Question(seed, kind, sql, reference.ask(sql), after);
-        CostEstimator estimator = seed % 2 == 0 ? FIVE_SITES : FIVE_MASKED_SITES;
-        if (new Planner().firstPass(sql, SampleLogs.AS_OF, estimator, EAGER)
-            instanceof Pass.Scout scout) {
-          trials.add(question.ask(scout, findings(before, scout)));
-          List<Integer> fresh = findings(after, scout);
-          for (int lie = 0; lie < FALSE_HINTS; lie++) {
-            trials.add(question.ask(scout, falsified(fresh, random)));
+        String drawn = new HintedQuestions(random, reference).draw(kind);
+        for (String sql :
+            seed % 4 < 3 ? List.of(drawn) : List.of(drawn, SampleList.restrict(drawn))) {
+          Question question = new Question(seed, kind, sql, reference.ask(sql), after);
+          CostEstimator estimator = seed % 2 == 0 ? FIVE_SITES : FIVE_MASKED_SITES;
+          if (new Planner()
+                  .firstPass(
+                      sql,
+                      SampleList.ATTACHED,
+                      SampleLogs.AS_OF,
+                      estimator,
+                      EAGER,
+                      FilterPlanner.NEVER)
+              instanceof Pass.Scout scout) {
+            trials.add(question.ask(scout, findings(before, scout)));
+            List<Integer> fresh = findings(after, scout);
+            for (int lie = 0; lie < FALSE_HINTS; lie++) {
+              trials.add(question.ask(scout, falsified(fresh, random)));
+            }
+          } else {
+            trials.add(new Trial(kind, Outcome.NO_HINT, sql));
           }
-        } else {
-          trials.add(new Trial(kind, Outcome.NO_HINT, sql));
         }
       }
     }

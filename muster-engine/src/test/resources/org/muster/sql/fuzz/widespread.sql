@@ -1,5 +1,5 @@
 -- Questions for LeasedFilterTest, one to a line. {rows} is a condition on flows, {many} compares a
--- count with a threshold, and {widespread} selects the sources that pass.
+-- count with a threshold, and {widespread} selects the sources that pass. `watched` is an attached list.
 
 -- The rule must take these.
 {widespread}
@@ -16,6 +16,9 @@ SELECT src_ip, sum(bytes) FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTIN
 SELECT dst_ip, sum(packets) FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many}
 SELECT w.src_ip, d.n FROM ({widespread}) w LEFT JOIN (SELECT src_ip, count(*) AS n FROM firewall WHERE action = 'deny' GROUP BY 1) d USING (src_ip)
 SELECT src_ip FROM ({widespread}) w WHERE NOT EXISTS (SELECT 1 FROM firewall d WHERE d.src_ip = w.src_ip AND action = 'deny' AND proto = 17)
+SELECT src_ip, sum(bytes) FROM flows WHERE {rows} AND src_ip <<= ANY (SELECT net FROM watched) GROUP BY 1 HAVING count(DISTINCT site) {many}
+SELECT net, count(*) FROM ({widespread}) w JOIN watched ON src_ip <<= net GROUP BY 1
+SELECT src_ip FROM ({widespread}) w WHERE NOT EXISTS (SELECT 1 FROM watched WHERE src_ip <<= net)
 
 -- In these, rare addresses matter on one side or on all. The rule may take them or leave them.
 SELECT src_ip, count(*) FROM firewall WHERE dst_port = {port} AND src_ip NOT IN ({widespread}) GROUP BY 1
@@ -38,3 +41,6 @@ WITH s AS (SELECT src_ip, count(DISTINCT site) AS n FROM flows WHERE {rows} GROU
 SELECT count(*) FILTER (WHERE n {many}), count(*) FROM (SELECT count(DISTINCT site) AS n FROM flows WHERE {rows} GROUP BY src_ip) s
 SELECT w.src_ip, count(DISTINCT f.site) FROM flows f LEFT JOIN firewall w ON w.site = f.site AND w.src_ip = f.src_ip AND w.action = 'deny' WHERE f.ts >= now() - INTERVAL '16 minutes' AND f.dst_port = {port} GROUP BY 1 HAVING count(DISTINCT f.site) {many}
 SELECT src_ip FROM (SELECT site, CASE WHEN proto = 6 THEN src_ip END AS src_ip FROM flows WHERE {rows}) s GROUP BY 1 HAVING count(DISTINCT site) {many}
+SELECT net FROM flows JOIN watched ON src_ip <<= net WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many}
+SELECT src_ip, net, count(*) FROM flows JOIN watched ON src_ip <<= net OR dst_ip <<= net WHERE {rows} GROUP BY 1, 2 HAVING count(DISTINCT site) {many}
+SELECT net, count(src_ip) FROM watched LEFT JOIN ({widespread}) w ON src_ip <<= net GROUP BY 1

@@ -1,5 +1,6 @@
 package org.muster.peer.saved;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -16,7 +17,11 @@ import org.muster.peer.http.HttpException;
  * @param question the body of {@code POST /v1/queries}
  */
 public record SavedQuestion(
-    String name, String description, String savedBy, String savedAt, ObjectNode question) {
+    String name,
+    String description,
+    String savedBy,
+    String savedAt,
+    @JsonDeserialize(using = QuestionBodyReader.class) ObjectNode question) {
 
   /** Returns the same question, with {@code now()} meaning this instant. */
   public SavedQuestion asOf(long millis) {
@@ -27,7 +32,7 @@ public record SavedQuestion(
 
   /** Reads the question as if this analyst had just sent it. */
   public Question askedBy(String analyst) throws HttpException, IOException {
-    byte[] body = Records.JSON.writeValueAsBytes(question);
+    byte[] body = JsonFiles.JSON.writeValueAsBytes(question);
     return QuestionReader.read(analyst, new ByteArrayInputStream(body));
   }
 

@@ -9,6 +9,7 @@ import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.role.Context;
@@ -39,6 +40,7 @@ public final class Contributor {
     final Query query;
     final List<Consumer<Contribution>> waiting = new ArrayList<>();
     final Scope work = new Scope();
+    final Scope leases = new Scope();
     @Nullable Contribution contribution;
     long keptBytes;
 
@@ -112,6 +114,7 @@ public final class Contributor {
       responder.reply(absent(Reason.OVERLOADED));
       return;
     }
+    Cancellable lease = context.lists().hold(query, responder.caller());
     Entry entry = known == null ? start(key, query) : known;
     Consumer<Contribution> deliver =
         contribution ->
@@ -120,6 +123,7 @@ public final class Contributor {
       deliver.accept(entry.contribution);
       return;
     }
+    entry.leases.add(context.lists().hold(query, responder.caller()));
     entry.waiting.add(deliver);
     responder.onAbandoned(
         () -> {
@@ -167,6 +171,7 @@ public final class Contributor {
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
     entry.waiting.forEach(deliver -> deliver.accept(contribution));
     entry.waiting.clear();
+    entry.leases.cancel();
     entries.remove(key, entry);
     // Of a large contribution, the engine has left only the first part on the heap.
     long onHeap = Math.min(bytes, Engine.MOST_UNSPILLED_BYTES);
@@ -183,6 +188,7 @@ public final class Contributor {
 
   private void drop(Entry entry) {
     entry.work.cancel();
+    entry.leases.cancel();
     keptBytes -= entry.keptBytes;
   }
 }
