@@ -116,6 +116,7 @@ public final class Contributor {
     }
     Cancellable lease = context.lists().hold(query, responder.caller());
     Entry entry = known == null ? start(key, query) : known;
+    entry.leases.add(lease);
     Consumer<Contribution> deliver =
         contribution ->
             new Delivery(context, entry.query, contribution, request, responder).start(queue);
@@ -123,7 +124,6 @@ public final class Contributor {
       deliver.accept(entry.contribution);
       return;
     }
-    entry.leases.add(context.lists().hold(query, responder.caller()));
     entry.waiting.add(deliver);
     responder.onAbandoned(
         () -> {
