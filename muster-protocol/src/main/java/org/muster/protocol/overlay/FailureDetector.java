@@ -230,8 +230,8 @@ public final class FailureDetector {
   }
 
   /**
-   * Dials a suspected site afresh, and tries it through a neighbour, if it fell silent lately and
-   * may only have been cut off. After a cut has healed, the old link can stay silent for seconds.
+   * Dials a suspected site afresh, if it fell silent lately and may only have been cut off. After a
+   * cut has healed, the old link can stay silent for seconds.
    *
    * @return whether {@code over} will be run, which happens when the site is heard, refuses the
    *     dial, or times out
@@ -245,7 +245,6 @@ public final class FailureDetector {
     }
     if (contact.onlookers.isEmpty()) {
       redial(contact);
-      relayedRoute(site).ifPresent(this::tryRoute);
       Cancellable limit =
           loop.schedule(timeouts.millis(contact, loop.now()), () -> endSecondLook(contact));
       contact.onlookers.add(limit::cancel);
@@ -580,12 +579,7 @@ public final class FailureDetector {
 
   private Optional<Route> relayedRoute(String site) {
     if (!relays.isOutboundOnly(site)) {
-      // When many links are cut at once, most of them still count as good.
-      long lately = loop.now() - RETRY_STEP_MILLIS;
-      return neighbours
-          .anyLinked(relay -> hasHeardSince(relay, lately))
-          .or(neighbours::anyLinked)
-          .map(relay -> new Route(site, relay));
+      return neighbours.anyLinked().map(relay -> new Route(site, relay));
     }
     Optional<String> chosen =
         neighbours.preferablyLinked(

@@ -36,11 +36,6 @@ final class Neighbourhood {
     return anyOf(all.get()).filter(isLinked).or(() -> anyOf(linked()));
   }
 
-  /** Drawn at random from the linked neighbours that pass the test. */
-  Optional<String> anyLinked(Predicate<String> test) {
-    return anyOf(all.get().stream().filter(test.and(isLinked)).toList());
-  }
-
   /** Who is to hear of one more silent site: nobody, after a few in one second. */
   List<String> audienceForDoubt() {
     long second = loop.now() / 1_000;

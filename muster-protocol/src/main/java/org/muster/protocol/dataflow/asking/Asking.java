@@ -90,6 +90,7 @@ public final class Asking implements Cancellable {
   private final Map<Outcome.KindCase, Outcome> unconfirmed = new EnumMap<>(Outcome.KindCase.class);
 
   private @Nullable Outcome ownRefusal;
+  private boolean oneHasResigned;
 
   private Cancellable progressCall = Cancellable.NOTHING;
   private final Scope storage = new Scope();
@@ -338,9 +339,12 @@ public final class Asking implements Cancellable {
     public RunRequest itemFor(Holder root) {
       context.counters().add(Counter.ROOT_FAILOVERS, roots.appointed() > 1 ? 1 : 0);
 
+      // If the next root is cut off too then so is this peer, and that root's refusal will say so.
+      oneHasResigned |= root.site().equals(lastResort);
       return RunRequest.newBuilder()
           .setQuery(signed)
           .setRemainingMillis(remainingMillis())
+          .setMayResign(!oneHasResigned)
           .setAppointment(context.appointments().ofRoot(signed, root.site()))
           .build();
     }
@@ -366,7 +370,9 @@ public final class Asking implements Cancellable {
           || outcome.hasAnswer()
           || outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
         roots.dismiss(root);
-      } else if (!outcome.getRefusal().getResigned()) {
+      } else if (outcome.getRefusal().getResigned()) {
+        oneHasResigned = true;
+      } else {
         weigh(root, outcome);
       }
     }

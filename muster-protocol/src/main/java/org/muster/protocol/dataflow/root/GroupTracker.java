@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -43,6 +44,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private final Map<Holder, AggregatorAttempt> attempts = new LinkedHashMap<>();
   private final Set<String> outdated = new HashSet<>();
 
+  private final Set<String> silenced = new LinkedHashSet<>();
   private Assignment assignment = Assignment.getDefaultInstance();
 
   private @Nullable Holder firstHolder;
@@ -103,6 +105,12 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return put.isSeeking()
         || attempts.values().stream()
             .anyMatch(attempt -> attempt.holder.isLive() && !attempt.report.getComplete());
+  }
+
+  /** Whether an aggregator has fallen silent, and none has come back since on a direct link. */
+  boolean hasMetSilence() {
+    return !silenced.isEmpty()
+        && silenced.stream().noneMatch(job.context().overlay().detector()::isLinkedDirectly);
   }
 
   /**
@@ -212,6 +220,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   @Override
   public void changed() {
+    put.holders().stream()
+        .filter(holder -> !holder.isLive())
+        .forEach(holder -> silenced.add(holder.site()));
 
     job.reviewSoon();
   }

@@ -62,6 +62,12 @@ final class Root implements Cancellable {
    */
   private static final long HANDOVER_MILLIS = 1_500;
 
+  /**
+   * The root resigns when this share of the other cells is silent, since it is then probably the
+   * one that is cut off.
+   */
+  private static final double CUT_OFF_SHARE = 0.75;
+
   private final Context context;
   private final Archive archive;
   private final Query query;
@@ -70,6 +76,7 @@ final class Root implements Cancellable {
   private final RootContext rootContext;
   private final Consumer<Outcome> done;
 
+  private final boolean mayResign;
   private final List<GroupTracker> groups = new ArrayList<>();
   private final Speculation forAggregators;
   private final Speculation forReducers;
@@ -91,6 +98,7 @@ final class Root implements Cancellable {
     this.timetable = Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
     this.rootContext = new RootContext(job, request, timetable, this::fail);
 
+    this.mayResign = request.getMayResign();
     this.forAggregators = new Speculation(job, timetable.replyBy());
     this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
@@ -129,6 +137,8 @@ final class Root implements Cancellable {
       Optional<RoundTracker.Result> result = shuffle == null ? Optional.empty() : shuffle.result();
       if (result.isPresent()) {
         pack(result.get());
+      } else if (mayResign && isCutOff()) {
+        finish(RESIGNATION);
 
       } else {
         lead();
@@ -242,6 +252,11 @@ final class Root implements Cancellable {
         .filter(group -> Groups.contains(group.group(), id))
         .findFirst()
         .orElseThrow();
+  }
+
+  private boolean isCutOff() {
+    long silent = groups.stream().filter(GroupTracker::hasMetSilence).count();
+    return silent > 2 && silent >= CUT_OFF_SHARE * (groups.size() - 1);
   }
 
   private void pack(RoundTracker.Result result) {
