@@ -36,6 +36,9 @@ final class DeltaQueue {
   /** A group is being encoded, or the link has enough to send. */
   private boolean isBusy;
 
+  /** That of the group that went last. A more urgent contribution does not wait behind it. */
+  private long precedenceOnLink;
+
   private long lastEncodingMillis;
 
   DeltaQueue(Context context) {
@@ -45,7 +48,8 @@ final class DeltaQueue {
   /** Has the delivery reply, now or later, unless it is cancelled first. */
   Cancellable add(Delivery delivery) {
     long rows = delivery.rows().getBatchesList().stream().mapToLong(Batch::getRows).sum();
-    if (rows < LEAST_ROWS || delivery.aggregator().equals(context.self())) {
+    boolean wouldOvertake = isBusy && Precedence.of(delivery.query()) < precedenceOnLink;
+    if (rows < LEAST_ROWS || wouldOvertake || delivery.aggregator().equals(context.self())) {
       delivery.replyWithRows();
       return Cancellable.NOTHING;
     }
@@ -73,6 +77,7 @@ final class DeltaQueue {
             .filter(each -> each.aggregator().equals(inOrder.getFirst().aggregator()))
             .limit(MOST_IN_A_GROUP)
             .toList();
+    precedenceOnLink = Precedence.of(group.getFirst().query());
     // The policy must be asked about a relay, which a delivery does for itself.
     if (group.size() == 1
         || context.overlay().calls().relayTo(group.getFirst().aggregator()).isPresent()) {
