@@ -44,7 +44,10 @@ class ManyMachinesIT {
       servers.add(share(machine, "--restart", "--serve"));
     }
     for (Process server : servers) {
-      assertThat(server.inputReader(UTF_8).readLine()).contains("sites ready");
+      // The JVM says first whether it has picked up options from the environment.
+      assertThat(
+              server.inputReader(UTF_8).lines().filter(line -> !line.startsWith("Picked up")).findFirst())
+          .hasValueSatisfying(line -> assertThat(line).contains("sites ready"));
     }
 
     String output =
