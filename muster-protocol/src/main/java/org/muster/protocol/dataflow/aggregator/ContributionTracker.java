@@ -39,6 +39,7 @@ import org.muster.protocol.dataflow.wire.FailureReport;
 import org.muster.protocol.dataflow.wire.Group;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Session;
 
@@ -102,6 +103,11 @@ final class ContributionTracker implements Cancellable {
     this.startedAt = job.now();
     this.lastArrivalAt = startedAt;
     this.ceiling = ceiling;
+    if (job.context().admission().isBusy()) {
+      // All the queries that come meanwhile ask at one moment, so each site gets one packet.
+      askAgainAt = Math.ceilDiv(startedAt, Timetable.SHARED_MILLIS) * Timetable.SHARED_MILLIS;
+      members().forEach(name -> sites.computeIfAbsent(name, Site::new));
+    }
   }
 
   /** Asks the members that have no open request and may yet contribute, if that is due. */

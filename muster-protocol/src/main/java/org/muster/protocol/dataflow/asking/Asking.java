@@ -30,6 +30,7 @@ import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.RoleKeys;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.SignedQuery;
+import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Put;
 import org.muster.protocol.overlay.Cells;
@@ -117,7 +118,7 @@ public final class Asking implements Cancellable {
 
     Query unstamped =
         Query.newBuilder()
-            .setKey(context.loop().random().nextLong())
+            .setKey(drawKey(context, cells))
             .setAskingSite(context.self())
             .setAnalyst(question.analyst())
             .setIssuedAtMillis(context.loop().wallClock())
@@ -147,6 +148,16 @@ public final class Asking implements Cancellable {
                     Precedence.of(query),
                     lastResort,
                     new RootListener()));
+  }
+
+  /**
+   * While the pact is busy, the queries of one moment take the same slot. They then have the same
+   * aggregators, and share frames and renewals.
+   */
+  private static long drawKey(Context context, Cells cells) {
+    long key = context.loop().random().nextLong();
+    long moment = context.loop().wallClock() / Timetable.SHARED_MILLIS;
+    return context.admission().isBusy() ? key - cells.slotOf(key) + cells.slotOf(moment) : key;
   }
 
   /** The longest that a query with this much time left takes to give an outcome. */

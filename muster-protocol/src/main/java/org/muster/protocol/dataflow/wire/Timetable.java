@@ -16,6 +16,9 @@ package org.muster.protocol.dataflow.wire;
 public record Timetable(long sealBy, long chooseBy, long coverBy, long replyBy) {
   public static final long LONGEST_MILLIS = 3_600_000;
 
+  /** The queries that a busy pact is asked within this time travel together. */
+  public static final long SHARED_MILLIS = 400;
+
   /**
    * A pact of up to eight cells is small. A larger one leaves more time for the last steps, since
    * each merge is larger and there are more peers to wait for.
