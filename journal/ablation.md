@@ -139,3 +139,7 @@ the manifest is chosen, keeping reducers off sites that did not contribute, the 
 owners in each review. The last commit that has them is `25bd8f0f`.
 
 Probing several successors at once was removed too, and was put back. Without it, a query that lost a whole cell with its reducer ran out of time (`LostAggregatorTest`).
+
+**Removing the resignation was a mistake too**, which only the whole test suite showed. A root that is cut off from the other cells finds relays to most of them, but gives up on a small cell first.
+We tried to cover that with a mechanism that was there already: relays were drawn only from neighbours that had just been heard, and a second look also went through one (`a6fe0c96`). The scenario
+`fan-in-collapse` still failed on six of eight seeds, so the resignation is back. With it and with [deltas](deltas.md) there are 22 mechanisms, and the goal of 20 is missed.

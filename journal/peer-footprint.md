@@ -187,6 +187,18 @@ So I gave each site exactly a third of a core, and kept a question in flight for
 options are gone; 20cc3250 has them. A peer with less than a core gets the quick compiler alone. These runs lasted under three minutes, in pacts too small
 for much merging. A peer that has been busy for hours may do better with both compilers, and that was not measured.
 
+We tried once more when the engine had become half of a peer's CPU, since its loops run twice as fast under the optimising compiler once they are warm: 18.5 against 35.8 ms for
+a site's part of a hunt question. This time the cache was trained on larger, skewed logs, so that those loops could be compiled at start from its profiles (`706d2665`). Ten full-size
+sites of each kind ran side by side, twice. These are CPU seconds for an answer:
+
+| | `attack`, first 40 s | `attack`, steady | `hunt`, first 40 s | `hunt`, steady |
+| --- | --- | --- | --- | --- |
+| **the quick compiler alone** | 0.38, 0.46 | 0.31, 0.38 | 1.01, 1.02 | 0.86, 0.85 |
+| light optimising, from the cache's profiles | 0.45, 0.53 | 0.29, 0.37 | 1.23, 1.23 | 0.84, 0.80 |
+
+It lost a fifth when cold, and gained a twentieth when warm. With the full optimising compiler, or with more inlining in the quick one, 72 to 89 of the first 120 questions were missed.
+What did help was to avoid what the quick compiler is bad at. It has no instruction for counting leading zeros, which took 7% of all CPU in packing rows; `Bits.length` now takes 2.5 ns instead of 16.7.
+
 The cache does little for a peer that is running, and much for one that is starting. In CPU seconds for each peer, with four small sites and the quick compiler:
 
 | | until ready | the first ten questions | wait for the first, s |

@@ -64,10 +64,9 @@ so the projection stayed just under a limit that kept rising. One aggregator the
 
 ## What was lost
 
-**Convoys are gone, and nothing has replaced them.** A site with a busy link used to send several queries' rows together, as differences, through one cell-mate. That peer saw rows of queries in which
+**Convoys are gone.** A site with a busy link used to send several queries' rows together, as differences, through one cell-mate. That peer saw rows of queries in which
 it held no role, which the new design forbids. Where links are the limit, convoys had been worth 8.7 s of a surge's p99. We deleted `ConvoysTest` with them, and an independent review found that
-three of its four cases had tested an outcome: that a surge of 200 analysts at 48 simulated sites leaves out no healthy site. **Those three now fail.** Answers stay exact, but some name two or three thin sites as late.
-Differences against what the same aggregator was sent before would keep to the rule. They have not been tried.
+three of its four cases had tested an outcome: that a surge of 200 analysts at 48 simulated sites leaves out no healthy site. Those three failed, until [deltas](deltas.md) took the convoys' place.
 
 Backup reducers are gone too. If a whole cell is lost together with its reducer, its sites are now named as missing, and the query takes 4 to 7 s longer while the root tries each of them.
 
