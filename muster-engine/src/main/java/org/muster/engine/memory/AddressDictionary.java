@@ -79,6 +79,23 @@ final class AddressDictionary {
     return from;
   }
 
+  /** The code of the address that has this code in another dictionary, or -1 if there is none. */
+  int codeOf(AddressDictionary other, int otherCode) {
+    int otherRank = other.rankOfCode[otherCode];
+    int wide = otherRank - other.ipv4.length;
+    long family = wide < 0 ? 4 : 6;
+    long high = wide < 0 ? 0 : other.highs[wide];
+    long low = wide < 0 ? other.ipv4[otherRank] & 0xffff_ffffL : other.lows[wide];
+    return codeOf(countBefore(family, high, low, false), family, high, low);
+  }
+
+  /** The code of an address, given how many come before it, or -1 if it is not here. */
+  private int codeOf(int rank, long family, long high, long low) {
+    return rank < (family == 4 ? ipv4.length : size()) && compare(rank, high, low) == 0
+        ? codeOfRank[rank]
+        : -1;
+  }
+
   /** Compares the address of this rank with another of its family. */
   private int compare(int rank, long high, long low) {
     if (rank < ipv4.length) {
@@ -130,9 +147,8 @@ final class AddressDictionary {
       long high = distinct.vector(1).value(group);
       long low = distinct.vector(2).value(group);
       int rank = countBefore(family, high, low, false);
-      if (rank < (family == 4 ? ipv4.length : size()) && compare(rank, high, low) == 0) {
-        codeOfGroup[group] = codeOfRank[rank];
-      } else {
+      codeOfGroup[group] = codeOf(rank, family, high, low);
+      if (codeOfGroup[group] < 0) {
         codeOfGroup[group] = size() + gaps.size();
         newGroups.add(group);
         gaps.add(rank);

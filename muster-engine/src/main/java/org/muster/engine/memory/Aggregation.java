@@ -112,16 +112,17 @@ final class Aggregation {
             key, pages.coded().orElseThrow().dictionaryOf(keys.outputs().get(key).getColumn()));
       }
     }
-    return dictionaries.isEmpty()
-        ? new Pipeline.Held(resultTypes, HeldRows.of(groups))
-        : new Pipeline.Encoded(resultTypes, groups, dictionaries, List.of());
+    return Pipeline.Encoded.of(
+        resultTypes,
+        new Pipeline.Held(CodedSource.asHeld(resultTypes, dictionaries.keySet()), HeldRows.of(groups)),
+        dictionaries);
   }
 
   private Rows runOver(Pages pages) {
     long rows =
         switch (input.source()) {
-          case Pipeline.Encoded encoded -> encoded.rows().size();
-          case Pipeline.Held held -> held.rows().count();
+          case Pipeline.Encoded encoded when encoded.codes() instanceof Pipeline.Held held -> held.count();
+          case Pipeline.Held held -> held.count();
           default -> pages instanceof StoredPages stored ? stored.count() : 0;
         };
     begin(pages, rows);

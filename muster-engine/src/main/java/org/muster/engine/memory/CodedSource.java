@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +20,8 @@ import org.muster.engine.rows.operators.NetworkSet;
  * then the result of each search.
  */
 sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pipeline.Encoded {
+  Type CODE = Type.newBuilder().setKind(Type.Kind.INTEGER).build();
+
   /** Whether one of the networks holds the address in a column. */
   record Search(int column, NetworkSet networks) {}
 
@@ -30,10 +34,16 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
   @Override
   default List<Type> types() {
     List<Type> types = new ArrayList<>(columns());
-    Type code = Type.newBuilder().setKind(Type.Kind.INTEGER).build();
-    types.addAll(Collections.nCopies(addressesBefore(types.size()), code));
+    types.addAll(Collections.nCopies(addressesBefore(types.size()), CODE));
     types.addAll(Collections.nCopies(searches().size(), Expressions.truth().getType()));
     return types;
+  }
+
+  /** The types of rows that have codes in these columns. */
+  static List<Type> asHeld(List<Type> columns, Set<Integer> coded) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(column -> coded.contains(column) ? CODE : columns.get(column))
+        .toList();
   }
 
   /** The column of addresses that these expressions read, if they read nothing else. */

@@ -90,8 +90,8 @@ public record HashJoin(
     return engine.marked(left, kind, orConstant(leftKeys), keys -> build.matches(keys, keys).any());
   }
 
-  /** An inner join. */
-  Pipeline pair(
+  /** An inner join, but for the conditions that filter its pairs. */
+  Pairs pair(
       Pipeline.Held left, Pipeline.Held right, InMemoryEngine engine, Resources resources) {
     boolean buildsLeft =
         band.map(Band::isOnLeft).orElse(left.rows().count() < right.rows().count());
@@ -116,7 +116,7 @@ public record HashJoin(
           found -> found.narrow(matches.getLast(), build.subjects, bounds.orElseThrow().next()));
     }
     List<Type> types = concat(left.types(), right.types());
-    return Pipeline.of(new Pairs(types, build.rows, build.order, buildsLeft, matches)).filter(rest);
+    return new Pairs(types, build.rows, build.order, buildsLeft, matches);
   }
 
   /** Without keys, all rows match as if they had the same one. */
@@ -124,7 +124,7 @@ public record HashJoin(
     return keys.isEmpty() ? List.of(Expressions.truth()) : keys;
   }
 
-  private static <T> List<T> concat(List<T> first, List<T> second) {
+  static <T> List<T> concat(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
@@ -148,7 +148,9 @@ public record HashJoin(
         Optional<Expression> subject,
         InMemoryEngine engine,
         Resources resources) {
-      int bytesPerRow = Long.BYTES * (Field.of(side.types()).size() + 6 * keys.size() + 16);
+      // The rows in one run, their keys as vectors and in the table, and the arrays for sorting.
+      int keyFields = Field.of(Expressions.typesOf(keys, side.types())).size();
+      int bytesPerRow = Long.BYTES * (Field.of(side.types()).size() + 2 * keyFields + 10);
       Fallback.unless(resources.reserveHeap(side.rows().count(), bytesPerRow));
       rows = inOneRun(side);
       Pipeline whole = Pipeline.of(new Pipeline.Held(side.types(), HeldRows.of(rows)));

@@ -98,14 +98,17 @@ public final class InMemoryEngine {
       return project(held, pipeline.outputs());
     }
 
+    return hold(pipeline, Pages.of(pipeline, resources));
+  }
+
+  /** The same, from pages that have been opened. */
+  Pipeline.Held hold(Pipeline pipeline, Pages source) {
     // Rows that are known not to fit should not be unpacked or paired in vain.
-    Pages source = Pages.of(pipeline, resources);
     long expected =
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
-          case Pipeline.Encoded encoded when pipeline.conditions().isEmpty() ->
-              encoded.rows().size();
+          case Pipeline.Encoded _ -> pipeline.countOfEncoded();
           case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
           default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
@@ -121,7 +124,7 @@ public final class InMemoryEngine {
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
     return join.kind() == Join.Kind.INNER
-        ? join.pair(hold(left), hold(right), this, resources)
+        ? new InnerJoin(join, this, resources).run(left, right)
         : join.probe(left, hold(right), this, resources);
   }
 
@@ -186,13 +189,19 @@ public final class InMemoryEngine {
    */
   Pipeline marked(
       Pipeline left, Join.Kind kind, List<Expression> keys, Function<Rows, Vector> matches) {
+    return Pipeline.of(marked(left, Pages.of(left, resources), kind, keys, matches));
+  }
+
+  /** The same, from pages that have been opened. */
+  Pipeline.Held marked(
+      Pipeline left, Pages source, Join.Kind kind, List<Expression> keys, Function<Rows, Vector> matches) {
     Scalar keysOf = outputsOf(left.project(keys));
     Scalar outputs = outputsOf(left);
     int[] places = new int[Page.MOST_ROWS];
     long wanted = kind == Join.Kind.SEMI ? 1 : 0;
     Iterator<Rows> pages =
         Iterators.transform(
-            Pages.of(left, resources).read(),
+            source.read(),
             page -> {
               Vector marks = matches.apply(new Rows(keysOf.evaluate(page)));
               if (kind == Join.Kind.MARK) {
@@ -211,7 +220,7 @@ public final class InMemoryEngine {
     if (kind == Join.Kind.MARK) {
       types.add(Expressions.truth().getType());
     }
-    return Pipeline.of(gather(pages, types, 0, resources));
+    return gather(pages, types, 0, resources);
   }
 
   /** The inputs must have the same types, but for their nullability. */

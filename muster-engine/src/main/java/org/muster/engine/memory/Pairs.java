@@ -19,7 +19,7 @@ import org.muster.engine.rows.Vector;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Pairs(List<Type> types, Rows built, int[] order, boolean builtIsLeft, List<Matches> matches)
-    implements Pipeline.Source {
+    implements Pipeline.Computed {
   /** For each row of a run, its matches from one place in the order to just before another. */
   record Matches(Rows run, int[] from, int[] to) {
     /** Whether each row has a match. */
@@ -34,7 +34,8 @@ record Pairs(List<Type> types, Rows built, int[] order, boolean builtIsLeft, Lis
     }
   }
 
-  long count() {
+  @Override
+  public long count() {
     long count = 0;
     for (Matches each : matches) {
       for (int row = 0; row < each.from.length; row++) {
@@ -44,7 +45,8 @@ record Pairs(List<Type> types, Rows built, int[] order, boolean builtIsLeft, Lis
     return count;
   }
 
-  Iterator<RunPages.Run> read() {
+  @Override
+  public Iterator<RunPages.Run> runs() {
     return Iterators.concat(Iterators.transform(matches.iterator(), Cursor::new));
   }
 

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   private static final int MOST_EXPRESSION_BYTES = 512 << 10;
 
   /** Where the rows come from. */
-  public sealed interface Source permits CodedSource, Streamed, Held, Pairs {
+  public sealed interface Source permits CodedSource, Streamed, Computed {
     List<Type> types();
   }
 
@@ -63,25 +65,49 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   record Selection(RecentRows recent, List<long[]> bitmaps) {}
 
   /**
-   * The groups of an aggregate, whose addresses are still codes. The dictionaries are by column.
+   * The result of an operator, whose addresses are still codes. The dictionaries are by column.
+   *
+   * @param codes the same rows, with a column of integers for each of addresses
    */
   record Encoded(
       List<Type> columns,
-      Rows rows,
+      Computed codes,
       Map<Integer, AddressDictionary> dictionaries,
       List<Search> searches)
       implements CodedSource {
+    /** Just the rows, if they have no addresses. */
+    static Source of(List<Type> columns, Computed codes, Map<Integer, AddressDictionary> dictionaries) {
+      return dictionaries.isEmpty() ? codes : new Encoded(columns, codes, dictionaries, List.of());
+    }
+
     @Override
     public Encoded withSearches(List<Search> others) {
-      return new Encoded(columns, rows, dictionaries, others);
+      return new Encoded(columns, codes, dictionaries, others);
     }
+  }
+
+  /** Rows that an operator has given, and whose number is known. */
+  sealed interface Computed extends Source permits Held, Pairs {
+    long count();
+
+    Iterator<RunPages.Run> runs();
   }
 
   /** Rows that are unpacked each time they are read, as those from an exchange are. */
   public record Streamed(List<Type> types, RowSource rows) implements Source {}
 
   /** Rows that are on the heap. */
-  public record Held(List<Type> types, HeldRows rows) implements Source {
+  public record Held(List<Type> types, HeldRows rows) implements Computed {
+    @Override
+    public long count() {
+      return rows.count();
+    }
+
+    @Override
+    public Iterator<RunPages.Run> runs() {
+      return Iterators.transform(rows.read(), RunPages.Run::of);
+    }
+
     /** Some of the columns, without copying them. */
     public Held columns(List<Integer> columns) {
       int[] fields = Field.positions(types, columns);
@@ -113,6 +139,11 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   public boolean readsLogs() {
     return source instanceof Stored;
+  }
+
+  /** The number of rows if an operator gave them with codes for addresses and all pass, or zero. */
+  public long countOfEncoded() {
+    return source instanceof Encoded encoded && conditions.isEmpty() ? encoded.codes.count() : 0;
   }
 
   /** Whether the in-memory engine can compute these expressions of the outputs. */

@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import java.math.BigInteger;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -70,8 +71,10 @@ public final class Numerics {
 
   /** A deviation gets only as many digits after the point as its variance has. */
   public static BigDecimal root(BigDecimal variance) {
-    int digits = 2 * (variance.precision() + 1);
-    return variance.sqrt(new MathContext(digits)).setScale(variance.scale(), RoundingMode.HALF_UP);
+    // The whole part of twice the root tells which way to round. Whole numbers are far quicker.
+    BigInteger twice =
+        variance.movePointRight(2 * variance.scale()).toBigIntegerExact().shiftLeft(2).sqrt();
+    return new BigDecimal(twice.add(BigInteger.ONE).shiftRight(1), variance.scale());
   }
 
   private static int weight(BigDecimal number) {
