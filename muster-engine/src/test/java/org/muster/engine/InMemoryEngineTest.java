@@ -197,6 +197,29 @@ class InMemoryEngineTest {
     }
   }
 
+  /** Each column of addresses has its own codes, and either side may be the larger. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "f.src_ip = w.src_ip AND f.src_port = w.src_port",
+        "f.src_ip = w.dst_ip AND f.dst_ip = w.src_ip AND f.dst_port = w.src_port",
+        "f.src_ip = w.src_ip AND f.dst_ip = w.dst_ip AND f.ts > w.ts AND f.ts < w.ts + INTERVAL '9 seconds'",
+        "f.src_port = w.src_port AND f.dst_port = w.dst_port AND f.src_ip < w.src_ip AND f.src_port > 60000",
+        "subnet(f.src_ip, 24) = subnet(w.src_ip, 24) AND f.src_port = w.src_port",
+        "f.src_ip = w.src_ip AND nullif(f.src_port % 500, 7) = nullif(w.src_port % 500, 7)"
+      })
+  void joinsOnCodesPairTheSameRows(String condition) {
+    for (String sides : List.of("flows f JOIN firewall w", "firewall w JOIN flows f")) {
+      String sql =
+          """
+          SELECT f.site, f.src_ip, w.dst_ip, w.action, count(*), sum(f.bytes) FROM %s ON f.site = w.site AND %s
+          WHERE f.ts >= now() - INTERVAL '15 minutes' AND w.ts >= now() - INTERVAL '15 minutes'
+          GROUP BY 1, 2, 3, 4"""
+              .formatted(sides, condition);
+      assertThat(rowCounts(agreed(sql))).as(sql).anyMatch(rows -> rows > 0);
+    }
+  }
+
   private static String recent(String sql) {
     return sql.formatted("ts >= now() - INTERVAL '10 minutes'");
   }
