@@ -114,14 +114,16 @@ final class Aggregation {
     }
     return Pipeline.Encoded.of(
         resultTypes,
-        new Pipeline.Held(CodedSource.asHeld(resultTypes, dictionaries.keySet()), HeldRows.of(groups)),
+        new Pipeline.Held(
+            CodedSource.asHeld(resultTypes, dictionaries.keySet()), HeldRows.of(groups)),
         dictionaries);
   }
 
   private Rows runOver(Pages pages) {
     long rows =
         switch (input.source()) {
-          case Pipeline.Encoded encoded when encoded.codes() instanceof Pipeline.Held held -> held.count();
+          case Pipeline.Encoded encoded when encoded.codes() instanceof Pipeline.Held held ->
+              held.count();
           case Pipeline.Held held -> held.count();
           default -> pages instanceof StoredPages stored ? stored.count() : 0;
         };

@@ -1,11 +1,11 @@
 package org.muster.engine.memory;
 
-import java.util.stream.IntStream;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;

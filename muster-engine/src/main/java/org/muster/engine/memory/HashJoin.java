@@ -91,8 +91,7 @@ public record HashJoin(
   }
 
   /** An inner join, but for the conditions that filter its pairs. */
-  Pairs pair(
-      Pipeline.Held left, Pipeline.Held right, InMemoryEngine engine, Resources resources) {
+  Pairs pair(Pipeline.Held left, Pipeline.Held right, InMemoryEngine engine, Resources resources) {
     boolean buildsLeft =
         band.map(Band::isOnLeft).orElse(left.rows().count() < right.rows().count());
     Pipeline.Held probed = buildsLeft ? right : left;

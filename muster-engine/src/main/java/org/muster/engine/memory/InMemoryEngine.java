@@ -194,7 +194,11 @@ public final class InMemoryEngine {
 
   /** The same, from pages that have been opened. */
   Pipeline.Held marked(
-      Pipeline left, Pages source, Join.Kind kind, List<Expression> keys, Function<Rows, Vector> matches) {
+      Pipeline left,
+      Pages source,
+      Join.Kind kind,
+      List<Expression> keys,
+      Function<Rows, Vector> matches) {
     Scalar keysOf = outputsOf(left.project(keys));
     Scalar outputs = outputsOf(left);
     int[] places = new int[Page.MOST_ROWS];

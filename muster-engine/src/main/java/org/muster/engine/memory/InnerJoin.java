@@ -1,7 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.rows.operators.KeyTable;
 import static org.muster.engine.memory.HashJoin.concat;
 
 import java.util.ArrayList;
@@ -14,11 +12,13 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.KeyTable;
 
 /**
  * Brings the two sides of an inner {@link HashJoin} to the heap, as compactly as it can.
@@ -36,7 +36,10 @@ record InnerJoin(HashJoin join, InMemoryEngine engine, Resources resources) {
    * @param dictionaries those of the codes, by column
    */
   private record Side(
-      Pipeline rows, Pages pages, Map<Integer, AddressDictionary> dictionaries, List<Expression> keys) {
+      Pipeline rows,
+      Pages pages,
+      Map<Integer, AddressDictionary> dictionaries,
+      List<Expression> keys) {
     /** Only the logs are large enough for it to matter. */
     long size() {
       return pages instanceof StoredPages stored ? stored.count() : 0;
@@ -96,7 +99,9 @@ record InnerJoin(HashJoin join, InMemoryEngine engine, Resources resources) {
     computed.removeIf(Expression::hasColumn);
     join.band()
         .ifPresent(
-            band -> computed.addAll(band.isOnLeft() == isLeft ? List.of(band.subject()) : band.bounds()));
+            band ->
+                computed.addAll(
+                    band.isOnLeft() == isLeft ? List.of(band.subject()) : band.bounds()));
     return !types.isEmpty()
         && computed.stream()
             .noneMatch(
@@ -182,7 +187,8 @@ record InnerJoin(HashJoin join, InMemoryEngine engine, Resources resources) {
       return hold(side);
     }
     Pipeline.Held keys = engine.hold(Pipeline.of(other.rows).project(other.keys));
-    Fallback.unless(resources.reserveHeap(keys.count(), Long.BYTES * (2 + Field.of(keys.types()).size())));
+    Fallback.unless(
+        resources.reserveHeap(keys.count(), Long.BYTES * (2 + Field.of(keys.types()).size())));
     KeyTable table = new KeyTable(Field.of(keys.types()));
     table.expect(keys.count());
     keys.rows().read().forEachRemaining(run -> table.add(run.vectors(), new int[run.size()]));

@@ -9,7 +9,8 @@ sealed interface Pages permits RunPages, StoredPages {
   /** Throws {@link org.muster.engine.rows.Fallback} if the rows are not in memory. */
   static Pages of(Pipeline pipeline, Resources resources) {
     return switch (pipeline.source()) {
-      case Pipeline.Computed computed -> new RunPages(computed.types(), computed::runs, pipeline.conditions(), resources);
+      case Pipeline.Computed computed ->
+          new RunPages(computed.types(), computed::runs, pipeline.conditions(), resources);
       case Pipeline.Streamed streamed ->
           new RunPages(streamed.types(), streamed.rows(), pipeline.conditions(), resources);
       case Pipeline.Encoded encoded -> new RunPages(encoded, pipeline.conditions(), resources);

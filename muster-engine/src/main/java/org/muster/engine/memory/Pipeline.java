@@ -1,8 +1,8 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.Iterators;
-import java.util.Iterator;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,7 +76,8 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
       List<Search> searches)
       implements CodedSource {
     /** Just the rows, if they have no addresses. */
-    static Source of(List<Type> columns, Computed codes, Map<Integer, AddressDictionary> dictionaries) {
+    static Source of(
+        List<Type> columns, Computed codes, Map<Integer, AddressDictionary> dictionaries) {
       return dictionaries.isEmpty() ? codes : new Encoded(columns, codes, dictionaries, List.of());
     }
 

@@ -54,7 +54,10 @@ final class RunPages implements Pages {
         new CodedRows(
             source, column -> Objects.requireNonNull(source.dictionaries().get(column)), resources);
     types = source.types();
-    runs = () -> Iterators.transform(source.codes().runs(), run -> new Run(rows.blockOf(run.block), run.size));
+    runs =
+        () ->
+            Iterators.transform(
+                source.codes().runs(), run -> new Run(rows.blockOf(run.block), run.size));
     this.conditions = conditions.stream().map(rows::compileCondition).toList();
     coded = Optional.of(rows);
   }

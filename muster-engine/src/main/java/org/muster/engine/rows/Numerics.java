@@ -1,8 +1,7 @@
 package org.muster.engine.rows;
 
-import java.math.BigInteger;
 import java.math.BigDecimal;
-import java.math.MathContext;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 
 /** Quotients and variances of any size, rounded where PostgreSQL rounds them. */

@@ -80,9 +80,13 @@ final class Evaluation {
       return forDuckDb.get();
     }
 
-    /** The rows, if they have been computed and are on the heap. Many codes are left as they are. */
+    /**
+     * The rows, if they have been computed and are on the heap. Many codes are left as they are.
+     */
     Optional<Pipeline.Held> held() {
-      return pipeline.filter(rows -> !rows.readsLogs() && rows.countOfEncoded() <= FEW_ROWS).flatMap(_ -> inputs.held(forDuckDb()));
+      return pipeline
+          .filter(rows -> !rows.readsLogs() && rows.countOfEncoded() <= FEW_ROWS)
+          .flatMap(_ -> inputs.held(forDuckDb()));
     }
   }
 
