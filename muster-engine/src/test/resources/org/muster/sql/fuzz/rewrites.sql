@@ -106,3 +106,17 @@ SELECT «K=b.network¦b.network¦b.network, f.proto¦b.network, b.reason¦maskle
   FROM flows f «JOIN¦JOIN¦JOIN¦LEFT JOIN» blocklist b ON f.src_ip <<= b.network «¦¦¦AND f.site <> b.site» GROUP BY «K»;
 SELECT «K=f.src_ip¦f.src_ip¦f.src_ip, w.action¦f.src_ip, f.dst_port¦w.action», count(DISTINCT f.site), «count(DISTINCT w.site)¦max(w.ts)¦sum(f.bytes)»
   FROM flows f JOIN firewall w ON w.src_ip = f.src_ip «¦¦AND w.dst_port < f.dst_port» GROUP BY «K»;
+
+# a measure's filter left for after a join: Join \(mark\).*\n *Group by src_ip[a-z_, ]*: 
+SELECT «K=src_ip¦proto¦site», «sum(bytes)¦count(duration_ms)¦min(ts)¦sum(duration_ms)¦avg(packets)¦count(*)¦sum(bytes / 7.0)»
+  FILTER (WHERE «¦NOT¦dst_port = 22 OR» EXISTS (SELECT 1 FROM blocklist b WHERE «b.site = f.site AND¦» f.src_ip <<= b.network)), count(*) FROM flows f GROUP BY «K»;
+SELECT «f.proto¦w.action», «sum(f.bytes)¦count(f.duration_ms)¦max(f.ts)» FILTER (WHERE «w.action = 'deny'¦w.action IS NULL¦w.dst_port > f.dst_port»),
+  «count(w.rule)¦sum(w.dst_port)» FILTER (WHERE «f.proto = 6¦f.packets IS NULL¦f.bytes / f.packets > 100»)
+  FROM flows f «JOIN¦LEFT JOIN¦RIGHT JOIN¦FULL JOIN» firewall w ON w.src_ip = f.src_ip GROUP BY 1;
+
+# first rows before a comparison: First \d+ by (bytes|duration_ms|dst_port).*\n(.*\n)*Stage 1
+SELECT «V=bytes¦duration_ms¦duration_ms», ts, src_ip FROM flows WHERE «V» «>¦>=» (SELECT «avg¦min»(«V») FROM flows) ORDER BY 1 DESC, 2 «¦DESC», 3 LIMIT «2¦5» «¦OFFSET 2»;
+SELECT «V=bytes¦duration_ms¦dst_port», ts, src_ip FROM flows WHERE «V» «>¦>¦>=¦<¦<=¦<>» (SELECT «avg(«V»)¦min(«V»)¦max(«V») / 2¦avg(«V») + stddev(«V») / 4» FROM flows «¦¦WHERE proto = 6¦WHERE false»)
+  ORDER BY «1 DESC¦1 DESC¦1¦1 NULLS FIRST¦1 DESC NULLS LAST¦2 DESC, 1 DESC», 2, 3 LIMIT «1¦3¦8» «¦OFFSET 2»;
+SELECT «V=bytes¦duration_ms», ts, «f.src_ip¦f.src_ip¦m.proto» FROM (SELECT proto, «avg¦max¦min»(«V») AS v FROM flows GROUP BY 1) m «JOIN¦JOIN¦JOIN¦LEFT JOIN» flows f
+  ON «m.v <= «V»¦m.v > «V»¦m.v < «V» - packets¦m.v < «V» AND m.proto = f.proto¦m.v + packets * 1000 < «V»» ORDER BY 1 «DESC¦», 2, 3 LIMIT 5;

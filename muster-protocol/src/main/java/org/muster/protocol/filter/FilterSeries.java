@@ -44,6 +44,8 @@ final class FilterSeries {
   /** What this site has sent to a build. */
   private record Report(long build, long fingerprint, Plan plan, Bundle rows) {}
 
+  final Retries retries;
+
   private final Loop loop;
   private final FilterWork work;
   private final Deque<Long> questionTimes = new ArrayDeque<>();
@@ -54,6 +56,7 @@ final class FilterSeries {
   FilterSeries(Loop loop, FilterWork work) {
     this.loop = loop;
     this.work = work;
+    retries = new Retries(loop);
   }
 
   /** Counts a question. True once in each turn, as soon as there are enough to pay for a build. */
@@ -63,7 +66,8 @@ final class FilterSeries {
       return false;
     }
     boolean inDemand = loop.now() - questionTimes.removeFirst() <= Turns.MILLIS;
-    if (!inDemand || turn == lastTurnInDemand) {
+    // A question needs two builds, so they begin again two turns before a pause ends.
+    if (!inDemand || turn == lastTurnInDemand || retries.isPausedIn(2 * Turns.MILLIS)) {
       return false;
     }
     lastTurnInDemand = turn;
@@ -131,14 +135,14 @@ final class FilterSeries {
     return leases.values().stream().filter(lease -> lease.id.equals(id)).findFirst();
   }
 
-  /** The newest lease and the newest by another builder, unless the first is known to fail. */
+  /** The newest lease and the newest by another builder, unless they are likely to fail. */
   Optional<FilterRole.Use> offer() {
     List<Lease> ripe =
         leases.descendingMap().values().stream()
             .filter(lease -> loop.now() - lease.arrivedAt >= SETTLING_MILLIS)
             .filter(lease -> loop.now() - lease.arrivedAt <= OFFERED_MILLIS)
             .toList();
-    if (ripe.isEmpty() || ripe.getFirst().hasFailed()) {
+    if (ripe.isEmpty() || ripe.getFirst().hasFailed() || retries.isPausedIn(0)) {
       return Optional.empty();
     }
     Lease newest = ripe.getFirst();

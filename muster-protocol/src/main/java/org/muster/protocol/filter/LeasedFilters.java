@@ -65,6 +65,7 @@ public final class LeasedFilters extends ContributionFilter {
             .findFirst()
             .flatMap(known::lease)
             .ifPresent(newest -> newest.amend(asker, role.getUse().getDiscoveriesList()));
+        known.retries.note(asker, role.getUse().getDiscoveriesCount() > 0);
         countQuestion(role.getKind(), known);
       }
       case BUILD -> {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.FilterKind;
 import org.muster.core.plan.FilterRole;
@@ -83,6 +84,32 @@ class FilterSeriesTest {
     }
 
     assertThat(held).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFilterIsPausedWhenAThirdOfItsQuestionsAreAskedAgainButNotOnOneMembersWord() {
+    publishTwice(0);
+    IntStream.range(0, 30).forEach(member -> series.retries.note("site-" + member, false));
+    IntStream.range(0, 100).forEach(_ -> series.retries.note("site-0", true));
+    IntStream.range(0, 10).forEach(member -> series.retries.note("site-" + member, true));
+    assertThat(series.offer()).isPresent();
+
+    series.retries.note("site-10", true);
+    assertThat(series.offer()).isEmpty();
+    assertThat(IntStream.range(0, 20)).noneMatch(_ -> series.callsForBuild(2));
+
+    world.runFor(85_000);
+    assertThat(IntStream.range(0, 20)).anyMatch(_ -> series.callsForBuild(6));
+    publishTwice(6);
+    assertThat(series.offer()).isEmpty();
+    world.runFor(35_000);
+    assertThat(series.offer()).isPresent();
+  }
+
+  private void publishTwice(long turn) {
+    series.published("one", publication(turn, BUILD, snapshot("here", "a")));
+    series.published("another", publication(turn + 1, BUILD, snapshot("here", "a")));
+    world.runFor(5_000);
   }
 
   private void report(long turn, Plan plan, CoveredSite snapshot) {

@@ -75,10 +75,11 @@ final class PushAggregateThroughJoin implements Rule {
 
   private static Aggregation rewrite(
       Aggregation measure, List<Side> grouped, UnaryOperator<Term> overGroups) {
-    Optional<Side> owner = grouped.stream().filter(side -> side.computes(measure)).findFirst();
+    Optional<Side> owner =
+        grouped.stream().filter(side -> side.partOf(measure).isPresent()).findFirst();
     Aggregation outer =
         owner
-            .map(side -> measure.merging(side.partial.measure(measure)))
+            .map(side -> side.merged(measure, overGroups))
             .orElseGet(() -> measure.mapTerms(overGroups));
     if (measure.ignoresDuplicates()) {
       return outer;
@@ -123,9 +124,12 @@ final class PushAggregateThroughJoin implements Rule {
       this.padded = padded;
       partial = new Preaggregation(input);
       List<Term> toldApart = new ArrayList<>(aggregate.keys().values());
-      aggregate.measures().values().stream()
-          .filter(measure -> !computes(measure))
-          .forEach(measure -> toldApart.addAll(measure.terms()));
+      for (Aggregation measure : aggregate.measures().values()) {
+        if (!computes(measure)) {
+          toldApart.addAll(
+              partOf(measure).isPresent() ? List.of(measure.filter()) : measure.terms());
+        }
+      }
       Set<Variable> columns = Terms.variables(tested);
       toldApart.stream()
           .filter(term -> !canCompute(term) || term instanceof Variable)
@@ -152,7 +156,28 @@ final class PushAggregateThroughJoin implements Rule {
           && !Uniqueness.holds(input, Uniqueness.plain(keys.keySet()));
     }
 
-    boolean computes(Aggregation measure) {
+    /**
+     * The measure as this side computes it, if it can. A filter that needs the other side is left
+     * for after the join, unless it may be there to keep a sum of fractions from overflowing.
+     */
+    Optional<Aggregation> partOf(Aggregation measure) {
+      boolean needsFilter =
+          measure.kind() == Kind.SUM
+              && !measure.type().isInteger()
+              && !measure.type().equals(SqlType.WHOLE);
+      return Stream.of(measure, needsFilter ? measure : measure.where(Constant.TRUE))
+          .filter(this::computes)
+          .findFirst();
+    }
+
+    /** The measure over this side's partial groups. */
+    Aggregation merged(Aggregation measure, UnaryOperator<Term> overGroups) {
+      Aggregation part = partOf(measure).orElseThrow();
+      Aggregation merged = measure.merging(partial.measure(part));
+      return part.equals(measure) ? merged : merged.where(overGroups.apply(measure.filter()));
+    }
+
+    private boolean computes(Aggregation measure) {
       return measure.isMergeable()
           && !Terms.variables(measure.terms()).isEmpty()
           && (!padded || !measure.arguments().isEmpty())

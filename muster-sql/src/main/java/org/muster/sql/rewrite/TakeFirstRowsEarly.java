@@ -4,7 +4,11 @@ import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.WindowCall;
+import org.muster.sql.tree.Apply;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Order;
@@ -12,8 +16,9 @@ import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.WindowFunction;
 
 /**
- * Takes the first N rows before they are ranked, or joined to a single row such as a total. A row's
- * rank depends only on the rows before it, so one peer need then hold only N rows.
+ * Takes the first N rows before they are ranked, joined to a single row such as a total, or compared
+ * with a bound on the value that they are sorted by. What becomes of a row there does not depend on
+ * the rows after it, so one peer need then hold only N rows.
  */
 final class TakeFirstRowsEarly implements Rule {
   @Override
@@ -42,11 +47,47 @@ final class TakeFirstRowsEarly implements Rule {
               && !Home.runs(join)
               && order.stream().allMatch(key -> key.term().readsOnly(join.left().outputs())) ->
           Optional.of(join.with(first(join.left(), order, count), join.right()));
+      case Node.Join join when join.kind().needsMatch() && !Home.runs(join) ->
+          beforeComparison(join, order, count);
       case Node.Window window when window.partition().isEmpty() ->
           orderOfInput(window, order)
               .map(keys -> window.mapInputs(input -> first(input, keys, count)));
       default -> Optional.empty();
     };
+  }
+
+  /** The join over one side's first rows, if a row that has a match shares it with all earlier. */
+  private static Optional<Node> beforeComparison(Node.Join join, List<Order> order, long count) {
+    if (order.isEmpty()
+        || join.conditions().size() != 1
+        || !(join.conditions().getFirst() instanceof Apply test)) {
+      return Optional.empty();
+    }
+    Term value = order.getFirst().term();
+    boolean isLeft = value.readsOnly(join.left().outputs());
+    Node sorted = isLeft ? join.left() : join.right();
+    Node other = isLeft ? join.right() : join.left();
+    boolean greater = test.is(Operator.GREATER) || test.is(Operator.GREATER_OR_EQUAL);
+    boolean less = test.is(Operator.LESS) || test.is(Operator.LESS_OR_EQUAL);
+    int place = greater == order.getFirst().descending() ? 0 : 1;
+    if (!(greater || less)
+        || !sortsLike(test.argument(place), value)
+        || !test.argument(1 - place).readsOnly(other.outputs())
+        || !order.stream()
+            .allMatch(key -> key.term().readsOnly(sorted.outputs()) && Terms.cannotFail(key.term()))
+        || Uniqueness.mostRows(sorted) <= count) {
+      return Optional.empty();
+    }
+    // A NULL has no match, but may sort first.
+    Node leading = first(sorted.filter(List.of(Terms.isNotNull(value))), order, count);
+    return Optional.of(isLeft ? join.with(leading, other) : join.with(other, leading));
+  }
+
+  private static boolean sortsLike(Term term, Term value) {
+    return term.equals(value)
+        || (value.type().isInteger()
+            && term.type().isNumber()
+            && term.argumentsOf(Operator.CAST).equals(List.of(value)));
   }
 
   private static Node first(Node rows, List<Order> order, long count) {
