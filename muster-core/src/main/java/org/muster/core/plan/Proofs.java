@@ -29,10 +29,11 @@ public final class Proofs {
         : suspects.stream().map(String::valueOf).collect(Collectors.joining(",", IN_BUCKETS, ""));
   }
 
-  /** The buckets that a failure names. Empty if it is not exactly such a failure. */
+  /** The buckets that a failure names. Empty if it does not begin as such a failure does. */
   public static List<Integer> suspectsIn(String failure) {
     Matcher matcher = WITH_SUSPECTS.matcher(failure);
-    return !matcher.matches()
+    // At the asking peer, the name of the peer that reported it follows.
+    return !matcher.lookingAt()
         ? List.of()
         : Splitter.on(',')
             .splitToStream(matcher.group(1))

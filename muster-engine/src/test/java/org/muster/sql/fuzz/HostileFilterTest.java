@@ -173,10 +173,11 @@ final class HostileFilterTest {
                 filters);
   }
 
-  private Pass afterFailedProof() {
+  private Pass.Filtered afterFailedProof() {
     QueryException failure = catchThrowableOfType(QueryException.class, () -> answer(question()));
     assertThat(failure).hasMessageStartingWith(Proofs.FAILED);
-    return question().retry().apply(failure.getMessage());
+    return (Pass.Filtered)
+        question().retry().apply(failure.getMessage() + " (reported by site-0003)");
   }
 
   private String answer(Pass pass) {

@@ -88,7 +88,10 @@ class LeasedFilterIT {
   private static void log(PactSite site, Stream<String> sources) throws IOException {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     StringBuilder flows = new StringBuilder("ts,src_ip,dst_ip,proto,packets,bytes\n");
-    sources.forEach(source -> flows.append("%s,%s,192.0.2.1,6,1,60\n".formatted(now, source)));
+    // Many sources with one target would look like a flood, which estimates leave out.
+    sources.forEach(
+        source ->
+            flows.append("%s,%s,192.0.2.%d,6,1,60\n".formatted(now, source, source.hashCode() & 127)));
     site.client().ingest("flows", ofString(flows.toString()), "flows-" + flows.length());
   }
 
