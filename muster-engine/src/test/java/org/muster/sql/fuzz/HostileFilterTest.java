@@ -191,7 +191,8 @@ final class HostileFilterTest {
 
   private static SampleLogs.Site site(int number, List<String> sources) {
     StringBuilder flows = new StringBuilder("ts,src_ip,dst_ip,proto,packets,bytes\n");
-    sources.forEach(each -> flows.append("%s,%s,10.0.0.1,6,1,60\n".formatted(SampleLogs.AS_OF, each)));
+    sources.forEach(
+        each -> flows.append("%s,%s,10.0.0.1,6,1,60\n".formatted(SampleLogs.AS_OF, each)));
     return new SampleLogs.Site(
         new SiteProfile("site-%04d".formatted(number), "isp", "eu"),
         ImmutableMap.of(Table.FLOWS, flows.toString()));

@@ -46,7 +46,9 @@ class LeasedFilterIT {
         Stream<String> rare =
             IntStream.range(0, RARE_SOURCES)
                 .mapToObj(n -> "%d.0.%d.%d".formatted(first, n >> 8, n & 255));
-        log(pact.site(site), Stream.concat(rare, site < 3 ? Stream.of(SCANNER, BOT) : Stream.of(SCANNER)));
+        log(
+            pact.site(site),
+            Stream.concat(rare, site < 3 ? Stream.of(SCANNER, BOT) : Stream.of(SCANNER)));
       }
       PactSite watched = pact.site(1);
 
@@ -91,7 +93,8 @@ class LeasedFilterIT {
     // Many sources with one target would look like a flood, which estimates leave out.
     sources.forEach(
         source ->
-            flows.append("%s,%s,192.0.2.%d,6,1,60\n".formatted(now, source, source.hashCode() & 127)));
+            flows.append(
+                "%s,%s,192.0.2.%d,6,1,60\n".formatted(now, source, source.hashCode() & 127)));
     site.client().ingest("flows", ofString(flows.toString()), "flows-" + flows.length());
   }
 

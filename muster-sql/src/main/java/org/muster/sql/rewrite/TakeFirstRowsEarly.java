@@ -7,18 +7,18 @@ import java.util.Optional;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.WindowCall;
 import org.muster.sql.tree.Apply;
-import org.muster.sql.tree.Term;
-import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Order;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
 import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.WindowFunction;
 
 /**
- * Takes the first N rows before they are ranked, joined to a single row such as a total, or compared
- * with a bound on the value that they are sorted by. What becomes of a row there does not depend on
- * the rows after it, so one peer need then hold only N rows.
+ * Takes the first N rows before they are ranked, joined to a single row such as a total, or
+ * compared with a bound on the value that they are sorted by. What becomes of a row there does not
+ * depend on the rows after it, so one peer need then hold only N rows.
  */
 final class TakeFirstRowsEarly implements Rule {
   @Override
