@@ -46,7 +46,11 @@ class ManyMachinesIT {
     for (Process server : servers) {
       // The JVM says first whether it has picked up options from the environment.
       assertThat(
-              server.inputReader(UTF_8).lines().filter(line -> !line.startsWith("Picked up")).findFirst())
+              server
+                  .inputReader(UTF_8)
+                  .lines()
+                  .filter(line -> !line.startsWith("Picked up"))
+                  .findFirst())
           .hasValueSatisfying(line -> assertThat(line).contains("sites ready"));
     }
 
