@@ -62,6 +62,7 @@ public final class LocalEngine implements Engine {
         query,
         computation -> {
           started.run();
+          org.muster.engine.lanes.Lanes.declareScan();
           return contributions.ofNewest(query, computation);
         },
         (Computed<Contribution> computed) ->

@@ -88,7 +88,7 @@ public final class Lanes implements AutoCloseable {
 
     /** How many waiting jobs could start now. */
     int startable() {
-      return Math.min(waiting.size(), places - running.size());
+      return Math.max(0, Math.min(waiting.size(), places - running.size()));
     }
   }
 
@@ -98,6 +98,7 @@ public final class Lanes implements AutoCloseable {
     final long number;
     final Work work;
     boolean cancelled;
+    final long at = System.nanoTime();
 
     Job(long precedence, long key, long number, Work work) {
       this.precedence = precedence;
@@ -114,6 +115,10 @@ public final class Lanes implements AutoCloseable {
     final long threadId = Thread.currentThread().threadId();
     final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
     long chargedNanos;
+    final int tid = ThreadPriority.tid();
+    boolean lowered;
+    volatile boolean scans;
+    final long at = System.nanoTime();
     Lane lane;
     long enteredLaneAtNanos = System.nanoTime();
 
@@ -248,6 +253,7 @@ public final class Lanes implements AutoCloseable {
       boolean stopped = false;
       try {
         Run current = run;
+        CURRENT.set(run);
         ScopedValue.where(CHARGE, nanos -> charge(current, nanos))
             .run(() -> current.interruption.run(current.job.work::run));
       } catch (CancellationException e) {
@@ -292,6 +298,10 @@ public final class Lanes implements AutoCloseable {
   }
 
   private synchronized void finish(Run run, boolean stopped) {
+    long now = System.nanoTime();
+    if (run.lowered) ThreadPriority.set(run.tid, niceness);
+    if (run.scans && !stopped) meanScan += (Math.min(run.processorNanos(), 8 * meanScan) - meanScan) / 32;
+    if (now - run.job.at > 300_000_000L) System.err.println("JOB " + System.currentTimeMillis() + " " + Thread.currentThread().getName() + " key " + run.job.precedence + " lane " + lanes.indexOf(run.lane) + " queued " + (run.at - run.job.at) / 1000000 + " ran " + (now - run.at) / 1000000 + " cpu " + run.processorNanos() / 1000000 + " " + (run.job.cancelled ? "cancelled" : stopped ? "restart" : "done"));
     leaveLane(run);
     idleThreads++;
     if (stopped && run.restartIn != null && !run.job.cancelled) {
@@ -340,12 +350,28 @@ public final class Lanes implements AutoCloseable {
     }
   }
 
+  private double meanScan = 50e6;
+  private static final ThreadLocal<Run> CURRENT = new ThreadLocal<>();
+  public static void declareScan() { Run run = CURRENT.get(); if (run != null) run.scans = true; }
+  private static final int TIMES = Integer.getInteger("x.times", 0);
+  private static final int NICE = Integer.getInteger("x.nice", 17);
+
   private void moveIfOverLimit(Run run) {
+    if (TIMES > 0 && run.scans && !run.lowered && run.processorNanos() > TIMES * meanScan) {
+      run.lowered = true;
+      ThreadPriority.set(run.tid, NICE);
+      if (lanes.indexOf(run.lane) < 2 && lanes.get(2).running.size() < 6) {
+        leaveLane(run);
+        enter(run, lanes.get(2));
+        startWhatCanStart();
+        return;
+      }
+    }
     Lane next = run.lane.next;
     if (next == null || run.processorNanos() <= run.lane.limitNanos) {
       return;
     }
-    if (next.running.size() + next.waiting.size() < next.places) {
+    if (next.running.size() + next.waiting.size() < next.places + Integer.getInteger("x.over", 0)) {
       leaveLane(run);
       enter(run, next);
       startWhatCanStart();

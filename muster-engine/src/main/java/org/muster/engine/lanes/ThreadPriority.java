@@ -18,6 +18,11 @@ public final class ThreadPriority {
     };
   }
 
+  private static final java.lang.invoke.MethodHandle GETTID = Linker.nativeLinker().downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("gettid"), FunctionDescriptor.of(JAVA_INT));
+  private static final java.lang.invoke.MethodHandle SETPRIO = Linker.nativeLinker().downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"), FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+  static int tid() { try { return (int) GETTID.invokeExact(); } catch (Throwable e) { throw new AssertionError(e); } }
+  static void set(int tid, int nice) { try { SETPRIO.invokeExact(0, tid, nice); } catch (Throwable e) { throw new AssertionError(e); } }
+
   /** Java's own priorities do nothing on Linux, where {@code nice} acts on the calling thread. */
   @SuppressWarnings("ThreadPriorityCheck")
   private static void lowerBy(int niceness) {
