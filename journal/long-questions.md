@@ -95,3 +95,15 @@ Now the first is remembered for each join, and the second is built in one pass. 
 
 The search over orders is still worse than quadratic. A join of hundreds of tables now runs into its deadline and
 stops there.
+
+## A lower priority for heavy questions, tried again
+
+In the hunt, two heavy questions together can hold up the largest sites for 15 s. So we lowered the kernel's priority of any contribution that had taken four times its site's mean,
+and let more jobs change lanes without starting again (`eba9cf2c`). One run of each, on the same 94 full-size sites, at 6 questions a second:
+
+| p99, s | all but the heavy | the heavy | look-ups | missed of 720 |
+| --- | --- | --- | --- | --- |
+| **one priority** | 5.8 | 5.9 | 1.8 | 0 |
+| a lower one for long jobs | 7.4 | 14.3 | 2.1 | 2 |
+
+It lost again. A log of every slow job had pointed at the lanes, but the cause was that the largest sites ran out of heap and read their store instead of their memory.
