@@ -11,7 +11,9 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
+import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Transport;
@@ -127,6 +129,11 @@ public final class ProtocolStack {
         .quotaObjection()
         .map(message -> Outcome.newBuilder().setOverloaded(message).build())
         .or(() -> dataflow.turnAway(remainingMillis));
+  }
+
+  /** Counts a question as part of the pact's queue, until the result is cancelled. */
+  public Cancellable countPlanning(Terms terms) {
+    return dataflow.countPlanning(terms);
   }
 
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {

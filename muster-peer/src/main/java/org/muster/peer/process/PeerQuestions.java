@@ -192,7 +192,7 @@ final class PeerQuestions implements Questions {
 
     // Touched only on the loop.
     private Cancellable timer = Cancellable.NOTHING;
-    private Cancellable planning = Cancellable.NOTHING;
+    private Scope planning = new Scope();
     private Cancellable query = Cancellable.NOTHING;
     private final Scope supplies = new Scope();
     private int corrections;
@@ -267,7 +267,10 @@ final class PeerQuestions implements Questions {
     private void plan(Function<CostEstimator, Pass> planner, Outcome previous) {
       if (!verdict.isDone()) {
         int members = Math.max(1, stack.overlay().roster().members().size());
-        planning = resources.planningThreads.submit(0, 0, new Planning(members, planner, previous));
+        planning = new Scope();
+        planning.add(stack.countPlanning(question.terms()));
+        planning.add(
+            resources.planningThreads.submit(0, 0, new Planning(members, planner, previous)));
       }
     }
 
@@ -323,6 +326,7 @@ final class PeerQuestions implements Questions {
     }
 
     private void put(Pass pass, int announced) {
+      planning.cancel();
       if (verdict.isDone()) {
         return;
       }

@@ -66,9 +66,19 @@ final class Queue {
     return Arrays.stream(growth).sum() <= LEAST_GROWTH * open;
   }
 
+  /** Queries that have ended in time, per millisecond. */
+  double rate() {
+    return Math.max(1, ended - late) / WINDOW_MILLIS;
+  }
+
+  /** How many times as fast as it is served the queue has just grown; 0 if too few have ended. */
+  double steepness() {
+    return ended < ENOUGH_ENDS ? 0 : growth[0] / OwnLoad.STEP_MILLIS / rate();
+  }
+
   /** How long a new query would take, by Little's law: those open, over the rate of timely ends. */
   double expectedMillis() {
-    return open * WINDOW_MILLIS / Math.max(1, ended - late);
+    return open / rate();
   }
 
   /** How long the queries that have ended took, on average. */
