@@ -102,7 +102,7 @@ public final class NetworkDatabases implements NetworkDirectory {
                   block.network().toString(), asn, details.owner(), details.country()));
           checkArgument(
               rows.size() <= ListEncoding.MOST_ROWS,
-              "%s has more than 100,000 networks; name fewer",
+              "%s has more than 100,000 networks; name fewer, or group by subnet and have the owners and countries shown beside the answer",
               selection.name());
         }
       }
