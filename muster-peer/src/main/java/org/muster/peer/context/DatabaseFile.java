@@ -1,5 +1,6 @@
 package org.muster.peer.context;
 
+import com.maxmind.db.CHMCache;
 import com.maxmind.db.DatabaseRecord;
 import com.maxmind.db.MaxMindDbConstructor;
 import com.maxmind.db.MaxMindDbParameter;
@@ -37,7 +38,7 @@ public record DatabaseFile(Path path, FileTime modified, Reader reader) {
   static DatabaseFile open(Path path) throws IOException {
     try {
       FileTime modified = Files.getLastModifiedTime(path);
-      return new DatabaseFile(path, modified, new Reader(path.toFile()));
+      return new DatabaseFile(path, modified, new Reader(path.toFile(), new CHMCache()));
     } catch (IOException | RuntimeException unreadable) {
       throw new IOException(
           "context.databases: " + path + " cannot be read as an MMDB file (" + unreadable + ").",

@@ -146,7 +146,6 @@ final class PushAggregateThroughJoin implements Rule {
           && !alreadyGrouped
           && !Home.isConstant(input)
           && !isBlocklistAtHome(join)
-          && !(keys.size() > 1 && isLookedUpInList(join))
           && !Variety.greatest(keys.keySet()).atLeast(Variety.NEARLY_UNIQUE)
           && Uniqueness.mostRows(input) == Long.MAX_VALUE
           && !Uniqueness.holds(input, Uniqueness.plain(keys.keySet()));
@@ -178,18 +177,6 @@ final class PushAggregateThroughJoin implements Rule {
           && term.readsOnly(input.outputs())
           && Terms.cannotFail(term)
           && (!padded || term instanceof Variable);
-    }
-
-    /**
-     * Looking a row up in an attached list drops most rows. That costs less than grouping them,
-     * unless they are grouped by the address alone, for which a site keeps an index.
-     */
-    private static boolean isLookedUpInList(Node.Join join) {
-      return join.kind().needsMatch()
-          && Home.runs(join)
-          && join.inputs().stream()
-              .anyMatch(
-                  side -> Home.isConstant(side) && side.contains(Node.ListScan.class::isInstance));
     }
 
     /** A site's own list has few repeats, so grouping it costs more than it saves. */
