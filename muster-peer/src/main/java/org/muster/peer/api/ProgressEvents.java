@@ -1,5 +1,7 @@
 package org.muster.peer.api;
 
+import java.util.List;
+import org.muster.core.query.MissingSite;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashSet;
@@ -23,9 +25,16 @@ final class ProgressEvents implements Consumer<Progress> {
   }
 
   private void send(Progress progress) {
-    if (!exchange.isKeepingUp()) {
-      return;
+    if (exchange.isKeepingUp()) {
+      exchange.event("progress", eventFor(progress, named));
     }
+  }
+
+  /**
+   * Gives the next event, and brings the set of named sites up to date. A site that would be late
+   * if the query ended now is still awaited, so the event does not call it missing.
+   */
+  static ObjectNode eventFor(Progress progress, Set<String> named) {
     ObjectNode event =
         Replies.JSON
             .createObjectNode()
@@ -37,7 +46,8 @@ final class ProgressEvents implements Consumer<Progress> {
         newlyReached.add(site);
       }
     }
-    progress.getMissingList().forEach(missing -> named.remove(missing.getSite()));
-    exchange.event("progress", event.set("missing", Replies.missing(progress.getMissingList())));
+    progress.getMissingList().forEach(site -> named.remove(site.getSite()));
+    List<MissingSite> missing = progress.getMissingList().stream().filter(site -> site.getReason() != MissingSite.Reason.LATE).toList();
+    return event.set("missing", Replies.missing(missing));
   }
 }
