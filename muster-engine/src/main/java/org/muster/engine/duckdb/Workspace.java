@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Properties;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.muster.store.DuckDbSettings;
@@ -42,6 +43,15 @@ public final class Workspace implements AutoCloseable {
   /** At a calm site those uses take half an hour, over which memory would rise and rise. */
   private static final Duration LIFE_OF_A_DATABASE = Duration.ofMinutes(3);
 
+  /** Work that has reserved no more than this is small. */
+  private static final int FEW_KILOBYTES = 4 << 10;
+
+  /**
+   * Large work leaves this much of the allowance. Without room even for a filter's buffers, a scan
+   * of the logs in memory would have to read the store instead.
+   */
+  private static final int KILOBYTES_FOR_SMALL_WORK = 4 * FEW_KILOBYTES;
+
   private record Prepared(PreparedStatement statement, long usedAtNanos) {}
 
   private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
@@ -68,9 +78,32 @@ public final class Workspace implements AutoCloseable {
   public boolean reserveHeap(long rows, int bytesPerRow) {
     int kilobytes =
         Ints.saturatedCast(Math.ceilDiv(LongMath.saturatedMultiply(rows, bytesPerRow), 1024));
-    boolean granted = rows >= 0 && heapKilobytes.tryAcquire(kilobytes);
+    boolean mayTake =
+        (long) reservedKilobytes + kilobytes <= FEW_KILOBYTES
+            || (long) heapKilobytes.availablePermits() - kilobytes >= KILOBYTES_FOR_SMALL_WORK;
+    boolean granted = rows >= 0 && mayTake && heapKilobytes.tryAcquire(kilobytes);
     reservedKilobytes += granted ? kilobytes : 0;
     return granted;
+  }
+
+  /**
+   * Runs work of which nothing is left on the heap if it throws, and then frees what it reserved.
+   */
+  public <T> T releasingOnFailure(Supplier<T> work) {
+    int before = reservedKilobytes;
+    try {
+      return work.get();
+    } catch (RuntimeException failure) {
+      releaseHeap(1024L * (reservedKilobytes - before));
+      throw failure;
+    }
+  }
+
+  /** Gives back some of what was reserved. */
+  public void releaseHeap(long bytes) {
+    int kilobytes = Math.clamp(bytes / 1024, 0, reservedKilobytes);
+    heapKilobytes.release(kilobytes);
+    reservedKilobytes -= kilobytes;
   }
 
   /** Planning takes longer than running does on a few thousand rows, so plans are kept. */
