@@ -62,7 +62,8 @@ words and paths that have since changed, and [a table](#old-words) translates th
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
 - [zones-addresses-and-arrays.md](zones-addresses-and-arrays.md): adding the SQL that analysts missed, without new kinds of value
-- [attached-lists.md](attached-lists.md): sending 100,000 indicators once, joining with them by an index, and owners and countries that stay exact
+- [attached-lists.md](attached-lists.md): sending 100,000 indicators once, joining with them by an index, and a rule that stopped paying
+- [owners-and-countries.md](owners-and-countries.md): using MMDB files that differ between sites, without making an answer inexact
 - [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
 - [one-pass-rewrites.md](one-pass-rewrites.md): extremes, series, ranks, moments and band joins, and why bitmaps lost
 - [estimating-costs.md](estimating-costs.md): estimates from the asking site's own logs, and when a question is too expensive

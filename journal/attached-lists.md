@@ -21,7 +21,7 @@ The questions are the five in `checks/lists`, over 15 minutes of logs.
 The second and third were only argued. The fourth keeps a list as soft state, like every role. A peer fetches it from the peer that gave it its role, over a link that is already open,
 so the list goes down the query's own tree and the asker normally sends one copy. Since the asker signs the hash, a forged or lost copy costs time but cannot change an answer.
 
-The price is that a client sends its list with every question, which is 3.3 MB of JSON. That and the hashing are most of the 30 to 45 ms that the long list adds to the cheaper questions below.
+The price is that a client sends its list with every question. In the table below that is 3.3 to 3.6 MB of JSON, which the asking peer must read and hash each time.
 
 ## The result
 
@@ -43,6 +43,7 @@ Sites in one process share an index, so that run tests the sending and not the i
 ## What each mechanism is worth
 
 One pact ran a build in which each could be switched off, and the variants took turns three times. Each cell is the range of three medians of five questions, in ms, with 100,000 indicators. All gave the same rows.
+The build was the one before 053477ff, and each question was repeated for one `as_of`.
 
 | | `IN` | joined | `EXISTS` | either end | which were seen |
 | --- | --- | --- | --- | --- | --- |
@@ -53,11 +54,11 @@ One pact ran a build in which each could be switched off, and the variants took 
 | rows are never grouped before the look-up | 167–197 | 131–167 | 157–167 | 201–221 | **135–139** |
 | **rows are grouped first, as for any other join** | **113–122** | **71–79** | **133–148** | 205–211 | 77–83 |
 
-So sending a list once is not enough. Without either cache, the goal is missed.
+So sending a list once is not enough. With ten indicators that build took 47 to 136 ms, so the goal needs both caches.
 
 **The last line removed a rule.** c4c3dae9 had the planner look rows up before grouping them, on the reasoning that a list drops most rows. It was then given an exception for groups
 by the address alone. After the engine had begun to keep the addresses of groups as codes, we measured it again, and its absence won. On seven further shapes the absence was quicker in five, by up to 2.7 times for the console's own search over an hour.
-It was level in one, and slower in one: ports over an hour took 389 to 411 ms against 256 to 309, for no more CPU. 053477ff removed the rule.
+It was about level in one, and slower in one: ports over an hour took 389 to 411 ms against 256 to 309, for no more CPU. 053477ff removed the rule.
 
 ## Networks without a nested loop
 

@@ -69,9 +69,12 @@ the range in 22 of the cookbook's 27 recipes. Two of the others read no logs, an
   read the first line, which was 80% red. Above 200 sites, each region now has one bar. No part of it is thinner than three pixels, so a single missing site still shows.
 - **Every line chart ended in a collapse**, because its last bucket was still filling. Buckets that the range cuts short are now pale or dashed.
 - **A quick refusal left the sites that had answered as "awaited"**, since no progress event had named them.
+- **On a running pact of 1,000 sites, a question began with the whole map red**, and "1,000 late". Progress was the manifest as it would be if the query ended then, so it called each awaited site
+  missing. Four sites answer too soon for that to show, and the made-up answer of 3,000 has no progress. The events now leave those sites out.
 
 With 100,000 rows, sorting took 0.2 s and filtering 0.1 s, in one run. The table draws 300 rows at a time.
 
 ## What the test does not cover
 
 `ConsoleIT` runs only Chromium. A pivot, a drag and completion were tried once in Firefox 153, and worked; Safari was not tried. The test's 3,000 sites are a made-up answer and roster that a script gives to the page, and not a running pact.
+The largest running pact that the console has met had 1,000 small sites in ten processes, of which one was killed.

@@ -79,6 +79,7 @@ Each planted scan meets a `kill -9` of the asking peer during the webhook's call
 | --- | --- | --- | --- | --- |
 | seed 1, without a list | 6 | 10.8 s | 15.3 s | 30 s |
 | seed 2, with a list of 100,000 | 6 | 14.0 s | 16.4 s | 30 s |
+| seed 1, with that list, on four cores (053477ff) | 6 | 12.3 s | 15.1 s | 30 s |
 
 Every ID that reached the webhook fetched the reported rows at another peer, with the asking peer dead. Ticks that lost a row or a count with a site made no call and stored nothing. It has not run on a large pact.
 

@@ -109,7 +109,7 @@ class HttpApiIT {
     assertThat(api.call(export + "?format=stix&column=label", "").code()).isEqualTo("bad_request");
 
     String many =
-        "SELECT DISTINCT '11.0.0.0'::inet + n FROM sites, generate_series(1, 30000) AS g(n)";
+        "SELECT '11.0.0.0'::inet + (1000 * m + n) FROM generate_series(1, 30) a(m), generate_series(1, 1000) b(n)";
     String large = ask(1, question(many)).json().path("id").asText();
     assertThat(api.call("GET /v1/exports/" + large + "?format=stix", "").code())
         .isEqualTo("too_large");

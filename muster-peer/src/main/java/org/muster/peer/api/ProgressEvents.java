@@ -1,12 +1,12 @@
 package org.muster.peer.api;
 
-import java.util.List;
-import org.muster.core.query.MissingSite;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Progress;
 import org.muster.peer.http.Exchange;
 
@@ -47,7 +47,10 @@ final class ProgressEvents implements Consumer<Progress> {
       }
     }
     progress.getMissingList().forEach(site -> named.remove(site.getSite()));
-    List<MissingSite> missing = progress.getMissingList().stream().filter(site -> site.getReason() != MissingSite.Reason.LATE).toList();
+    List<MissingSite> missing =
+        progress.getMissingList().stream()
+            .filter(site -> site.getReason() != MissingSite.Reason.LATE)
+            .toList();
     return event.set("missing", Replies.missing(missing));
   }
 }

@@ -59,7 +59,8 @@ import org.muster.testkit.synthetic.LogDesign;
  *
  * <p>Arguments: a folder for the logs, which is kept for the next run; the number of sites; the
  * number of questions; a pattern for the shapes to ask; and, in place of the hunt's shapes, a file
- * of others. With {@code -Dexplain=true} the questions are only explained, and with {@code -Deach=true} each has a row of its own.
+ * of others. With {@code -Dexplain=true} the questions are only explained, and with {@code
+ * -Deach=true} each has a row of its own.
  */
 public final class HuntBenchmark {
   private static final int FULL_SIZE = 3000;
@@ -184,8 +185,7 @@ public final class HuntBenchmark {
   }
 
   private static void print(String name, Bill bill, int questions) {
-    System.out.printf(
-        "%n%10.2f%10.2f", bill.millis() / questions, bill.get(Figure.KB) / questions);
+    System.out.printf("%n%10.2f%10.2f", bill.millis() / questions, bill.get(Figure.KB) / questions);
     for (Figure figure : Figure.values()) {
       double count = figure == Figure.QUESTIONS ? 1 : bill.get(Figure.QUESTIONS);
       System.out.printf("%10.1f", bill.get(figure) / count);
@@ -196,7 +196,12 @@ public final class HuntBenchmark {
   private static Pass firstPass(String sql, CostEstimator estimator) {
     return new Planner()
         .firstPass(
-            sql, Attachments.none(), NOW, estimator, PassPlanner.suiting(1), FilterPlanner.standard(Map.of(), NOW));
+            sql,
+            Attachments.none(),
+            NOW,
+            estimator,
+            PassPlanner.suiting(1),
+            FilterPlanner.standard(Map.of(), NOW));
   }
 
   private void explain(String sql, SiteStatistics own) {
