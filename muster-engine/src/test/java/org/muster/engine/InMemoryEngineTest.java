@@ -117,6 +117,8 @@ class InMemoryEngineTest {
         "SELECT sum(bytes::numeric * bytes * 1000000), sum(-packets / 2) FROM flows WHERE %s",
         "SELECT upper(rule), count(*) FROM firewall WHERE %s AND rule LIKE '%%1%%' GROUP BY 1",
         "SELECT site, tcp_flags, count(DISTINCT direction), sum(DISTINCT packets) FROM flows WHERE %s GROUP BY 1, 2",
+        "SELECT kind, src_ip, region, max(bytes), count(DISTINCT proto) FROM sites JOIN flows USING (site) WHERE %s GROUP BY 1, 2, 3",
+        "SELECT kind, count(*) FROM sites JOIN flows USING (site) WHERE %s AND bytes < 0 GROUP BY 1",
         "SELECT * FROM flows WHERE %s ORDER BY tcp_flags DESC LIMIT 7",
         "SELECT * FROM flows WHERE %s ORDER BY tcp_flags NULLS LAST LIMIT 7",
         """

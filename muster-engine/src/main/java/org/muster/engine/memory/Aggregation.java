@@ -135,7 +135,7 @@ final class Aggregation {
               numbers.number(page, groups);
               change(page, false);
             });
-    return numbers.result(totals);
+    return result();
   }
 
   /** Chooses how to number the groups of about so many rows. */
@@ -200,8 +200,7 @@ final class Aggregation {
       begin(pages, rows);
       change(pages, Position.START, end, pages.window(), false);
     }
-    makeRoom();
-    Rows result = numbers.result(totals);
+    Rows result = result();
 
     // A table never loses a key, so it is dropped once most of its keys have left the window.
     if (worthKeeping
@@ -258,13 +257,23 @@ final class Aggregation {
 
   private void makeRoom() {
     int groupCount = numbers.count();
-    // The totals' own bytes include the values that DISTINCT measures have seen.
-    long needed = bytes() + (long) groupCount * combiner.bytesPerGroup();
-    if (needed > reservedBytes) {
-      Fallback.unless(resources.reserveHeap(needed - reservedBytes, 1));
-      reservedBytes = needed;
-    }
+    reserveInAll(
+        totals.bytesWithRoomFor(groupCount) + numbers.table().map(KeyTable::bytes).orElse(0L));
     totals.makeRoom(groupCount);
+  }
+
+  /** Only the groups that have rows need room here, which may be few of a dictionary's codes. */
+  private Rows result() {
+    makeRoom();
+    reserveInAll(bytes() + (long) totals.countWithRows() * combiner.bytesPerResult());
+    return numbers.result(totals);
+  }
+
+  private void reserveInAll(long bytes) {
+    if (bytes > reservedBytes) {
+      Fallback.unless(resources.reserveHeap(bytes - reservedBytes, 1));
+      reservedBytes = bytes;
+    }
   }
 
   private void change(Page page, boolean subtracting) {

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
@@ -118,8 +119,24 @@ public final class InMemoryEngine {
     return gather(pages, pipeline.types(), expected, resources);
   }
 
+  /**
+   * A constant key, such as the site's name, is left out of the grouping and added to its result.
+   */
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
-    return Pipeline.of(new Aggregation(input, grouping, resources).run());
+    List<Expression> keys =
+        input.project(grouping.columns().subList(0, grouping.keyCount())).outputs();
+    List<Integer> varying =
+        IntStream.range(0, keys.size()).filter(key -> !keys.get(key).hasLiteral()).boxed().toList();
+    // Without any key there would be a row even if the input had none.
+    if (varying.isEmpty() || varying.size() == keys.size()) {
+      return Pipeline.of(new Aggregation(input, grouping, resources).run());
+    }
+    List<Expression> outputs = new ArrayList<>();
+    for (int column = 0, next = 0; column < grouping.resultTypes().size(); column++) {
+      boolean isConstant = column < keys.size() && !varying.contains(column);
+      outputs.add(isConstant ? keys.get(column) : Expressions.column(next++));
+    }
+    return aggregate(input, grouping.byOnly(varying)).project(outputs);
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
@@ -134,12 +151,7 @@ public final class InMemoryEngine {
    * compact form.
    */
   public Pipeline joinOneRow(Pipeline left, Pipeline.Held right, Join join) {
-    List<Expression> constants = Constants.literals(right.rows().read().next(), right.types());
-    Fallback.unless(left.supports(constants));
-    Pipeline pairs =
-        left.project(
-            Stream.concat(Expressions.columns(left.outputs().size()).stream(), constants.stream())
-                .toList());
+    Pipeline pairs = left.beside(right, false);
     List<Expression> conditions = join.getConditionsList();
     Fallback.unless(conditions.stream().allMatch(pairs::supportsCondition));
     if (join.getKind() == Join.Kind.ANTI) {

@@ -56,6 +56,13 @@ record InnerJoin(HashJoin join, InMemoryEngine engine, Resources resources) {
   private record Keyed(Pipeline.Held rows, List<Expression> keys) {}
 
   Pipeline run(Pipeline left, Pipeline right) {
+    if (join.leftKeys().isEmpty() && join.band().isEmpty()) {
+      Optional<Pipeline> widened =
+          withOnlyRow(left, right, false).or(() -> withOnlyRow(right, left, true));
+      if (widened.isPresent()) {
+        return widened.get().filter(join.rest());
+      }
+    }
     if (!keepsCodes(left, join.leftKeys(), true) || !keepsCodes(right, join.rightKeys(), false)) {
       return Pipeline.of(join.pair(engine.hold(left), engine.hold(right), engine, resources))
           .filter(join.rest());
@@ -85,6 +92,20 @@ record InnerJoin(HashJoin join, InMemoryEngine engine, Resources resources) {
                 columns.subList(0, left.outputs().size()),
                 columns.subList(leftWidth, leftWidth + right.outputs().size())))
         .filter(join.rest());
+  }
+
+  /** The rows with constants beside them, if the other side is one row, as that of the site is. */
+  private Optional<Pipeline> withOnlyRow(Pipeline rows, Pipeline other, boolean otherIsLeft) {
+    if (!(other.source() instanceof Pipeline.Held held)
+        || held.count() != 1
+        || !other.conditions().isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(rows.beside(engine.hold(other), otherIsLeft));
+    } catch (Fallback notPlain) {
+      return Optional.empty();
+    }
   }
 
   private static List<Type> typesOf(Keyed held, Pipeline side) {

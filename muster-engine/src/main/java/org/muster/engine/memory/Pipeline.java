@@ -14,6 +14,7 @@ import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
+import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.rows.Fallback;
@@ -168,6 +169,16 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   public Pipeline project(List<Expression> expressions) {
     return new Pipeline(source, conditions, overSource(expressions));
+  }
+
+  /** These rows, with one row's values as constants before or after their own columns. */
+  Pipeline beside(Held row, boolean rowIsFirst) {
+    List<Expression> constants = Constants.literals(row.rows().read().next(), row.types());
+    Fallback.unless(supports(constants));
+    return new Pipeline(
+        source,
+        conditions,
+        rowIsFirst ? HashJoin.concat(constants, outputs) : HashJoin.concat(outputs, constants));
   }
 
   private List<Expression> overSource(List<Expression> expressions) {

@@ -63,19 +63,19 @@ public final class Combiner {
     return resultTypes;
   }
 
-  /** About how much of the heap each group takes, in the totals and in the result. */
-  public int bytesPerGroup() {
-    return Long.BYTES * (1 + keys.length + 2 * steps.size());
+  /** About how much of the heap each group takes in the result. */
+  public int bytesPerResult() {
+    return Long.BYTES * (1 + keys.length + steps.size());
   }
 
-  /** The same for each row of the batches, which may all have to be read and sorted at once. */
+  /** The heap for each row of the batches, which may all have to be read and sorted at once. */
   public int bytesPerRow(Batches batches) {
     int bytesOfSets =
         (int) steps.stream().filter(step -> !step.distinct().isEmpty()).count()
             * BYTES_PER_DISTINCT_VALUE;
     return streams(batches)
         ? Long.BYTES * (keys.length + steps.size()) + bytesOfSets
-        : bytesPerGroup() + Long.BYTES * (3 + fields.size()) + bytesOfSets;
+        : bytesPerResult() + Long.BYTES * (3 + steps.size() + fields.size()) + bytesOfSets;
   }
 
   /**

@@ -48,13 +48,33 @@ public final class Totals {
   /** Makes room for this many groups, and for some more, since each batch of logs brings a few. */
   public void makeRoom(int groups) {
     if (groups > rowCounts.length) {
-      resize(Math.max(groups + groups / 8, rowCounts.length * 2));
+      resize(roomFor(groups));
     }
   }
 
+  private int roomFor(int groups) {
+    return groups > rowCounts.length
+        ? Math.max(groups + groups / 8, rowCounts.length * 2)
+        : rowCounts.length;
+  }
+
+  /** The number of groups that have any rows. */
+  public int countWithRows() {
+    int count = 0;
+    for (int rows : rowCounts) {
+      count += -rows >>> 31;
+    }
+    return count;
+  }
+
   public long bytes() {
+    return bytesWithRoomFor(0);
+  }
+
+  /** What {@link #bytes} would be after {@link #makeRoom}, with the values of DISTINCT measures. */
+  public long bytesWithRoomFor(int groups) {
     long bytes =
-        (long) rowCounts.length * (Integer.BYTES + totals.size() * (Long.BYTES + Integer.BYTES));
+        (long) roomFor(groups) * (Integer.BYTES + totals.size() * (Long.BYTES + Integer.BYTES));
     for (Total total : totals) {
       bytes += total.firstOccurrences == null ? 0 : total.firstOccurrences.bytes();
     }
