@@ -20,6 +20,7 @@ import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Sort;
+import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.Values;
 import org.muster.core.runtime.Interruption;
@@ -312,7 +313,7 @@ final class Evaluation {
       Node right = unrun.held().isPresent() ? ofInput(unrun.forDuckDb()) : unrun;
       Optional<DynamicFilter> own =
           right.held().flatMap(rows -> DynamicFilter.of(join, widthOf(join.getLeft()), rows));
-      return join(relation, evaluate(join.getLeft(), own.or(() -> keys)), right);
+      return join(relation, listedOnly(join, evaluate(join.getLeft(), own.or(() -> keys))), right);
     }
     Node left = evaluate(join.getLeft(), keys);
     Optional<NetworkSet> networks = mayBeSearch ? networksToSearch(join, left) : Optional.empty();
@@ -326,6 +327,33 @@ final class Evaluation {
         () ->
             RelationTrees.withInputs(
                 relation, List.of(left.forDuckDb(), inputs.add(networks.get()))));
+  }
+
+  /**
+   * Before an inner join with the site's blocklist, drops the rows that it does not list. The set
+   * to search is kept between queries, and few addresses are left to be sorted and paired.
+   */
+  private Node listedOnly(Join join, Node left) {
+    if (left.pipeline.isEmpty()
+        || !PhysicalPlanner.isOnContainment(join)
+        || !Trees.allLeaves(
+            join.getRight(), leaf -> leaf.getScan().getTable() == Table.BLOCKLIST)) {
+      return left;
+    }
+    Optional<NetworkSet> networks;
+    try {
+      networks = networksToSearch(join, left);
+    } catch (QueryException tooManyToSearch) {
+      return left;
+    }
+    int address = join.getConditions(0).getCall().getArguments(0).getColumn();
+    Optional<Pipeline> listed =
+        networks.flatMap(
+            set ->
+                attempt(
+                    () ->
+                        engine.search(left.pipeline.orElseThrow(), address, set, Join.Kind.SEMI)));
+    return listed.isPresent() ? new Node(listed, left::forDuckDb) : left;
   }
 
   private Node join(Relation relation, Node left, Node unrun) {

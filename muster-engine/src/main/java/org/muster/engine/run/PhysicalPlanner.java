@@ -148,12 +148,16 @@ public final class PhysicalPlanner {
 
   /** A join that only asks whether each address is listed needs no pairs, just a search. */
   static boolean mayBeSearch(Join join) {
+    return ASKS_IF_ANY.contains(join.getKind()) && isOnContainment(join);
+  }
+
+  /** Whether the join's only condition is that a column of networks holds a column's address. */
+  static boolean isOnContainment(Join join) {
     Call call =
         join.getConditionsCount() == 1
             ? join.getConditions(0).getCall()
             : Call.getDefaultInstance();
-    return ASKS_IF_ANY.contains(join.getKind())
-        && call.getOperator() == Call.Operator.IP_IN
+    return call.getOperator() == Call.Operator.IP_IN
         && call.getArgumentsCount() == 2
         && call.getArgumentsList().stream().allMatch(Expression::hasColumn)
         && Trees.allLeaves(join.getRight(), leaf -> !leaf.hasShared());
