@@ -35,10 +35,13 @@ The price is that a client sends its list with every question. In the table belo
 | networks, joined at either end | 0.8 s | 151 ms | 239 ms | 1.58 | 37 ms | 55 ms |
 | which of the addresses were seen | 0.7 s | 57 ms | 99 ms | 1.74 | 14 ms | 18 ms |
 
-The goal names `deep`, which has 48 such sites. `checks/lists` without options runs that size, and needs 16 cores.
+A second run, at 3151c6a1, gave ratios of 1.30 to 1.81. The goal names `deep`, which has 48 such sites. `checks/lists` without options runs that size, and needs 16 cores.
+
+The first question with a new list pays for sending it. On 94 tiny sites in two cells of 47, with round trips of 30 to 250 ms and a fifth of the links at 20 Mbit/s,
+twelve new lists of 100,000 networks took 2.5 to 5.3 s each. Asked again, they took 0.8 to 1.8 s. All covered every site.
 
 On 1,000 tiny sites in ten processes, on the same four cores, the first question with a new list of 100,000 took 6.4 s and the next two 0.9 and 1.0 s. All three covered every site.
-Sites in one process share an index, so that run tests the sending and not the indexing.
+Sites in one process share an index, so these two runs test the sending and not the indexing.
 
 ## What each mechanism is worth
 
@@ -77,10 +80,10 @@ spelt out. They included rankings in two passes, and questions before and after 
 ## While sites fail
 
 `checks/lists --sites 12 --faults` asks 30 questions over emulated wide-area links, each with a new list of 60,000. Between 0.2 and 1 s after each is sent, a site is killed or paused.
-Every answer had exactly the rows of its covered sites, and lacked no site but that one. The median wait was 1.8 s, and the longest 4.0 s.
+Every answer had exactly the rows of its covered sites, and lacked no site but that one. The median wait was 1.8 s, and the longest 4.0 s. At 3151c6a1 they were 2.2 and 4.3 s.
 The check's own first run crashed, because it signalled a process that it had already killed. It now kills once; its timing, seed and expectations are the same.
 
-## Not done
+## What is missing
 
-- A long list cannot use the index of older logs, so it reads the whole window there.
-- A new list was not timed in cells of 47 on thin links. An aggregator with 20 Mbit/s would need about 9 s to pass half a megabyte to 46 sites.
+**Over older logs the goal is missed.** A long list cannot use their index, so it reads the whole window. In one run over two days and 4.3 million stored rows, seven shapes took 0.2 to 1.8 s with 100,000 indicators, which was up to
+about three times as long as with ten. The gap will grow with the history.
