@@ -73,7 +73,7 @@ public final class Dataflow {
             overlay,
             dht,
             new ListAwaitingEngine(overlay.loop(), engine, lists),
-            new Transfers(dht, engine, limits),
+            new Transfers(overlay.self(), dht, engine, limits),
             lists,
             new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),
             new Attestations(overlay, overlay.notary()),
