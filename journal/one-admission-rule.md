@@ -91,6 +91,10 @@ These are all the runs of `chaos overload` with that design, on 12 real peers an
 | the same, with logging and floods of 30 s | 2 | **27** of 2,680 | With 438 questions open, peers counted about 290. Leaving out one report in a cell of three left as few as 140 |
 | questions count while they are planned, and the length is judged by all reports | 1, and then stopped | **2** | We had expected this to be enough. But the capacity read 27 to 33 a second where it was 18, because ends come in a rush while a queue drains |
 | the capacity must agree with Little's law | 3 | 0 of 7,907 | Replayed on the logs, the capacity read 18.1 to 19.1 at every peer. The flood was seen after 5 s |
+| look-ups share the limits | 1 | **1** of 2,363 | The median peer saw the flood only after 6.5 s, since one step's growth was often more than twice another's |
+| steps may differ threefold | 2 | 0 of 4,840 | But 64 analysts on cold peers got two 429s, which the drill does not check |
+| a queue is steep only if every step is | 2 | 0 of 4,433 | But 192 analysts got 30 429s from two peers. A burst takes up to 4.5 s to be counted |
+| **the newest step must be at least half of the largest** | 1 | 0 of 2,468 | The analysts got no 429. In the logs, a burst looked steady in 1 review instead of 10, and the flood was seen as soon. The slowest answer took 18.7 s, so the margin is thin |
 
 Each part of the rule was then switched off in turn.
 
@@ -105,12 +109,15 @@ Each part of the rule was then switched off in turn.
 | A steep queue's rate is believed | A flood from idle waits 25 s in `FloodRuleTest`, where 12 s are allowed | Kept, at the price below |
 
 `simulate overload` gives 15.5 of 15.8 answers a second at 12 sites, and 12.7 of 14.5 at 24. Every miss is a prompt 429.
+At 3,000 sites the whole scenario takes hours, so we ran it with only the 100 analysts to find the best rate, which a run with 25, 50 and 100 had put at 9.5 a second. With the fifth build above, the flood of 140 s got
+9.3 of 10.2 answers a second, and all 2,893 misses were prompt 429s. The most state at a peer went from 1,564 entries to 2,035, so all three goals held.
 
 ## Known limits
 
 - **Two of our goals contradict each other.** On a pact that serves 15 a second, 200 analysts who arrive over 6.7 s send exactly what a threefold flood sends, until 200 questions are open. The pact can carry them, in 13 s. But the unit test
-  demands that such a flood waits at most 12 s. The rule obeys the test. So in a simulated pact of 12 that is near its limit, analysts who arrived over 10 s got 155 and 1,994 429s on two seeds, where no admission gives none.
-  Those who arrived at once, or over 4, 7 or 20 s, got none. Without `STEEP_RATIO`'s clause all get none, and only that test fails.
+  demands that such a flood waits at most 12 s. The rule obeys the test. So in a simulated pact of 12 that is near its limit, analysts who arrived over 9 to 11 s got about 2,000 429s in five runs of seven.
+  Those who arrived at once, or over 4, 7, 8 or 20 s, got none. Without the clause of `STEEP_RATIO`, an earlier build gave none in any run, and failed only that test.
 - A simulated flood that meets an idle pact is seen late: about 120 questions are refused at three times the best rate, and 300 at one and a half times.
+- The capacity is learned only from waits of over 5 s. A pact that has never been that busy counts as idle.
 - A member can still flood the pact with real queries, and all members' clients then share the 429s.
 - Analysts who were once taken for a flood stay one for as long as their own queue is over 8 s long.

@@ -78,5 +78,5 @@ Backup reducers are gone too. If a whole cell is lost together with its reducer,
 - **A root could spin.** When no peer was left to be a reducer's backup, the attempt asked for another review, which tried again at once. One of 200 seeds found it.
 - **A mute site was learned too slowly.** An aggregator that is third in rank is rarely used, and needed two whole waits to learn. We blamed the length of a backup's wait, and then had roots share what they saw.
   Neither helped. Keeping the request open after the first miss did.
-- **We guessed that a site which comes back reopens a complete cell, and so makes the tail.** Not waiting for it moved the p99 by -0.13 to +0.24 s on four seeds, so that was left out.
+- **We guessed that a site which comes back reopens a complete cell, and so makes the tail.** Not waiting for it moved the p99 by -0.13 to +0.24 s on four seeds, so that was left out. [At 10,000 sites](growth.md#cells-that-reopen) the guess was right.
 - **A hostile reducer's lies could not reach an answer**, so the planted bug that takes out the comparison of digests went uncaught. It now pushes one block and signs for another.
