@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.transport.Frame;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
@@ -45,6 +46,33 @@ class LostAggregatorTest {
 
     assertThat(covered(trial.ask(asker, Shape.FLAGSHIP))).isEqualTo(SITES - 1);
     assertThat(events.subList(0, events.indexOf("complete"))).contains("chunk");
+  }
+
+  @Test
+  void aSiteThatComesBackDoesNotReopenItsCompleteCell() {
+    List<Site> away = trial.pact.sites().stream().filter(site -> isAway(site.name())).toList();
+    Site absent = away.getFirst();
+    Cancellable pause = trial.faults.strike(absent, Outage.PAUSE);
+    // The load lets all of its cell-mates notice the absence.
+    new Load(trial).openLoop(1, 30_000);
+    trial.awaitReplies();
+    away.stream()
+        .filter(site -> !trial.pact.areCellMates(site.name(), absent.name()))
+        .findFirst()
+        .orElseThrow()
+        .model()
+        .delayEachJob(4_000);
+    List<Boolean> complete = new ArrayList<>();
+    watch(
+        (from, _, purpose, frame) -> {
+          if (purpose.equals("aggregate report") && trial.pact.areCellMates(from, absent.name())) {
+            complete.add(reportIn(purpose, frame).getComplete());
+          }
+        });
+    trial.faults.repairAfter(2_000, pause);
+
+    assertThat(covered(trial.ask(asker, Shape.HISTOGRAM))).isEqualTo(SITES);
+    assertThat(complete.subList(complete.indexOf(true), complete.size())).containsOnly(true);
   }
 
   /** All its sites go down with it, but their rows are with the reducers, so they are covered. */
