@@ -36,7 +36,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [failover.md](failover.md): twins, hedging, and who gets a role
 - [admission.md](admission.md): who gets a 429, and telling a surge from a flood
 - [needless-429s.md](needless-429s.md): cold peers, analysts who arrive one by one, and a query that was judged twice
-- [one-admission-rule.md](one-admission-rule.md): load reports that cost no frames, a crowd that is learned, and look-ups first
+- [one-admission-rule.md](one-admission-rule.md): load reports that cost no frames, two limits on the expected wait, and look-ups first
 - [ablation.md](ablation.md): what each mechanism is worth when it alone is switched off
 - [failure-detector.md](failure-detector.md): seven classes made into one state machine, with the same traces
 - [outbound-only.md](outbound-only.md): sites that cannot be dialled, and why they are still replicas and witnesses
@@ -44,7 +44,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
-- [convoys.md](convoys.md): getting a surge through thin links
+- [convoys.md](convoys.md), [deltas.md](deltas.md): getting a surge through thin links, in the first dataflow and in this one
 - [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state, and why there is no leased filter
 - [own-hosts.md](own-hosts.md): what the hunt makes sites send, and finishing the rows of a masked host at its own site
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
@@ -62,7 +62,8 @@ words and paths that have since changed, and [a table](#old-words) translates th
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
 - [zones-addresses-and-arrays.md](zones-addresses-and-arrays.md): adding the SQL that analysts missed, without new kinds of value
-- [attached-lists.md](attached-lists.md): sending 100,000 indicators once, joining with them by an index, and owners and countries that stay exact
+- [attached-lists.md](attached-lists.md): sending 100,000 indicators once, joining with them by an index, and a rule that stopped paying
+- [owners-and-countries.md](owners-and-countries.md): using MMDB files that differ between sites, without making an answer inexact
 - [plans-that-send-little.md](plans-that-send-little.md): the planner's rewrites
 - [one-pass-rewrites.md](one-pass-rewrites.md): extremes, series, ranks, moments and band joins, and why bitmaps lost
 - [estimating-costs.md](estimating-costs.md): estimates from the asking site's own logs, and when a question is too expensive

@@ -49,6 +49,7 @@ The other design is this one with `Cells.partnerOf` returning its argument, so i
 | **on partners** | 1.79 to 1.84 | 2.83 to 3.14 | 2.70 to 2.98 | 99 |
 
 Partners won on every seed, by 0.23 s of p99 on average. The price is links: at 3,000 sites a peer keeps 133 on average and 280 at most, where the test's limits had been 100 and 170.
+No owner can stay under 170, since it needs its 46 cell-mates and two peers in each of 63 other cells. `CellsTest` still holds all other links to the old limits.
 
 ## Large rows
 
@@ -64,10 +65,9 @@ so the projection stayed just under a limit that kept rising. One aggregator the
 
 ## What was lost
 
-**Convoys are gone, and nothing has replaced them.** A site with a busy link used to send several queries' rows together, as differences, through one cell-mate. That peer saw rows of queries in which
+**Convoys are gone.** A site with a busy link used to send several queries' rows together, as differences, through one cell-mate. That peer saw rows of queries in which
 it held no role, which the new design forbids. Where links are the limit, convoys had been worth 8.7 s of a surge's p99. We deleted `ConvoysTest` with them, and an independent review found that
-three of its four cases had tested an outcome: that a surge of 200 analysts at 48 simulated sites leaves out no healthy site. **Those three now fail.** Answers stay exact, but some name two or three thin sites as late.
-Differences against what the same aggregator was sent before would keep to the rule. They have not been tried.
+three of its four cases had tested an outcome: that a surge of 200 analysts at 48 simulated sites leaves out no healthy site. Those three failed, until [deltas](deltas.md) took the convoys' place.
 
 Backup reducers are gone too. If a whole cell is lost together with its reducer, its sites are now named as missing, and the query takes 4 to 7 s longer while the root tries each of them.
 

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
@@ -98,14 +99,17 @@ public final class InMemoryEngine {
       return project(held, pipeline.outputs());
     }
 
+    return hold(pipeline, Pages.of(pipeline, resources));
+  }
+
+  /** The same, from pages that have been opened. */
+  Pipeline.Held hold(Pipeline pipeline, Pages source) {
     // Rows that are known not to fit should not be unpacked or paired in vain.
-    Pages source = Pages.of(pipeline, resources);
     long expected =
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
-          case Pipeline.Encoded encoded when pipeline.conditions().isEmpty() ->
-              encoded.rows().size();
+          case Pipeline.Encoded _ -> pipeline.countOfEncoded();
           case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
           default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
@@ -115,13 +119,29 @@ public final class InMemoryEngine {
     return gather(pages, pipeline.types(), expected, resources);
   }
 
+  /**
+   * A constant key, such as the site's name, is left out of the grouping and added to its result.
+   */
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
-    return Pipeline.of(new Aggregation(input, grouping, resources).run());
+    List<Expression> keys =
+        input.project(grouping.columns().subList(0, grouping.keyCount())).outputs();
+    List<Integer> varying =
+        IntStream.range(0, keys.size()).filter(key -> !keys.get(key).hasLiteral()).boxed().toList();
+    // Without any key there would be a row even if the input had none.
+    if (varying.isEmpty() || varying.size() == keys.size()) {
+      return Pipeline.of(new Aggregation(input, grouping, resources).run());
+    }
+    List<Expression> outputs = new ArrayList<>();
+    for (int column = 0, next = 0; column < grouping.resultTypes().size(); column++) {
+      boolean isConstant = column < keys.size() && !varying.contains(column);
+      outputs.add(isConstant ? keys.get(column) : Expressions.column(next++));
+    }
+    return aggregate(input, grouping.byOnly(varying)).project(outputs);
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
     return join.kind() == Join.Kind.INNER
-        ? join.pair(hold(left), hold(right), this, resources)
+        ? new InnerJoin(join, this, resources).run(left, right)
         : join.probe(left, hold(right), this, resources);
   }
 
@@ -131,12 +151,7 @@ public final class InMemoryEngine {
    * compact form.
    */
   public Pipeline joinOneRow(Pipeline left, Pipeline.Held right, Join join) {
-    List<Expression> constants = Constants.literals(right.rows().read().next(), right.types());
-    Fallback.unless(left.supports(constants));
-    Pipeline pairs =
-        left.project(
-            Stream.concat(Expressions.columns(left.outputs().size()).stream(), constants.stream())
-                .toList());
+    Pipeline pairs = left.beside(right, false);
     List<Expression> conditions = join.getConditionsList();
     Fallback.unless(conditions.stream().allMatch(pairs::supportsCondition));
     if (join.getKind() == Join.Kind.ANTI) {
@@ -186,13 +201,23 @@ public final class InMemoryEngine {
    */
   Pipeline marked(
       Pipeline left, Join.Kind kind, List<Expression> keys, Function<Rows, Vector> matches) {
+    return Pipeline.of(marked(left, Pages.of(left, resources), kind, keys, matches));
+  }
+
+  /** The same, from pages that have been opened. */
+  Pipeline.Held marked(
+      Pipeline left,
+      Pages source,
+      Join.Kind kind,
+      List<Expression> keys,
+      Function<Rows, Vector> matches) {
     Scalar keysOf = outputsOf(left.project(keys));
     Scalar outputs = outputsOf(left);
     int[] places = new int[Page.MOST_ROWS];
     long wanted = kind == Join.Kind.SEMI ? 1 : 0;
     Iterator<Rows> pages =
         Iterators.transform(
-            Pages.of(left, resources).read(),
+            source.read(),
             page -> {
               Vector marks = matches.apply(new Rows(keysOf.evaluate(page)));
               if (kind == Join.Kind.MARK) {
@@ -211,7 +236,7 @@ public final class InMemoryEngine {
     if (kind == Join.Kind.MARK) {
       types.add(Expressions.truth().getType());
     }
-    return Pipeline.of(gather(pages, types, 0, resources));
+    return gather(pages, types, 0, resources);
   }
 
   /** The inputs must have the same types, but for their nullability. */

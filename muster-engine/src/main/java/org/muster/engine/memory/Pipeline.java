@@ -1,6 +1,8 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterators;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +14,7 @@ import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
+import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.rows.Fallback;
@@ -29,7 +32,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   private static final int MOST_EXPRESSION_BYTES = 512 << 10;
 
   /** Where the rows come from. */
-  public sealed interface Source permits CodedSource, Streamed, Held, Pairs {
+  public sealed interface Source permits CodedSource, Streamed, Computed {
     List<Type> types();
   }
 
@@ -63,25 +66,50 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   record Selection(RecentRows recent, List<long[]> bitmaps) {}
 
   /**
-   * The groups of an aggregate, whose addresses are still codes. The dictionaries are by column.
+   * The result of an operator, whose addresses are still codes. The dictionaries are by column.
+   *
+   * @param codes the same rows, with a column of integers for each of addresses
    */
   record Encoded(
       List<Type> columns,
-      Rows rows,
+      Computed codes,
       Map<Integer, AddressDictionary> dictionaries,
       List<Search> searches)
       implements CodedSource {
+    /** Just the rows, if they have no addresses. */
+    static Source of(
+        List<Type> columns, Computed codes, Map<Integer, AddressDictionary> dictionaries) {
+      return dictionaries.isEmpty() ? codes : new Encoded(columns, codes, dictionaries, List.of());
+    }
+
     @Override
     public Encoded withSearches(List<Search> others) {
-      return new Encoded(columns, rows, dictionaries, others);
+      return new Encoded(columns, codes, dictionaries, others);
     }
+  }
+
+  /** Rows that an operator has given, and whose number is known. */
+  sealed interface Computed extends Source permits Held, Pairs {
+    long count();
+
+    Iterator<RunPages.Run> runs();
   }
 
   /** Rows that are unpacked each time they are read, as those from an exchange are. */
   public record Streamed(List<Type> types, RowSource rows) implements Source {}
 
   /** Rows that are on the heap. */
-  public record Held(List<Type> types, HeldRows rows) implements Source {
+  public record Held(List<Type> types, HeldRows rows) implements Computed {
+    @Override
+    public long count() {
+      return rows.count();
+    }
+
+    @Override
+    public Iterator<RunPages.Run> runs() {
+      return Iterators.transform(rows.read(), RunPages.Run::of);
+    }
+
     /** Some of the columns, without copying them. */
     public Held columns(List<Integer> columns) {
       int[] fields = Field.positions(types, columns);
@@ -115,6 +143,11 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     return source instanceof Stored;
   }
 
+  /** The number of rows if an operator gave them with codes for addresses and all pass, or zero. */
+  public long countOfEncoded() {
+    return source instanceof Encoded encoded && conditions.isEmpty() ? encoded.codes.count() : 0;
+  }
+
   /** Whether the in-memory engine can compute these expressions of the outputs. */
   public boolean supports(List<Expression> expressions) {
     return expressions.stream().allMatch(each -> Expressions.readsOnly(each, outputs.size()))
@@ -136,6 +169,16 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   public Pipeline project(List<Expression> expressions) {
     return new Pipeline(source, conditions, overSource(expressions));
+  }
+
+  /** These rows, with one row's values as constants before or after their own columns. */
+  Pipeline beside(Held row, boolean rowIsFirst) {
+    List<Expression> constants = Constants.literals(row.rows().read().next(), row.types());
+    Fallback.unless(supports(constants));
+    return new Pipeline(
+        source,
+        conditions,
+        rowIsFirst ? HashJoin.concat(constants, outputs) : HashJoin.concat(outputs, constants));
   }
 
   private List<Expression> overSource(List<Expression> expressions) {

@@ -10,6 +10,8 @@ import java.util.function.LongSupplier;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
+import org.muster.core.query.Terms;
+import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.aggregator.Aggregator;
 import org.muster.protocol.dataflow.asking.Asking;
@@ -71,7 +73,7 @@ public final class Dataflow {
             overlay,
             dht,
             new ListAwaitingEngine(overlay.loop(), engine, lists),
-            new Transfers(dht, engine, limits),
+            new Transfers(overlay.self(), dht, engine, limits),
             lists,
             new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),
             new Attestations(overlay, overlay.notary()),
@@ -118,6 +120,11 @@ public final class Dataflow {
     }
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
     return Optional.of(Roots.OVERLOADED);
+  }
+
+  /** Counts a question as part of the pact's queue while it is being planned. */
+  public Cancellable countPlanning(Terms terms) {
+    return context.admission().atAskingPeer(terms);
   }
 
   /**
