@@ -65,16 +65,20 @@ import org.muster.testkit.synthetic.SiteLogs;
  * second site from so many sources. {@code -DsitesOnly=true} leaves out the later steps, and {@code
  * -Dpasses=true} plans several passes where a pact of 3,000 would. With 47 sites, the later stages
  * get about as many rows and batches as one reducer of a pact of 3,000 does.
+ *
+ * <p>Site 0 is of the median size, and {@code -DfirstSite=4} starts with one of the largest. A peer
+ * of the hunt has 273 megabytes for rows.
  */
 @SuppressWarnings("EnumOrdinal") // Indexes an array of totals.
 public final class EngineBenchmark {
   private static final long ORIGIN_MILLIS = 4_000_000_000_000L;
+  private static final int FIRST_SITE = Integer.getInteger("firstSite", 0);
   private static final Layout ONE = Layout.newBuilder().setPartitions(1).build();
   private static final Layout MANY = Layout.newBuilder().setPartitions(64).build();
 
   private enum Figure {
     SITE_MS,
-    MEDIAN_SITE_MS,
+    FIRST_SITE_MS,
     LARGEST_SITE_MS,
     SITE_BYTES,
     SITE_ROWS,
@@ -97,7 +101,8 @@ public final class EngineBenchmark {
     this.scenario = scenario;
     pseudonyms = IntStream.range(0, sites).mapToObj(this::pseudonymsOf).toList();
     memory = new Memory(memoryBytes, Ticker.systemTicker());
-    workspace = new Workspace(directory.resolve("spill"), new Semaphore((int) (memoryBytes >> 10)));
+    workspace =
+        new Workspace(directory.resolve("spill"), new Semaphore((int) (memoryBytes * 2 / 3 >> 10)));
     stores = IntStream.range(0, sites).parallel().mapToObj(site -> load(site, directory)).toList();
   }
 
@@ -124,7 +129,7 @@ public final class EngineBenchmark {
 
   private Pseudonyms pseudonymsOf(int site) {
     return new Pseudonyms(
-        name(site).getBytes(StandardCharsets.UTF_8), scenario.site(site).networks());
+        name(site).getBytes(StandardCharsets.UTF_8), scenario.site(FIRST_SITE + site).networks());
   }
 
   private SiteStore load(int site, Path directory) {
@@ -207,7 +212,7 @@ public final class EngineBenchmark {
   }
 
   private void ingest(int site, long now) {
-    SiteLogs logs = scenario.site(site);
+    SiteLogs logs = scenario.site(FIRST_SITE + site);
     SiteStore store = stores.get(site);
     Batch batch = logs.batch(store.head().sequence() + 1);
     try {
@@ -251,7 +256,7 @@ public final class EngineBenchmark {
     int largest =
         IntStream.range(0, stores.size())
             .boxed()
-            .max(Comparator.comparingDouble(SiteLogs::size))
+            .max(Comparator.comparingDouble(site -> SiteLogs.size(FIRST_SITE + site)))
             .orElseThrow();
     for (int site = 0; site < stores.size(); site++) {
       long start = cpuNanos();
@@ -272,7 +277,7 @@ public final class EngineBenchmark {
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());
-      add(Figure.MEDIAN_SITE_MS, site == 0 ? millis : 0);
+      add(Figure.FIRST_SITE_MS, site == 0 ? millis : 0);
       add(Figure.LARGEST_SITE_MS, site == largest ? millis : 0);
       add(Figure.SITE_BYTES, (double) bundle.getSerializedSize() / stores.size());
       bundle
@@ -317,6 +322,6 @@ public final class EngineBenchmark {
   }
 
   private static String name(int site) {
-    return "site-%04d".formatted(site);
+    return "site-%04d".formatted(FIRST_SITE + site);
   }
 }

@@ -157,6 +157,7 @@ class InMemoryEngineTest {
         "sum(1000 - bytes)",
         "sum(bytes % 1001 - 500)",
         "sum(bytes % 2)",
+        "sum(CASE WHEN bytes % 997 = 0 THEN 9223372036854775807 ELSE bytes END)",
         "sum(CASE WHEN bytes % 997 <> 0 THEN bytes END)",
         "sum(bytes) FILTER (WHERE proto = 17)",
         "sum(CASE WHEN bytes % 97 = 0 THEN 4611686018427387904 ELSE 1 END)"
