@@ -118,6 +118,12 @@ public record HashJoin(
     return new Pairs(types, build.rows, build.order, buildsLeft, matches);
   }
 
+  /** The heap for a side's rows in one run, for the table of their keys, and for sorting them. */
+  static long bytesToBuild(Pipeline.Held side, List<Expression> keys) {
+    int keyFields = Field.of(Expressions.typesOf(keys, side.types())).size();
+    return side.count() * Long.BYTES * (Field.of(side.types()).size() + keyFields + 8);
+  }
+
   /** Without keys, all rows match as if they had the same one. */
   private static List<Expression> orConstant(List<Expression> keys) {
     return keys.isEmpty() ? List.of(Expressions.truth()) : keys;
@@ -147,10 +153,7 @@ public record HashJoin(
         Optional<Expression> subject,
         InMemoryEngine engine,
         Resources resources) {
-      // The rows in one run, their keys as vectors and in the table, and the arrays for sorting.
-      int keyFields = Field.of(Expressions.typesOf(keys, side.types())).size();
-      int bytesPerRow = Long.BYTES * (Field.of(side.types()).size() + 2 * keyFields + 10);
-      Fallback.unless(resources.reserveHeap(side.rows().count(), bytesPerRow));
+      Fallback.unless(resources.reserveHeap(bytesToBuild(side, keys), 1));
       rows = inOneRun(side);
       Pipeline whole = Pipeline.of(new Pipeline.Held(side.types(), HeldRows.of(rows)));
       Function<List<Expression>, List<Vector>> fieldsOf =

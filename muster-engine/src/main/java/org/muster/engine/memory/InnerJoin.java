@@ -207,9 +207,16 @@ record InnerJoin(HashJoin join, InMemoryEngine engine, Resources resources) {
     if (side.keys.isEmpty() || side.size() <= other.rows.count()) {
       return hold(side);
     }
-    Pipeline.Held keys = engine.hold(Pipeline.of(other.rows).project(other.keys));
-    Fallback.unless(
-        resources.reserveHeap(keys.count(), Long.BYTES * (2 + Field.of(keys.types()).size())));
+    // This is more than the table takes, so that a join without room gives up before the scan.
+    long bytes = HashJoin.bytesToBuild(other.rows, other.keys);
+    Fallback.unless(resources.reserveHeap(bytes, 1));
+    Pipeline.Held matching =
+        matching(side, engine.hold(Pipeline.of(other.rows).project(other.keys)));
+    resources.releaseHeap(bytes);
+    return matching;
+  }
+
+  private Pipeline.Held matching(Side side, Pipeline.Held keys) {
     KeyTable table = new KeyTable(Field.of(keys.types()));
     table.expect(keys.count());
     keys.rows().read().forEachRemaining(run -> table.add(run.vectors(), new int[run.size()]));
