@@ -44,7 +44,7 @@ import org.muster.sql.reference.SampleLogs;
  */
 final class HintsTest {
   private static final int FIRST = Integer.getInteger("fuzz.first", 0);
-  private static final int COUNT = Integer.getInteger("fuzz.count", 180);
+  private static final int COUNT = Integer.getInteger("fuzz.count", 200);
   private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
   private static final int QUESTIONS_PER_PACT = 45;
   private static final int FALSE_HINTS = 3;
@@ -114,7 +114,7 @@ final class HintsTest {
         for (String sql :
             seed % 4 < 3 ? List.of(drawn) : List.of(drawn, SampleList.restrict(drawn))) {
           Question question = new Question(seed, kind, sql, reference.ask(sql), after);
-          CostEstimator estimator = seed % 2 == 0 ? FIVE_SITES : FIVE_MASKED_SITES;
+          CostEstimator estimator = seed / KINDS.size() % 2 == 0 ? FIVE_SITES : FIVE_MASKED_SITES;
           if (new Planner()
                   .firstPass(
                       sql,

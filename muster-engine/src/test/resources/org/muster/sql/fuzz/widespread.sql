@@ -13,6 +13,8 @@ SELECT src_ip, action, count(*) FROM firewall WHERE src_ip IN ({widespread}) GRO
 SELECT dst_ip, count(*) FROM flows WHERE dst_ip IN ({widespread}) GROUP BY 1
 SELECT src_ip, count(DISTINCT site), rank() OVER (ORDER BY sum(bytes)) FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many}
 SELECT src_ip, sum(bytes) FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many} ORDER BY 2 DESC, 1 LIMIT 3
+SELECT src_ip, sum(packets - 2) AS m, min(-duration_ms) FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many} ORDER BY m, 3 NULLS FIRST, 1 LIMIT 2
+SELECT network, count(DISTINCT src_ip), count(DISTINCT site) FROM ({widespread}) w JOIN blocklist ON src_ip <<= network GROUP BY 1
 SELECT dst_ip, sum(packets) FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many}
 SELECT w.src_ip, d.n FROM ({widespread}) w LEFT JOIN (SELECT src_ip, count(*) AS n FROM firewall WHERE action = 'deny' GROUP BY 1) d USING (src_ip)
 SELECT src_ip FROM ({widespread}) w WHERE NOT EXISTS (SELECT 1 FROM firewall d WHERE d.src_ip = w.src_ip AND action = 'deny' AND proto = 17)
