@@ -32,6 +32,7 @@ SELECT src_ip FROM flows WHERE {rows} GROUP BY 1 HAVING NOT count(DISTINCT site)
 SELECT src_ip, count(DISTINCT site) FROM flows WHERE ts >= now() - INTERVAL '16 minutes' GROUP BY 1 HAVING count(*) {many}
 SELECT src_ip, count(DISTINCT site) FROM flows WHERE {rows} GROUP BY 1 HAVING sum(packets) {many}
 SELECT src_ip FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) + 3 {many}
+SELECT src_ip FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) * 2 {many}
 SELECT subnet(src_ip, 24) FROM flows WHERE {rows} GROUP BY 1 HAVING count(DISTINCT site) {many}
 SELECT src_ip FROM (SELECT DISTINCT src_ip, site, packets FROM flows WHERE {rows}) s GROUP BY 1 HAVING count(*) {many}
 SELECT * FROM (SELECT src_ip, count(DISTINCT site) AS n, rank() OVER (ORDER BY sum(bytes)) FROM flows WHERE {rows} GROUP BY 1) s WHERE n {many}

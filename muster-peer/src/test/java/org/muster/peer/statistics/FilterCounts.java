@@ -6,7 +6,13 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.BitSet;
+import com.google.protobuf.ByteString;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.plan.FilterBitmap;
+import org.muster.engine.rows.ordering.KeyHashes;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpNetwork;
 import org.muster.testkit.synthetic.Addresses;
@@ -48,12 +54,23 @@ public final class FilterCounts {
   }
 
   public static void main(String[] arguments) {
-    int[] numbers = List.of(arguments).stream().mapToInt(Integer::parseInt).toArray();
+    int[] numbers = Stream.of(arguments).mapToInt(Integer::parseInt).toArray();
     new FilterCounts(numbers[0], numbers[1], numbers[2]).print(numbers[3]);
   }
 
+  /** The two builds' filters together, packed as a publication carries one. */
+  ByteString bitmap(int mostSites) {
+    BitSet buckets = new BitSet();
+    for (long source : filter(mostSites).toLongArray()) {
+      IpAddress address = Addresses.real(source);
+      long hash = KeyHashes.include(KeyHashes.include(0, address.family()), address.high());
+      buckets.set(KeyHashes.bucket(KeyHashes.include(hash, address.low()), FilterBitmap.BUCKETS));
+    }
+    return FilterBitmap.pack(buckets);
+  }
+
   /** The addresses that more than so many sites have reported to either build. */
-  LongSet filter(int mostSites) {
+  private LongSet filter(int mostSites) {
     Counts older = new Counts();
     Counts newer = new Counts();
     IntStream.range(0, sites)
@@ -81,8 +98,8 @@ public final class FilterCounts {
       System.out.printf(
           "after %d s, the mean site sends %,d of %,d; counterexamples:",
           AGES_SECONDS.get(age),
-          List.of(totals).stream().mapToLong(each -> each[place + 1]).sum() / sites,
-          List.of(totals).stream().mapToLong(each -> each[place]).sum() / sites);
+          Stream.of(totals).mapToLong(each -> each[place + 1]).sum() / sites,
+          Stream.of(totals).mapToLong(each -> each[place]).sum() / sites);
       for (int threshold : THRESHOLDS) {
         System.out.printf(
             " %d for k = %d;", senders.get(age).above(threshold - mostSites).size(), threshold);

@@ -2,6 +2,13 @@ package org.muster.peer.statistics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import org.muster.core.plan.FilterKind;
+import org.muster.core.plan.FilterRole;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Batch;
+import org.muster.sql.filter.FilterBuild;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -60,7 +67,8 @@ import org.muster.testkit.synthetic.LogDesign;
  * <p>Arguments: a folder for the logs, which is kept for the next run; the number of sites; the
  * number of questions; a pattern for the shapes to ask; and, in place of the hunt's shapes, a file
  * of others. With {@code -Dexplain=true} the questions are only explained, and with {@code
- * -Deach=true} each has a row of its own.
+ * -Deach=true} each has a row of its own. {@code -DownHosts=false} plans as if no site masked its
+ * hosts. {@code -Dleased=true} gives the sites the filter that a pact of 3,000 would have built.
  */
 public final class HuntBenchmark {
   private static final int FULL_SIZE = 3000;
@@ -70,6 +78,7 @@ public final class HuntBenchmark {
   private static final List<String> KINDS = List.of("hospital", "university", "isp");
   private static final List<String> REGIONS = List.of("eu", "us", "asia", "africa");
   private static final Layout LAYOUT = Layout.newBuilder().setPartitions(1).build();
+  private static final FilterKind SOURCES = FilterKind.newBuilder().setTable(Table.FLOWS).setColumn(3).setMinutes(20).setMostSites(10).build();
   private static final Duration DEADLINE = Duration.ofSeconds(20);
 
   /** Takes about the same hints for a few sites as the standard planner does for thousands. */
@@ -87,7 +96,11 @@ public final class HuntBenchmark {
     LATER_MS,
     /** The estimate for an idle pact of full size. */
     WAIT_S,
-    DISCLOSED
+    /** What the asker is charged in {@code disclosed_rows}, and in {@code disclosed_bytes}. */
+    SHOWN,
+    SHOWN_B,
+    ANNOUNCED,
+    ANSWER
   }
 
   /** The sums over some questions, and the things that happened to any of them. */
@@ -110,6 +123,7 @@ public final class HuntBenchmark {
 
   private final LocalPact pact;
   private final int sites;
+  private final Map<FilterKind, FilterRole.Use> offers;
   private final List<SiteStatistics> statistics = new ArrayList<>();
 
   private HuntBenchmark(LocalPact pact, int sites) throws IOException, SQLException {
@@ -118,9 +132,25 @@ public final class HuntBenchmark {
     IntStream.range(0, sites).parallel().forEach(this::load);
     for (int asker : ASKERS) {
       try (Snapshot snapshot = pact.store(asker % sites).pin()) {
-        statistics.add(LogSampler.sample(snapshot, profile(asker % sites).pseudonyms(), NOW));
+        SiteStatistics own = LogSampler.sample(snapshot, profile(asker % sites).pseudonyms(), NOW);
+        boolean masks = !"false".equals(System.getProperty("ownHosts"));
+        statistics.add(new SiteStatistics(own.samples(), masks));
       }
     }
+    offers = Boolean.getBoolean("leased") ? Map.of(SOURCES, lease()) : Map.of();
+  }
+
+  private FilterRole.Use lease() {
+    ByteString id = ByteString.copyFromUtf8("lease");
+    ByteString bitmap = new FilterCounts(FULL_SIZE, SOURCES.getMinutes(), 15).bitmap(10);
+    System.out.printf("The filter takes %,d bytes%n", bitmap.size());
+    Query build = Query.newBuilder().setPlan(new FilterBuild(SOURCES).plan(NOW)).build();
+    List<Type> types = build.getPlan().getExchanges(0).getTypesList();
+    for (int site = 0; site < sites; site++) {
+      Batch reported = pact.submission(site, build).rows().getBatches(0);
+      pact.engine(site).leases().hold(id, types, reported, bitmap);
+    }
+    return FilterRole.Use.newBuilder().addLeases(id).build();
   }
 
   public static void main(String[] arguments) throws IOException, SQLException {
@@ -193,7 +223,7 @@ public final class HuntBenchmark {
     System.out.print("  " + name + "  " + String.join(", ", bill.notes));
   }
 
-  private static Pass firstPass(String sql, CostEstimator estimator) {
+  private Pass firstPass(String sql, CostEstimator estimator) {
     return new Planner()
         .firstPass(
             sql,
@@ -201,7 +231,7 @@ public final class HuntBenchmark {
             NOW,
             estimator,
             PassPlanner.suiting(1),
-            FilterPlanner.standard(Map.of(), NOW));
+            FilterPlanner.standard(offers, NOW));
   }
 
   private void explain(String sql, SiteStatistics own) {
@@ -226,6 +256,7 @@ public final class HuntBenchmark {
       try {
         String rows = answer(pass, estimator, bill);
         if (!(pass instanceof Pass.Scout scout)) {
+          bill.add(Figure.ANSWER, ResultRows.parse(List.of(), rows).rows().size());
           return;
         }
         bill.notes.add("scout");
@@ -253,6 +284,7 @@ public final class HuntBenchmark {
     }
     Query query = building.build();
     bill.add(Figure.PASSES, 1);
+    bill.add(Figure.ANNOUNCED, query.getTerms().getAnnouncedRows());
     bill.add(Figure.WAIT_S, estimator.estimate(plan, NOW).waitSeconds());
     if (TooExpensive.check(plan, NOW, estimator, DEADLINE).isPresent()) {
       bill.notes.add("TOO EXPENSIVE");
@@ -262,7 +294,7 @@ public final class HuntBenchmark {
       bill.notes.add("DuckDB at the sites");
     }
     if (plan.hasFilter()) {
-      bill.notes.add("would use a leased filter");
+      bill.notes.add(plan.getFilter().hasUse() ? "leased filter" : "asks for a leased filter");
     }
     long start = cpuNanos();
     List<Submission> cell =
@@ -281,7 +313,8 @@ public final class HuntBenchmark {
     sent.getBatchesList().forEach(batch -> bill.add(Figure.ROWS, 1.0 * batch.getRows() / sites));
     bill.add(Figure.KB, sent.getSerializedSize() / 1e3 / sites);
     Map<Resource, Long> charges = Charges.of(query, sent);
-    bill.add(Figure.DISCLOSED, 1.0 * charges.getOrDefault(Resource.DISCLOSED_ROWS, 0L) / sites);
+    bill.add(Figure.SHOWN, 1.0 * charges.getOrDefault(Resource.DISCLOSED_ROWS, 0L) / sites);
+    bill.add(Figure.SHOWN_B, 1.0 * charges.getOrDefault(Resource.DISCLOSED_BYTES, 0L) / sites);
     if (Charges.exceedLimitForOneQuestion(charges)) {
       bill.notes.removeIf(note -> note.startsWith("DECLINED"));
       bill.notes.add("DECLINED " + charges);
