@@ -207,13 +207,15 @@ final class HintedQuestions {
     String leaders = leaders(address, 1 + random.nextInt(3));
     String listed =
         "SELECT network FROM blocklist WHERE reason IN (%s)"
-            .formatted(pick("'host'", "'block'", "'host', 'block'", "'host', 'wide'", "'wide'"));
+            .formatted(pick("'host'", "'host'", "'block'", "'host', 'wide'", "'wide'"));
     return pick(
         "SELECT k, count(network) FROM (%s) l LEFT JOIN blocklist ON k <<= network GROUP BY 1"
             .formatted(leaders),
         "SELECT k, site, network FROM blocklist JOIN (%s) l ON network >>= k".formatted(leaders),
         "SELECT site, count(*) FROM flows WHERE dst_ip <<= ANY (%s) GROUP BY 1".formatted(listed),
         "SELECT ts, bytes, dst_ip FROM flows JOIN (%s) l ON dst_ip <<= network ORDER BY 1, 2, 3 LIMIT 3"
+            .formatted(listed),
+        "SELECT ts, bytes, dst_ip FROM flows WHERE dst_ip <<= ANY (%s) ORDER BY 1, 2, 3 LIMIT 4"
             .formatted(listed));
   }
 

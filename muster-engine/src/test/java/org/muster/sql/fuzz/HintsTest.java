@@ -51,7 +51,7 @@ final class HintsTest {
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** Takes every hint that it can, with margins so narrow that many groups stay at home. */
-  private static final PassPlanner EAGER =
+  static final PassPlanner EAGER =
       new PassPlanner(
           new Margins(1, 2, 6, 30, 1, Double.POSITIVE_INFINITY),
           Double.NEGATIVE_INFINITY,
@@ -138,7 +138,7 @@ final class HintsTest {
     return trials;
   }
 
-  private static List<Integer> findings(LoadedPact pact, Pass.Scout scout) {
+  static List<Integer> findings(LoadedPact pact, Pass.Scout scout) {
     PlanChecker.check(scout.plan());
     return pact.run(scout.plan(), 2).rows().stream().map(row -> row.getFirst().asInt()).toList();
   }

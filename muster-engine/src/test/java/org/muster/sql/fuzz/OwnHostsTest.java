@@ -38,7 +38,7 @@ import org.muster.sql.reference.SampleLogs;
  */
 final class OwnHostsTest {
   private static final int FIRST = Integer.getInteger("fuzz.first", 0);
-  private static final int PACTS = Integer.getInteger("fuzz.pacts", 2);
+  private static final int PACTS = Integer.getInteger("fuzz.pacts", 4);
   private static final int DRAWS = 3;
   private static final int SITES = 3;
   private static final String FLOWS = "ts,src_ip,dst_ip,dst_port,proto,duration_ms,packets,bytes\n";

@@ -71,7 +71,7 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
 
   /** All sites have the hosts of network 0. Each other network holds one site's pseudonyms. */
   private static String host(int network, int number) {
-    return network == 0 ? "10.0.0." + number : "e000:%d::%d".formatted(network, number);
+    return network == 0 ? "10.1.0." + number : "e000:%d::%d".formatted(network, number);
   }
 
   private static String flow(Random random, String source, int site) {
@@ -118,14 +118,13 @@ record RankedLogs(SampleLogs before, SampleLogs after) {
             192.0.2.0/24,
             e000:%2$d::%2$d/128,host
             e000:%2$d::/32,block
-            10.0.0.0/%3$d,%4$s
-            e000:%5$d::/31,wide
+            %3$s
+            e000:%4$d::/31,wide
             """
                 .formatted(
                     112 + number,
                     number,
-                    15 + number % 2,
-                    number % 2 == 0 ? "wide" : "block",
+                    number % 2 == 0 ? "10.0.0.0/15,wide" : "10.1.0.0/16,block",
                     number / 2 * 2)));
   }
 }
