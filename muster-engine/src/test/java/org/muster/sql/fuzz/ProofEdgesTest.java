@@ -21,7 +21,7 @@ import org.muster.sql.passes.Pass;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.SampleLogs;
 
-/** The narrowest ways for a hint to be wrong, which {@link HintsTest} meets only in long runs. */
+/** The narrowest ways for a hint to be wrong, which {@link HintsTest} meets only by chance. */
 final class ProofEdgesTest {
   private static final int SITES = 2;
   private static final String TOP =
