@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +38,11 @@ class FloodRuleTest {
 
   private int turnedAway;
 
+  /** The peers of the cell that take turns at counting the queries. This one is the first. */
+  private final List<OwnLoad> aggregators = new ArrayList<>(List.of(own));
+
+  private int admitted;
+
   @ParameterizedTest
   @CsvSource({"15, 1, 0", "25, 1, 0", "15, 30, 0", "25, 50, 2000", "15, 1, 2500", "15, 45, 1000"})
   void analystsWhoAllBeginAtOnceAreNeverTurnedAway(int perSecond, int atATime, int spreadMillis) {
@@ -51,6 +58,26 @@ class FloodRuleTest {
   @CsvSource({"20, 5000", "20, 10000", "25, 6000", "15, 20000"})
   void analystsWhoArriveOneByOneAreNeverTurnedAway(int perSecond, int spreadMillis) {
     analystsWhoAllBeginAtOnceAreNeverTurnedAway(perSecond, 1, spreadMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11, 1", "12, 6", "13, 1"})
+  void norAreAnalystsWhoseAnswersComeJustInTime(int perSecond, int atATime) {
+    analystsWhoAllBeginAtOnceAreNeverTurnedAway(perSecond, atATime, 0);
+  }
+
+  @Test
+  void analystsWhoHaveOnceRunOutOfTimeAreLetBackInThoughTheirQueueIsLong() {
+    asksAgainWhenTurnedAway = true;
+    for (int analyst = 0; analyst < 200; analyst++) {
+      world.schedule(analyst, this::ask);
+    }
+    world.schedule(6_000, () -> serve(13, 1, this::ask));
+    world.runFor(45_000);
+    assertThat(turnedAway).isPositive();
+    turnedAway = 0;
+    world.runFor(60_000);
+    assertThat(turnedAway).isZero();
   }
 
   @Test
@@ -119,20 +146,21 @@ class FloodRuleTest {
     assertThat(waits.getCount() - before).isGreaterThan(58L * perSecond);
   }
 
-  /** Until real waits are long, this looks just like analysts who arrive one by one. */
   @ParameterizedTest
   @CsvSource({"5, 1", "15, 1", "15, 15", "100, 50"})
-  void aFloodThatMeetsAnIdlePactIsSeenLateAndThenHeld(int perSecond, int atATime) {
+  void aFloodIsKeptFarFromItsDeadlineAndThePactStaysBusy(int perSecond, int atATime) {
     flood(3 * perSecond);
     serve(perSecond, atATime, () -> {});
-    world.runFor(15_000);
-    assertThat(turnedAway).isPositive();
-
-    world.runFor(25_000);
-    waits = new LongSummaryStatistics();
-    world.runFor(20_000);
+    world.runFor(60_000);
     assertThat(waits.getMax()).isLessThan(DEADLINE_MILLIS * 6 / 10);
-    assertThat(waits.getCount()).isGreaterThan(19L * perSecond);
+    assertThat(waits.getCount()).isGreaterThan(58L * perSecond);
+  }
+
+  @Test
+  void aFloodIsSeenInACellOfThreeThoughEachViewLacksAThirdOfTheQueue() {
+    aggregators.add(new OwnLoad(loop, () -> 0, () -> false));
+    aggregators.add(new OwnLoad(loop, () -> 0, () -> false));
+    aFloodAfterHeavyUseIsKeptFarFromItsDeadlineAndThePactStaysBusy(15, 1);
   }
 
   @Test
@@ -176,7 +204,7 @@ class FloodRuleTest {
     flood(20);
     world.runFor(10_000);
     assertThat(turnedAway).isPositive();
-    assertThat(queue).hasSizeLessThan(180);
+    assertThat(queue).hasSizeLessThan(120);
   }
 
   @Test
@@ -205,6 +233,9 @@ class FloodRuleTest {
   }
 
   private void review() {
+    for (int mate = 1; mate < aggregators.size(); mate++) {
+      pact.heard("mate " + mate, aggregators.get(mate).report(), 1);
+    }
     rule.review(pact.views(), pact.doOthersSeeAFlood());
   }
 
@@ -224,7 +255,9 @@ class FloodRuleTest {
       return;
     }
     long since = world.now();
-    world.schedule(LAG_MILLIS, () -> queue.add(new Waiting(since, own.begin(DEADLINE_MILLIS, 0))));
+    OwnLoad aggregator = aggregators.get(admitted++ % aggregators.size());
+    world.schedule(
+        LAG_MILLIS, () -> queue.add(new Waiting(since, aggregator.begin(DEADLINE_MILLIS, 0))));
   }
 
   private void serve(int perSecond, int atATime, Runnable afterEach) {
