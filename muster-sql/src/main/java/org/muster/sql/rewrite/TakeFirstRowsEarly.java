@@ -60,7 +60,7 @@ final class TakeFirstRowsEarly implements Rule {
   private static Optional<Node> beforeComparison(Node.Join join, List<Order> order, long count) {
     if (order.isEmpty()
         || join.conditions().size() != 1
-        || !(join.conditions().getFirst() instanceof Apply test)) {
+        || !(RefineInexactNumerics.asWritten(join.conditions().getFirst()) instanceof Apply test)) {
       return Optional.empty();
     }
     Term value = order.getFirst().term();
