@@ -45,7 +45,8 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
 - [convoys.md](convoys.md), [deltas.md](deltas.md): getting a surge through thin links, in the first dataflow and in this one
-- [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state, and why there is no leased filter
+- [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state
+- [leased-filter.md](leased-filter.md): keeping rare addresses at home for all questions at once, and how often new scanners fail its proof
 - [own-hosts.md](own-hosts.md): what the hunt makes sites send, and finishing the rows of a masked host at its own site
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [healing.md](healing.md): spreading the end of a partition, in eight forms

@@ -100,7 +100,7 @@ So the ranking's bound holds, and only the candidates' sources are tested. At 3,
 Such a ranking starts with the wider margins, which give 780 candidates for a top 100, and about 560 rows above T. It is not tried in a pact with fewer sites than leaders, as in the last row above.
 **It does not help the flagship against any site's blocklist, or questions that rank by the number of sites.** They still send every source.
 
-### The leased filter, which is not built
+### The leased filter
 
 The plan was a filter of the sources that over 20 sites saw, shared by all queries for some seconds. A site would keep home the sources that it had reported to the build and that are not in the filter. Counted at 3,000 sites:
 
@@ -115,7 +115,7 @@ It would send a fifth of the rows in one pass, for the whole family. Against it:
 - The proof rests on the build. One false build would hide an attacker from every query of its lease, so independent builds would have to agree.
 - It needs a builder that no analyst asked, state at every site, and a way to replay a contribution after its lease has gone.
 
-It remains the only design that we know for the rest of that family.
+So it was left out at first. It was the only design that we knew for the rest of that family, and [was built later](leased-filter.md).
 
 ## Planted bugs
 
@@ -136,7 +136,7 @@ It remains the only design that we know for the rest of that family.
 | a range's proof is lenient by one | 2 |
 | a range has no proof | 9 |
 
-The fuzzer as first written missed four of the first eleven, and its logs and questions were sharpened until it found them.
+These counts are from before the fuzzer's questions [were reshuffled](own-hosts.md#planted-bugs). The fuzzer as first written missed four of the first eleven, and its logs and questions were sharpened until it found them.
 
 ## Wrong guesses
 

@@ -54,7 +54,7 @@ public record FilterPlanner(
   /** A plan that a filter would pay for, and the kind of filter. */
   private record Choice(Opportunity opportunity, FilterKind kind) {}
 
-  /** The constants were chosen by counting over 3,000 sites. See journal/leased-filter.md. */
+  /** See journal/leased-filter.md for the constants. */
   public static FilterPlanner standard(Map<FilterKind, FilterRole.Use> offers, Instant now) {
     return new FilterPlanner(MOST_SITES, 2 * MOST_SITES, LEAST_ROWS, offers, now);
   }
