@@ -66,7 +66,11 @@ final class ProofEdgesTest {
       for (int change = -8; change < 25; change++) {
         findings.set(findings.size() - 1, found + change);
         try {
-          outcomes.add(after.engines().run(scout.next().apply(findings).plan(), 1).replaceAll("[\"\\s]", ""));
+          outcomes.add(
+              after
+                  .engines()
+                  .run(scout.next().apply(findings).plan(), 1)
+                  .replaceAll("[\"\\s]", ""));
         } catch (QueryException failure) {
           outcomes.add(failure.getMessage());
         }

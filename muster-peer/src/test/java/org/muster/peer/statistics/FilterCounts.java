@@ -1,20 +1,20 @@
 package org.muster.peer.statistics;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.BitSet;
-import com.google.protobuf.ByteString;
-import org.muster.core.schema.IpAddress;
-import org.muster.core.plan.FilterBitmap;
-import org.muster.engine.rows.ordering.KeyHashes;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.muster.core.plan.FilterBitmap;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.engine.rows.ordering.KeyHashes;
 import org.muster.testkit.synthetic.Addresses;
 import org.muster.testkit.synthetic.Batch;
 import org.muster.testkit.synthetic.LogDesign;

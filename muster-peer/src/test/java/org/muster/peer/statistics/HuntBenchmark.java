@@ -3,12 +3,6 @@ package org.muster.peer.statistics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import org.muster.core.plan.FilterKind;
-import org.muster.core.plan.FilterRole;
-import org.muster.core.plan.Table;
-import org.muster.core.plan.Type;
-import org.muster.core.query.Batch;
-import org.muster.sql.filter.FilterBuild;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -29,8 +23,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.muster.core.masking.Pseudonyms;
+import org.muster.core.plan.FilterKind;
+import org.muster.core.plan.FilterRole;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Proofs;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
@@ -46,6 +45,7 @@ import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.filter.FilterBuild;
 import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.Margins;
@@ -78,7 +78,13 @@ public final class HuntBenchmark {
   private static final List<String> KINDS = List.of("hospital", "university", "isp");
   private static final List<String> REGIONS = List.of("eu", "us", "asia", "africa");
   private static final Layout LAYOUT = Layout.newBuilder().setPartitions(1).build();
-  private static final FilterKind SOURCES = FilterKind.newBuilder().setTable(Table.FLOWS).setColumn(3).setMinutes(20).setMostSites(10).build();
+  private static final FilterKind SOURCES =
+      FilterKind.newBuilder()
+          .setTable(Table.FLOWS)
+          .setColumn(3)
+          .setMinutes(20)
+          .setMostSites(10)
+          .build();
   private static final Duration DEADLINE = Duration.ofSeconds(20);
 
   /** Takes about the same hints for a few sites as the standard planner does for thousands. */
