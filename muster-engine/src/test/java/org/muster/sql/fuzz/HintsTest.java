@@ -44,14 +44,14 @@ import org.muster.sql.reference.SampleLogs;
  */
 final class HintsTest {
   private static final int FIRST = Integer.getInteger("fuzz.first", 0);
-  private static final int COUNT = Integer.getInteger("fuzz.count", 180);
+  private static final int COUNT = Integer.getInteger("fuzz.count", 200);
   private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
   private static final int QUESTIONS_PER_PACT = 45;
   private static final int FALSE_HINTS = 3;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** Takes every hint that it can, with margins so narrow that many groups stay at home. */
-  private static final PassPlanner EAGER =
+  static final PassPlanner EAGER =
       new PassPlanner(
           new Margins(1, 2, 6, 30, 1, Double.POSITIVE_INFINITY),
           Double.NEGATIVE_INFINITY,
@@ -114,7 +114,7 @@ final class HintsTest {
         for (String sql :
             seed % 4 < 3 ? List.of(drawn) : List.of(drawn, SampleList.restrict(drawn))) {
           Question question = new Question(seed, kind, sql, reference.ask(sql), after);
-          CostEstimator estimator = seed % 2 == 0 ? FIVE_SITES : FIVE_MASKED_SITES;
+          CostEstimator estimator = seed / KINDS.size() % 2 == 0 ? FIVE_SITES : FIVE_MASKED_SITES;
           if (new Planner()
                   .firstPass(
                       sql,
@@ -138,7 +138,7 @@ final class HintsTest {
     return trials;
   }
 
-  private static List<Integer> findings(LoadedPact pact, Pass.Scout scout) {
+  static List<Integer> findings(LoadedPact pact, Pass.Scout scout) {
     PlanChecker.check(scout.plan());
     return pact.run(scout.plan(), 2).rows().stream().map(row -> row.getFirst().asInt()).toList();
   }
