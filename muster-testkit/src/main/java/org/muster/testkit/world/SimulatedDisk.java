@@ -17,9 +17,9 @@ public final class SimulatedDisk implements Disk {
   /**
    * What was last written under each name, on any disk. Equal contents are shared, because every
    * answer is on 16 disks, and at 10,000 sites it takes a third of a megabyte. They are found by
-   * name, since hashing every peer's roster files took a third of such a run.
+   * the name's hash, since hashing every peer's roster files took a third of such a run.
    */
-  private static final ConcurrentMap<String, ByteString> LAST_WRITTEN =
+  private static final ConcurrentMap<Integer, ByteString> LAST_WRITTEN =
       new MapMaker().weakValues().makeMap();
 
   private static final long AMPLE_BYTES = 1L << 50;
@@ -57,7 +57,9 @@ public final class SimulatedDisk implements Disk {
       throw new IOException("No space left on device");
     }
     files.put(
-        name, LAST_WRITTEN.merge(name, content, (last, next) -> last.equals(next) ? last : next));
+        name,
+        LAST_WRITTEN.merge(
+            name.hashCode(), content, (last, next) -> last.equals(next) ? last : next));
   }
 
   @Override
