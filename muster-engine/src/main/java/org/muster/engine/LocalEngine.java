@@ -16,7 +16,6 @@ import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.engine.Workers.Kind;
 import org.muster.engine.filter.Leases;
 import org.muster.engine.rows.deltas.DeltaDecoder;
 import org.muster.engine.rows.deltas.DeltaEncoder;
@@ -60,7 +59,6 @@ public final class LocalEngine implements Engine {
   /** The same, and calls {@code started} on a worker's thread each time the work leaves a queue. */
   public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
     return submit(
-        Kind.CONTRIBUTION,
         query,
         computation -> {
           started.run();
@@ -88,11 +86,7 @@ public final class LocalEngine implements Engine {
   /** Computes a contribution again, from an earlier snapshot. May be called from any thread. */
   public void replay(Query query, CoveredSite earlier, Consumer<Computed<Contribution.Rows>> done) {
     var _ =
-        submit(
-            Kind.CONTRIBUTION,
-            query,
-            computation -> contributions.ofEarlier(query, earlier, computation),
-            done);
+        submit(query, computation -> contributions.ofEarlier(query, earlier, computation), done);
   }
 
   @Override
@@ -100,13 +94,13 @@ public final class LocalEngine implements Engine {
       Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
 
     List<Submission> unchecked = List.copyOf(submissions);
-    return submit(Kind.ROLE, query, computation -> computation.merge(unchecked), done);
+    return submit(query, computation -> computation.merge(unchecked), done);
   }
 
   @Override
   public Cancellable split(
       Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
-    return submit(Kind.ROLE, query, computation -> computation.split(merged, layout), done);
+    return submit(query, computation -> computation.split(merged, layout), done);
   }
 
   @Override
@@ -117,18 +111,18 @@ public final class LocalEngine implements Engine {
       Layout layout,
       Consumer<Computed<List<Bundle>>> done) {
     List<Bundle> copy = List.copyOf(blocks);
-    return submit(Kind.ROLE, query, computation -> computation.reduce(stage, copy, layout), done);
+    return submit(query, computation -> computation.reduce(stage, copy, layout), done);
   }
 
   @Override
   public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
     List<Bundle> copy = List.copyOf(blocks);
-    return submit(Kind.ROLE, query, computation -> computation.finish(copy), done);
+    return submit(query, computation -> computation.finish(copy), done);
   }
 
   @Override
   public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
-    return queue(Kind.ROLE, AHEAD_OF_ALL, _ -> workers.spool().spill(rows), done);
+    return queue(AHEAD_OF_ALL, _ -> workers.spool().spill(rows), done);
   }
 
   @Override
@@ -139,13 +133,12 @@ public final class LocalEngine implements Engine {
   @Override
   public Cancellable encodeDeltas(
       List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
-    return queue(
-        Kind.ROLE, AHEAD_OF_ALL, _ -> DeltaEncoder.encode(batches, MOST_DELTA_BYTES), done);
+    return queue(AHEAD_OF_ALL, _ -> DeltaEncoder.encode(batches, MOST_DELTA_BYTES), done);
   }
 
   @Override
   public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
-    return queue(Kind.ROLE, AHEAD_OF_ALL, _ -> DeltaDecoder.decode(batches), done);
+    return queue(AHEAD_OF_ALL, _ -> DeltaDecoder.decode(batches), done);
   }
 
   @Override
@@ -153,9 +146,8 @@ public final class LocalEngine implements Engine {
     return workers.backlogMillis();
   }
 
-  private <T> Cancellable submit(Kind kind, Query query, Step<T> step, Consumer<Computed<T>> done) {
+  private <T> Cancellable submit(Query query, Step<T> step, Consumer<Computed<T>> done) {
     return queue(
-        kind,
         query,
         workspace ->
             step.compute(
@@ -168,9 +160,9 @@ public final class LocalEngine implements Engine {
   }
 
   private <T> Cancellable queue(
-      Kind kind, Query query, Task.Calculation<T> calculation, Consumer<Computed<T>> done) {
+      Query query, Task.Calculation<T> calculation, Consumer<Computed<T>> done) {
     Task<T> task = new Task<>(loop, site, calculation, done);
-    Cancellable queued = workers.submit(kind, query, task);
+    Cancellable queued = workers.submit(query, task);
     return () -> {
       task.cancel();
       queued.cancel();

@@ -1,9 +1,6 @@
 package org.muster.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Ticker;
-import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
@@ -12,8 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.EnumSet;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -32,24 +27,7 @@ import org.muster.engine.run.ListCache;
  */
 public final class Workers implements AutoCloseable {
   private static final int MAX_WAITING = 50_000;
-
-  /** A kind of work. Each has its own lanes, at its own priority in the kernel. */
-  enum Kind {
-    /** The reading of this site's own logs, which is most of all work. */
-    CONTRIBUTION(10),
-
-    /**
-     * The steps of an aggregator or a reducer. A query takes several in a row, and they come last,
-     * when little of its time may be left. Linux gives each six times what a contribution gets.
-     */
-    ROLE(2);
-
-    private final int niceness;
-
-    Kind(int niceness) {
-      this.niceness = niceness;
-    }
-  }
+  private static final int NICENESS = 10;
 
   /** As {@link Lanes.Work}, with a workspace that is this work's alone while it runs. */
   interface Work {
@@ -63,7 +41,7 @@ public final class Workers implements AutoCloseable {
   private final Semaphore heapKilobytes;
   private final Path spillDirectory;
   private final Spool spool;
-  private final Map<Kind, Lanes> lanes;
+  private final Lanes lanes;
   private final ScanThreads scanThreads;
 
   /** The most recently used is first, since it is the likeliest to have a statement prepared. */
@@ -93,35 +71,31 @@ public final class Workers implements AutoCloseable {
     Files.createDirectories(spillDirectory);
     MoreFiles.deleteDirectoryContents(spillDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     spool = new Spool(spillDirectory);
-    lanes =
-        Maps.toMap(
-            EnumSet.allOf(Kind.class),
-            kind -> new Lanes("engine", threads, MAX_WAITING, kind.niceness));
+    lanes = new Lanes("engine", threads, MAX_WAITING, NICENESS);
     this.scanThreads = scanThreads;
   }
 
-  Cancellable submit(Kind kind, Query query, Work work) {
-    return requireNonNull(lanes.get(kind))
-        .submit(
-            Precedence.of(query),
-            query.getKey(),
-            new Lanes.Work() {
-              @Override
-              public void run() {
-                Workspace workspace = borrow();
-                try {
-                  work.run(workspace);
-                } finally {
-                  workspace.tidy();
-                  giveBack(workspace);
-                }
-              }
+  Cancellable submit(Query query, Work work) {
+    return lanes.submit(
+        Precedence.of(query),
+        query.getKey(),
+        new Lanes.Work() {
+          @Override
+          public void run() {
+            Workspace workspace = borrow();
+            try {
+              work.run(workspace);
+            } finally {
+              workspace.tidy();
+              giveBack(workspace);
+            }
+          }
 
-              @Override
-              public void shed() {
-                work.shed();
-              }
-            });
+          @Override
+          public void shed() {
+            work.shed();
+          }
+        });
   }
 
   ScanThreads scanThreads() {
@@ -141,7 +115,7 @@ public final class Workers implements AutoCloseable {
   }
 
   long backlogMillis() {
-    return lanes.values().stream().mapToLong(Lanes::backlogMillis).max().orElseThrow();
+    return lanes.backlogMillis();
   }
 
   /** Frees the memory that has not been used for a while. Call it about twice a minute. */
@@ -156,7 +130,7 @@ public final class Workers implements AutoCloseable {
 
   @Override
   public void close() {
-    lanes.values().forEach(Lanes::close);
+    lanes.close();
     scanThreads.close();
     synchronized (this) {
       closed = true;

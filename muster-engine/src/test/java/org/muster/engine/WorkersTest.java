@@ -34,7 +34,6 @@ class WorkersTest {
 
   private static Cancellable submit(Workers workers, long issuedAt, long key, Runnable body) {
     return workers.submit(
-        Workers.Kind.ROLE,
         Query.newBuilder().setIssuedAtMillis(issuedAt).setKey(key).build(),
         new Workers.Work() {
           @Override
