@@ -107,3 +107,16 @@ and let more jobs change lanes without starting again (`eba9cf2c`). One run of e
 | a lower one for long jobs | 7.4 | 14.3 | 2.1 | 2 |
 
 It lost again. A log of every slow job had pointed at the lanes, but the cause was that the largest sites ran out of heap and read their store instead of their memory.
+
+## Separate lanes for aggregators and reducers
+
+Near overload, questions were refused although nearly every site had contributed, because merging and reducing did not finish in the last five seconds. So we gave those steps lanes of their own,
+with six times a contribution's weight in the kernel (`4a93064f`). These are runs of the hunt on the same 376 full-size sites, in the order in which they were made:
+
+| | first 40 s, p50, s | steady p50, s | steady p99, s | surge, answers a second |
+| --- | --- | --- | --- | --- |
+| one set of lanes | 10.7 | 7.4 | 18.2 | 6.4 |
+| separate lanes | 13.9 | 2.7 | 13.1 | 8.2 |
+| one set of lanes | 13.2 | 1.9 | 10.7 | 8.3 |
+
+After the first two runs it looked like a clear gain. The third showed that the machines differ more than that from one minute to the next, so it was removed.
