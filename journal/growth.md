@@ -117,3 +117,27 @@ question that meets one stalled site. At 10,000 several in a hundred lose one be
 out, about 1.3 s in. Noticing that and dialling the heir, collecting again, and the rest of the round
 take over two seconds more. Only a second copy of every cell's work would hide it, and
 [twins](failover.md) cost more than they saved.
+
+## Cells that reopen
+
+This section is about the [pushed dataflow](pushed-dataflow.md), whose goal is a p99 at 10,000 sites of at most twice that at 300. **It misses that goal.**
+
+Its first run to be measured at 10,000 sites had a p99 of 15.3 s, though 3,000 sites had given 4.2 s. None of the 12 slowest questions had its rows before about 13 s, which is when aggregators stop waiting.
+In several of them, every cell that we could see had been complete after 2 to 4 s.
+
+The root chooses its manifest at a moment when every cell is complete. But a site that came back or joined made its cell incomplete again, until its rows were sealed. At 10,000 sites about eight do so in each second,
+so that moment seldom came. While the query waited it lost aggregators, and had to wait for their successors too. We had suspected this before, and dropped the idea because it changed nothing at 1,000 sites.
+
+Now an aggregator stops waiting for good once seven eighths of its cell have contributed, and the rest have been suspected for over 3 s. A site that comes back is still sealed, and counts if that is in time.
+A shorter suspicion may be wrong, and a larger gap may be a partition, so both leave the cell open.
+
+All runs are `simulate growth --seconds 75`, on seed 1, with 525 questions. The old side is f437bdf6.
+
+| sites | p50 before, s | p50 after | p90 before, s | p90 after | p99 before, s | p99 after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 | 1.52 | 1.51 | 1.99 | 1.97 | 2.52 | 2.43 |
+| 3,000 | | 2.29 | | 3.07 | 4.15, in an earlier run | 3.94 |
+| 10,000 | 4.32 | 3.49 | 14.04 | 4.98 | 15.31 | **8.93** |
+
+A whole run at 10,000 sites takes 70 minutes and 24 GB. The old one was stopped after its measurement, before the final checks. The new one had no questions before or during its warm-up, and was stopped after 198 of them,
+so its p99 is the second slowest. That is 3.7 times the p99 at 300 sites. All of the six slowest were flagships, which have a reducer in every cell. We did not trace them.

@@ -95,6 +95,7 @@ These are all the runs of `chaos overload` with that design, on 12 real peers an
 | steps may differ threefold | 2 | 0 of 4,840 | But 64 analysts on cold peers got two 429s, which the drill does not check |
 | a queue is steep only if every step is | 2 | 0 of 4,433 | But 192 analysts got 30 429s from two peers. A burst takes up to 4.5 s to be counted |
 | **the newest step must be at least half of the largest** | 1 | 0 of 2,468 | The analysts got no 429. In the logs, a burst looked steady in 1 review instead of 10, and the flood was seen as soon. The slowest answer took 18.7 s, so the margin is thin |
+| the same | 2 | 0 of 4,870 | The analysts got no 429, and the slowest answer at the flood's start took 16.5 s |
 
 Each part of the rule was then switched off in turn.
 
