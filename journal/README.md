@@ -76,6 +76,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
 - [halving-the-engine.md](halving-the-engine.md): the same again, for the surge at 3,000 sites
 - [a-fast-path-without-edges.md](a-fast-path-without-edges.md): a general in-memory engine, and what varied questions can share
+- [the-largest-sites.md](the-largest-sites.md): why the largest sites fell back to their stores, a sketch for heavy groups, and joins on codes
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting

@@ -88,6 +88,7 @@ keys costs about 300 ns to hash, sort and pack, and a third of the mix is sortin
 
 These still go to DuckDB, after the filter: doubles and decimals, most functions of numbers and times (`abs`, `extract`), outer joins, semi joins with
 an inequality, and window functions. A window that starts more than 65 minutes ago reads the store.
+[Later work](the-largest-sites.md) changed that span, and made the heavy shapes cheaper.
 
 ## Wrong guesses
 
