@@ -6,7 +6,7 @@ A site has a third of a core. At seven questions a second that is 47 ms for each
 healthy sites, so it waits for the slowest of them. We had been measuring the *mean* site, with a heap larger than a peer's, and there a site's own stage
 took 9 ms. Eight real peers, with a line logged for each contribution, showed something else.
 
-| size of the site, against the median | 0.2 | 1 | 2.1 | 3.1 | 4.6 |
+| size of the site, against the median | 0.3 | 1 | 2.1 | 2.9 | 4.6 |
 | --- | --- | --- | --- | --- | --- |
 | ms for its own stage, over 523 contributions | 6 | 12 | 24 | 32 | **66** |
 
@@ -23,7 +23,7 @@ Most of them had gone on to read the *store*, and to mask every row again, thoug
 ## The result
 
 `EngineBenchmark` ran with a peer's JVM options and heap, on one site at a time, for 1,000 questions after 140 to warm up. We changed it locally to plan from a sample of the
-site's logs, as a peer does. Old (`7caf6908`) and new (`d4cac703` and the search before the blocklist's join) ran side by side, on three seeds. The new build also has other changes
+site's logs, as a peer does. Old (`07ee5b18`) and new (`d4cac703` and the search before the blocklist's join) ran side by side, on three seeds. The new build also has other changes
 to the planner and to packing. The machine was shared, and the first seed was a fifth slower for both. The figures are thread CPU in ms.
 
 | | median site, old | new | largest site, old | new |
@@ -38,7 +38,17 @@ to the planner and to packing. The machine was shared, and the first seed was a 
 
 **The largest sites are still over the surge's budget**, by their own stage alone. Look-ups gained nothing.
 
-REAL
+On real peers, we ran two pacts of five full-size sites side by side on four cores, with the hunt at four questions a second, no floods and no churn. Each cell has three seeds.
+The new build has everything in this entry, and all else that was merged meanwhile. A pact of five pays for planning and for each query's roles far more often than a large one does.
+
+| | first 40 s, old | new | the next 50 s, old | new |
+| --- | --- | --- | --- | --- |
+| ms of a site's own stage, for each question, by a profiler | 22, 28, 30 | 14, 16, 16 | 26, 16, 23 | 14, 11, 12 |
+| ms of the whole process, for each question | 66, 79, 79 | 58, 57, 59 | 60, 49, 61 | 46, 44, 48 |
+| p99 wait, s | 5.4, 4.4, 7.0 | **8.1**, 2.5, 4.1 | 3.6, 2.1, 3.6 | 2.6, 1.9, 1.9 |
+
+**We aimed at 25 ms for all that a site does, and did not reach it.** The site's own stage is now about a quarter of the whole. We did not find out why the first seed's cold p99 was worse.
+Those runs checked no rows. A pact of eight sites with the new build had 40 answers checked, and none was wrong.
 
 ## Heavy groups, without grouping the rest
 
