@@ -18,6 +18,9 @@ final class Queue {
   /** A queue that grows by less than this share in a step has merely fluctuated. */
   private static final double LEAST_GROWTH = 0.1;
 
+  /** Reports differ in age, so even steady growth shows steps that are this far apart. */
+  private static final double MOST_UNEVENNESS = 3;
+
   /** A false sum beyond this would swamp the others' digits, and could not be taken out again. */
   private static final long LARGEST_SUM = 1L << 36;
 
@@ -71,9 +74,13 @@ final class Queue {
     return Math.max(1, ended - late) / WINDOW_MILLIS;
   }
 
-  /** How many times as fast as it is served the queue has just grown; 0 if too few have ended. */
+  /**
+   * How many times as fast as it is served the queue has grown, in the step when it grew least.
+   * This is zero if too few queries have ended.
+   */
   double steepness() {
-    return ended < ENOUGH_ENDS ? 0 : growth[0] / OwnLoad.STEP_MILLIS / rate();
+    double least = Arrays.stream(growth).min().orElseThrow();
+    return ended < ENOUGH_ENDS ? 0 : least / OwnLoad.STEP_MILLIS / rate();
   }
 
   /** How long a new query would take, by Little's law: those open, over the rate of timely ends. */
@@ -98,11 +105,15 @@ final class Queue {
 
   /**
    * By what share the queue would grow in one more window. This is zero unless every step has
-   * brought about as much as the others, which a burst of questions does not do.
+   * brought about as much as the others, and the newest at least half as much as any. A burst of
+   * questions can take several steps to be counted, but its growth fades.
    */
   double steadyGrowth() {
     DoubleSummaryStatistics steps = Arrays.stream(growth).summaryStatistics();
-    boolean isSteady = steps.getMin() > LEAST_GROWTH * open && steps.getMax() <= 2 * steps.getMin();
+    boolean isSteady =
+        steps.getMin() > LEAST_GROWTH * open
+            && steps.getMax() <= MOST_UNEVENNESS * steps.getMin()
+            && steps.getMax() <= 2 * growth[0];
     return isSteady ? steps.getSum() / Math.max(1, open) : 0;
   }
 }
