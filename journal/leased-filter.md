@@ -47,6 +47,9 @@ These were argued, and only the first of each pair was built.
 The last three still send each site's blocklist. A site's own work does not fall, so a question that is asked twice loses more time than two others gain. We put the point where
 retries eat the gain at a third, and ask for eight questions in a turn before a build is worth its two queries. Both are judgements from this table and from a query's fixed cost.
 
+Twelve real peers answered two of those shapes at two questions a second, with `--thresholds-for 3000` and then with thresholds too low for a filter. Builds included, an answer cost
+0.25 MB against 1.58, and 0.47 CPU seconds against 0.51, which one run each cannot tell apart. So small a pact flatters the filter: hardly an address is at eleven sites, and no proof can fail. Those runs' rows were not checked.
+
 ## New scanners fail the proof
 
 In the hunt's logs a scanner is replaced every few seconds, somewhere. The new one is in no filter, so once 20 sites send it the proof fails, although nearly always nobody withholds it.
@@ -61,7 +64,9 @@ We took the times at which each such address reached each site over ten minutes,
 | 12 s, at 1.7 a second, as in a surge | 44, 43, 12 | 52, 42, 6 | 44, 43, 12 | 63, 33, 5 |
 
 Only the last column helps. But the asker would need a further query to tell the others, after most answers, and that costs about what the retries do. None of the three was built.
-Instead `Retries` pauses a filter for two minutes when over a third of its questions are asked again. So we expect it to be off for most of the hunt's surge. The attack load's scanners do not change, so there it stays on.
+Instead `Retries` pauses a filter for two minutes when over a third of its questions are asked again. So we expect it to be off for most of the hunt's surge. The attack load's scanners do not change, so there it should stay on.
+
+The logs of one run on 752 real sites bear out the pattern. In three minutes 23 proofs failed, in four bursts, and the questions of each burst named the same few buckets. Four builds were refused, and the others counted 501 to 752 sites.
 
 ## What the tests found
 
