@@ -43,9 +43,6 @@ public final class Lanes implements AutoCloseable {
   /** Half of the default deadline. A job that needs more belongs to a patient question. */
   private static final Duration LONG_LIMIT = Duration.ofSeconds(10);
 
-  /** The processor time of an ordinary merge or reduction. */
-  private static final Duration TYPICAL_STEP = Duration.ofMillis(100);
-
   private static final Duration NO_LIMIT = Duration.ofNanos(Long.MAX_VALUE);
   private static final Duration SUPERVISION_PERIOD = Duration.ofMillis(25);
 
@@ -143,12 +140,6 @@ public final class Lanes implements AutoCloseable {
   private final Thread.Builder threadBuilder;
   private final Set<Thread> threads = new LinkedHashSet<>();
   private final Thread supervisor;
-
-  /** Moving averages of the short jobs' time by the clock, and of their processor time. */
-  private double recentElapsedNanos = TYPICAL_STEP.toNanos();
-
-  private double recentUsedNanos = TYPICAL_STEP.toNanos();
-
   private int idleThreads;
   private long submitted;
   private boolean supervisorParked;
@@ -202,12 +193,9 @@ public final class Lanes implements AutoCloseable {
     }
   }
 
-  /**
-   * About how long a new job would be delayed: by the waiting jobs, and by whatever else is using
-   * the processors. Long jobs delay nobody else, and do not count.
-   */
+  /** About how long the waiting jobs will take. Long jobs delay nobody else, and do not count. */
   public synchronized long backlogMillis() {
-    double nanos = TYPICAL_STEP.toNanos() * Math.max(0, recentElapsedNanos / recentUsedNanos - 1);
+    double nanos = 0;
     for (Lane lane : lanes.subList(0, 2)) {
       nanos += lane.waiting.size() * lane.typicalNanos / lane.places;
     }
@@ -304,10 +292,6 @@ public final class Lanes implements AutoCloseable {
   }
 
   private synchronized void finish(Run run, boolean stopped) {
-    if (run.lane.equals(lanes.getFirst())) {
-      recentElapsedNanos += (System.nanoTime() - run.enteredLaneAtNanos - recentElapsedNanos) / 16;
-      recentUsedNanos += (run.processorNanos() - recentUsedNanos) / 16;
-    }
     leaveLane(run);
     idleThreads++;
     if (stopped && run.restartIn != null && !run.job.cancelled) {

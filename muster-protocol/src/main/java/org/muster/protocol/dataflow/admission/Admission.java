@@ -116,11 +116,6 @@ public final class Admission {
     return overlay.loop().now() < busyUntil;
   }
 
-  /** How much work the site has lately said is waiting there. */
-  public long backlogMillisOf(String site) {
-    return pact.backlogMillisOf(site);
-  }
-
   /** Whether the site has much more work waiting than most of this peer's neighbours. */
   public boolean isBehindOthers(String site) {
     long millis = pact.backlogMillisOf(site);

@@ -65,9 +65,6 @@ public final class Aggregator implements BlockStore.Listener {
   /** How much longer than the others a straggler may take; or half as long again, if more. */
   private static final long GRACE_MILLIS = 600;
 
-  /** A site's queue is long if it would take this share of the time that the site is allowed. */
-  private static final double LONG_QUEUE_SHARE = 0.1;
-
   private final Context context;
   private final Job job;
   private final SessionResponder<AggregateRequest, AggregateReport> root;
@@ -337,7 +334,6 @@ public final class Aggregator implements BlockStore.Listener {
             .addAllSeals(Lists.transform(published, SealedRows::seal))
             .addAllFailures(sites.failures())
             .setComplete(complete)
-            .setBacklogged(!complete && sealed.size() == sites.contributed() ? backlogged() : 0)
             .setDelivered(delivered ? assignment.getNumber() : 0);
     List<MissingSite> missing = sites.missingBeside(sealed);
     // While sites are awaited, a change in who is missing is not worth a message by itself.
@@ -345,7 +341,6 @@ public final class Aggregator implements BlockStore.Listener {
         && report.getFailuresCount() == lastReport.getFailuresCount()
         && report.getDelivered() == lastReport.getDelivered()
         && complete == lastReport.getComplete()
-        && report.getBacklogged() == lastReport.getBacklogged()
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }
@@ -357,15 +352,6 @@ public final class Aggregator implements BlockStore.Listener {
             .addAllEfforts(efforts)
             .build();
     root.report(lastReport);
-  }
-
-  /** How many sites are awaited, if every one of them has a long queue. Otherwise none. */
-  private int backlogged() {
-    List<String> awaited = sites.awaited();
-    long longMillis = (long) (LONG_QUEUE_SHARE * allowedMillis);
-    return awaited.stream().allMatch(site -> context.admission().backlogMillisOf(site) > longMillis)
-        ? awaited.size()
-        : 0;
   }
 
   private static AggregateReport ended(Ending ending) {

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,14 +105,6 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return put.isSeeking()
         || attempts.values().stream()
             .anyMatch(attempt -> attempt.holder.isLive() && !attempt.report.getComplete());
-  }
-
-  /** How many sites it awaits, if it awaits only those with long queues. */
-  OptionalInt backlogged() {
-    return best().stream()
-        .mapToInt(attempt -> attempt.report.getBacklogged())
-        .filter(sites -> sites > 0)
-        .findAny();
   }
 
   /** Whether an aggregator has fallen silent, and none has come back since on a direct link. */

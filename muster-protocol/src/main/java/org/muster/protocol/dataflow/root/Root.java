@@ -68,9 +68,6 @@ final class Root implements Cancellable {
    */
   private static final double CUT_OFF_SHARE = 0.75;
 
-  /** One site in so many may be left out for its long queue. So 99.9% are always waited for. */
-  private static final int MEMBERS_PER_BACKLOGGED = 1_000;
-
   private final Context context;
   private final Archive archive;
   private final Query query;
@@ -169,22 +166,10 @@ final class Root implements Cancellable {
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
     if (state != State.REDUCING
-        && (hasNothingWorthAwaiting() || job.hasReached(timetable.chooseBy()))) {
+        && (groups.stream().noneMatch(GroupTracker::isAwaited)
+            || job.hasReached(timetable.chooseBy()))) {
       decide(choose());
     }
-  }
-
-  /**
-   * Whether every group is complete, but for a very few sites that have long queues. Such a site
-   * has more work than it can do, so it would be late for as many queries if all waited for it.
-   */
-  private boolean hasNothingWorthAwaiting() {
-    long awaited =
-        groups.stream()
-            .filter(GroupTracker::isAwaited)
-            .mapToLong(group -> group.backlogged().orElse(Integer.MAX_VALUE))
-            .sum();
-    return awaited <= context.overlay().roster().members().size() / MEMBERS_PER_BACKLOGGED;
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
