@@ -44,6 +44,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
+- [hunt-at-full-size.md](hunt-at-full-size.md): why 3,000 sites do not carry the hunt, and what was tried
 - [convoys.md](convoys.md), [deltas.md](deltas.md): getting a surge through thin links, in the first dataflow and in this one
 - [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state
 - [leased-filter.md](leased-filter.md): keeping rare addresses at home for all questions at once, and how often new scanners fail its proof

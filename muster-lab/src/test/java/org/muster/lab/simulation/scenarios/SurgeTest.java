@@ -40,16 +40,13 @@ class SurgeTest {
     assertSurgeIsWhole();
   }
 
-  /** Strikes an aggregator in the cell of the site that has worked most, twice. */
+  /** Strikes an aggregator in the cell of the site that has sent the most deltas, twice. */
   private void harmAggregators(Consumer<Site> harm) {
     for (long at : List.of(5_000L, 11_000L)) {
       trial.world.schedule(
           at,
           () -> {
-            Site sender =
-                trial.pact.sites().stream()
-                    .max(Comparator.comparingDouble(site -> site.model().busyMillis()))
-                    .orElseThrow();
+            Site sender = most("contributions_as_deltas", trial.pact.sites());
             List<Site> mates =
                 trial.pact.sites().stream()
                     .filter(site -> site.health().wasGood(trial.world.now(), trial.world.now()))
