@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from types import SimpleNamespace
 
 from history import History
@@ -125,7 +126,7 @@ class Judge:
         for line in answer["manifest"]["covered"]:
             yield from self._fresh(entry, line, snapshots[line["site"]])
         expected = reference(entry["question"], self._tables(snapshots, time_millis(answer["as_of"]), *entry["window"]))
-        if difference := compare(expected, answer["rows"], ordered="LIMIT" in terms["sql"]):
+        if difference := compare(expected, answer["rows"], ordered=ends_with_limit(terms["sql"])):
             yield "exact", f"{entry['question']} {entry['window']}: {difference}"
 
     def _manifest(self, entry, manifest):
@@ -169,6 +170,11 @@ class Judge:
                     tables[batch.table] += [row for row in batch.rows if start <= row.ts < end]
             tables["blocklist"] += blocklist
         return SimpleNamespace(**tables, kinds={site: self.history.members[site]["kind"] for site in snapshots})
+
+
+def ends_with_limit(sql):
+    """A LIMIT in a subquery gives the answer no order."""
+    return re.search(r"LIMIT \d+( OFFSET \d+)?$", sql) is not None
 
 
 def reference(name, tables):
