@@ -52,6 +52,9 @@ final class ContributionTracker implements Cancellable {
   private static final long SHORTEST_GAP_MILLIS = 200;
   private static final long LONGEST_GAP_MILLIS = 1_000;
 
+  /** If fewer have contributed, the cause is more likely a partition than churn. */
+  private static final double NEARLY_ALL = 7 / 8.0;
+
   /** A site needs one, and another only if a frame is lost. */
   private static final int MOST_SMALL_BLOCKS = 3;
 
@@ -134,6 +137,14 @@ final class ContributionTracker implements Cancellable {
         .map(site -> site.name)
         .filter(job.context().overlay().detector()::isLongSilent)
         .toList();
+  }
+
+  /** Whether nearly every site has contributed, and none of the rest may be merely busy. */
+  boolean lacksOnlyAbsentSites() {
+    FailureDetector detector = job.context().overlay().detector();
+    return contributed() >= NEARLY_ALL * sites.size()
+        && in(State.AWAITED).findAny().isEmpty()
+        && in(State.UNREACHABLE).allMatch(site -> detector.isAbsent(site.name));
   }
 
   /** How many sites' rows have come, whether or not they have been taken. */
