@@ -345,3 +345,35 @@ existing test or check changed, except that the tests' heap is now capped at 2 G
   On c83d26b none lacks any. The test allowed one, and now allows none.
 - Seed 10, and seed 1 with `--heals`, gave 7% and 11% fewer answers than on 790fa76. That is one run each on a shared machine, so it
   does not show whether the wait is the cause.
+
+## Plans that keep rows at home
+
+No outside check had reached a leased filter, a masked site or the sketch of heavy groups, because the pact of `checks/run` is too small and masks nothing.
+`checks/plans` was written for them, by someone who wrote none of that code. It found no wrong answer.
+
+| commit, seed | answers | in several passes | with a site lost between passes | under a filter, at least | failed proofs of a filter | deltas |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7f206f44, 1 | 1,324 | 299 | 27 | 262 | 78 | 12 |
+| 741a0129, 2 | 1,430 | 331 | 27 | 243 | 82 | 105 |
+
+- **The first run failed, by the judge's mistake.** It compared rows in order wherever the SQL had a `LIMIT`, even in a subquery, and so rejected 45 of 46 answers
+  to one question. Compared without order, the same 46 recorded answers are right. No older question is judged differently.
+- **The check can fail.** In one build we removed the proofs of the filter, of own hosts and of the sketch. A short run then had 95 wrong answers in 537, with each kind of plan
+  among them. Only one was seen for own hosts, so the forged pseudonyms are now those of the large sites. Bursts of one heavy question were added to get more deltas.
+- One question with a deadline of 6 s was refused with 20 of 30 sites `late`, while three were paused for 4 s. The rule excuses that, and its cause was not found.
+- `checks/run --heavy` also passed on 741a0129, with 1,427 answers.
+
+## A fifth review
+
+These fault tests were changed after ba52707 by the authors of the code that they test. Someone who wrote none of it compared them with their earlier forms.
+
+| test | verdict |
+| --- | --- |
+| `LostAggregatorTest` | **Weaker.** A whole cell that was lost with its reducer used to cost no site, in two rounds. It now costs that cell's sites, and up to three rounds. With a limit of two, all four cases fail. The other cases also pass without their added delay |
+| `CellsTest` | **Weaker.** The limits on a peer's links were 100 on average and 170 at most. They are now 140 and 300, and the figures are 133 and 280. The old limits hold only without the links to partner slots |
+| `SurgeTest` | The limits and the load of `ConvoysTest`. But it strikes the cell of the busiest site, which is not the one that sends most deltas, so nothing ensures that it strikes a receiver of deltas. Aimed at that sender's cell, it also passes |
+| `VanishedSitesTest` | Wider, but its seed and phases changed. Its first form also passes |
+| `FloodRuleTest` | It has every limit of `CrowdTest` again. The questions behind a cut moved to `AdmissionTest`, where they come for 30 s instead of 60. `BacklogsTest` was deleted |
+| `PlanFuzzer` | Fair. The engine no longer gets plans that `PlanChecker` rejects, and peers make that check too. So it would not notice how the engine fails on those |
+| `UpgradeIT` | Stricter: the upgraded peers now really run without the test hooks |
+| `JoiningIT`, `ManyMachinesIT`, `checks/lists --faults` | As strict |
