@@ -44,6 +44,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [hot-keys.md](hot-keys.md): a join whose rows crowd on a few keys
 - [keeping-answers.md](keeping-answers.md): IDs, keepers and repair
 - [spreading-answers.md](spreading-answers.md): replicas over the whole pact, signed receipts, quotas and the reserve, and what they cost
+- [hunt-at-full-size.md](hunt-at-full-size.md): why 3,000 sites do not carry the hunt, and what was tried
 - [convoys.md](convoys.md), [deltas.md](deltas.md): getting a surge through thin links, in the first dataflow and in this one
 - [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state
 - [leased-filter.md](leased-filter.md): keeping rare addresses at home for all questions at once, and how often new scanners fail its proof
@@ -77,6 +78,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [engine.md](engine.md), [sharing-between-queries.md](sharing-between-queries.md), [merging-and-packing.md](merging-and-packing.md): the cost of a query at a site and at a custodian
 - [halving-the-engine.md](halving-the-engine.md): the same again, for the surge at 3,000 sites
 - [a-fast-path-without-edges.md](a-fast-path-without-edges.md): a general in-memory engine, and what varied questions can share
+- [the-largest-sites.md](the-largest-sites.md): why the largest sites fell back to their stores, a sketch for heavy groups, and joins on codes
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
