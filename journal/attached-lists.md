@@ -35,7 +35,7 @@ The price is that a client sends its list with every question. In the table belo
 | networks, joined at either end | 0.8 s | 151 ms | 239 ms | 1.58 | 37 ms | 55 ms |
 | which of the addresses were seen | 0.7 s | 57 ms | 99 ms | 1.74 | 14 ms | 18 ms |
 
-A second run, at 3151c6a1, gave ratios of 1.30 to 1.81. The goal names `deep`, which has 48 such sites. `checks/lists` without options runs that size, and needs 16 cores.
+A second run, at 3151c6a1, gave ratios of 1.30 to 1.81. The goal names `deep`, which has 48 such sites. At that size, one run of `checks/lists` at e231f4f1 gave ratios of 1.23 to 1.60, on 14 cores of a busy machine.
 
 The first question with a new list pays for sending it. On 94 tiny sites in two cells of 47, with round trips of 30 to 250 ms and a fifth of the links at 20 Mbit/s,
 twelve new lists of 100,000 networks took 2.5 to 5.3 s each. Asked again, they took 0.8 to 1.8 s. All covered every site.
