@@ -93,6 +93,13 @@
       <dependencies>
         <dependency>
           <groupId>org.muster</groupId>
+          <artifactId>muster-core</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.muster</groupId>
           <artifactId>muster-store</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>

@@ -159,6 +159,13 @@
       <dependencies>
         <dependency>
           <groupId>org.muster</groupId>
+          <artifactId>muster-core</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.muster</groupId>
           <artifactId>muster-sql</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>

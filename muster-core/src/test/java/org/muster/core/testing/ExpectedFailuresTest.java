@@ -1,0 +1,37 @@
+package org.muster.core.testing;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+import static org.muster.core.testing.ExpectedFailures.expectFailure;
+
+import org.junit.jupiter.api.Test;
+import org.opentest4j.TestAbortedException;
+
+class ExpectedFailuresTest {
+  @Test
+  void aTestThatShowsItsBugIsSkipped() {
+    assertThatThrownBy(() -> expectFailure(() -> fail("wrong rows"), "a-bug"))
+        .isInstanceOf(TestAbortedException.class)
+        .hasMessageContaining("journal/bugs/a-bug.md");
+  }
+
+  @Test
+  void aTestWhoseBugIsGoneFails() {
+    assertThatThrownBy(() -> expectFailure(() -> {}, "a-bug"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("expected to fail, and passed");
+  }
+
+  @Test
+  void aTestThatIsBrokenFails() {
+    var broken = new IllegalStateException();
+    assertThatThrownBy(
+            () ->
+                expectFailure(
+                    () -> {
+                      throw broken;
+                    },
+                    "a-bug"))
+        .isSameAs(broken);
+  }
+}
