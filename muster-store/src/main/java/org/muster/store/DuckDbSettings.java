@@ -4,14 +4,25 @@ import java.util.Properties;
 
 /** What every DuckDB in a peer is opened with, whether it holds logs or only computes. */
 public final class DuckDbSettings {
+  /**
+   * A system property that lists further optimizers to turn off, to see whether one is at fault.
+   */
+  public static final String ALSO_DISABLED = "muster.duckdb.disabled_optimizers";
+
+  /**
+   * In DuckDB 1.5.6 the first fails internally on some nested filters of row_number(). The second
+   * gives wrong rows for a correlated EXISTS whose conditions include {@code <>}.
+   */
+  private static final String FAULTY_OPTIMIZERS = "top_n_window_elimination,deliminator";
+
   private DuckDbSettings() {}
 
   public static Properties of(int threads, String memoryLimit) {
     Properties settings = new Properties();
     settings.setProperty("threads", Integer.toString(threads));
     settings.setProperty("memory_limit", memoryLimit);
-    // In DuckDB 1.5.6 this optimizer fails internally on some nested filters of row_number().
-    settings.setProperty("disabled_optimizers", "top_n_window_elimination");
+    settings.setProperty(
+        "disabled_optimizers", FAULTY_OPTIMIZERS + "," + System.getProperty(ALSO_DISABLED, ""));
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("autoload_known_extensions", "false");
     return settings;

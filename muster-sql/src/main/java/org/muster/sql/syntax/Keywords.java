@@ -1,5 +1,7 @@
 package org.muster.sql.syntax;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -49,7 +51,7 @@ final class Keywords {
     if (reply.path("error").asBoolean()) {
       return first;
     }
-    return wordsByDisguise.isEmpty() ? reply : restore(reply, wordsByDisguise);
+    return wordsByDisguise.isEmpty() ? reply : restore(reply, text.toString(), wordsByDisguise);
   }
 
   /** Errors, unlike nodes, are placed by character. */
@@ -58,16 +60,31 @@ final class Keywords {
         0, Math.clamp(reply.path("position").asInt(), 0, sql.codePointCount(0, sql.length())));
   }
 
-  static JsonNode restore(JsonNode tree, Map<String, String> words) {
+  /** Puts names back in the tree that was made of this text. Strings are left as they are. */
+  static JsonNode restore(JsonNode tree, String text, Map<String, String> words) {
+    return restore(tree, text.getBytes(UTF_8), words);
+  }
+
+  private static JsonNode restore(JsonNode tree, byte[] text, Map<String, String> words) {
     if (tree instanceof ObjectNode object) {
-      object.properties().forEach(field -> field.setValue(restore(field.getValue(), words)));
+      boolean isLiteral =
+          tree.path("class").asText().equals("CONSTANT") && !isWrittenAsName(tree, text);
+      object.properties().stream()
+          .filter(field -> !(isLiteral && field.getKey().equals("value")))
+          .forEach(field -> field.setValue(restore(field.getValue(), text, words)));
     } else if (tree instanceof ArrayNode array) {
       for (int i = 0; i < array.size(); i++) {
-        array.set(i, restore(array.get(i), words));
+        array.set(i, restore(array.get(i), text, words));
       }
     }
     return tree.isTextual()
         ? TextNode.valueOf(words.getOrDefault(tree.asText(), tree.asText()))
         : tree;
+  }
+
+  /** The parser makes a constant of the name in {@code extract("Hour" FROM ts)}. */
+  private static boolean isWrittenAsName(JsonNode constant, byte[] text) {
+    int offset = LostDetails.offsetOf(constant);
+    return offset >= 0 && offset < text.length && (text[offset] == '"' || text[offset] == '_');
   }
 }

@@ -14,7 +14,9 @@ import java.util.regex.Pattern;
 public record Lexeme(Kind kind, int start, int end) {
   /** What a piece is. */
   public enum Kind {
-    /** Space, or a comment. */
+    /**
+     * Space, or a comment. Unicode's spaces count, as pasted text has them and nobody sees them.
+     */
     BLANK,
     STRING,
     /** A string between marks such as {@code $$} or {@code $tag$}. */
@@ -29,19 +31,26 @@ public record Lexeme(Kind kind, int start, int end) {
     UNFINISHED
   }
 
+  /** Unicode's spaces, those of no width, and the byte order mark, for use in a character class. */
+  static final String SPACES = "\\p{Z}\\x85\\u200b-\\u200f\\u2060\\ufeff";
+
+  /** As in PostgreSQL, any other character beyond ASCII is a letter. */
+  private static final String LETTERS = "a-zA-Z_[\\P{ASCII}&&[^" + SPACES + "]]";
+
   private static final Pattern NEXT =
       Pattern.compile(
           """
-          (?<blank>\\s++|--[^\\n\\r]*+)
+          (?<blank>[\\s%1$s]++|--[^\\n\\r]*+)
           |(?<comment>/\\*)
           |(?<string>[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'(?:[^']++|'')*+')
           |(?<name>"(?:[^"]++|"")*+")
           |(?<unfinished>(?:[eE]?'|").*+)
           |(?<parameter>\\$[1-9]\\d{0,3}+(?!\\d))
-          |(?<dollars>\\$(?:[\\p{L}_][\\p{L}\\w]*+)?\\$)
-          |(?<word>[\\p{L}_][\\p{L}\\w$]*+)
+          |(?<dollars>\\$(?:[%2$s][%2$s\\d]*+)?\\$)
+          |(?<word>[%2$s][%2$s\\d$]*+)
           |(?<number>\\d++(?:\\.\\d*+)?|\\.\\d++)
-          |.""",
+          |."""
+              .formatted(SPACES, LETTERS),
           Pattern.COMMENTS | Pattern.DOTALL);
   private static final Map<String, Kind> KINDS_BY_GROUP =
       ImmutableMap.of(

@@ -2,6 +2,8 @@ package org.muster.sql.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -28,6 +30,10 @@ import java.util.regex.Pattern;
  *   <li>{@code keyword} of a column that is really a word such as CURRENT_DATE;
  *   <li>{@code function_name} of an operator that had a stand-in.
  * </ul>
+ *
+ * <p>The parser also drops each key of a GROUP BY that it takes for a repetition, though the two
+ * may differ in just these details. So a stand-in that finds no node fails the statement, unless it
+ * is certain to have been a true repetition.
  */
 final class LostDetails {
   /**
@@ -67,6 +73,12 @@ final class LostDetails {
   private final Map<Integer, String> literalTypes = new HashMap<>();
   private final NavigableMap<Integer, String> numbers = new TreeMap<>();
 
+  /** How each stand-in, and each operator like one, was written, until it is found in the tree. */
+  private final NavigableMap<Integer, String> missing = new TreeMap<>();
+
+  /** What the parser made of those that were found in a GROUP BY, by how they were written. */
+  private final SetMultimap<String, String> readingsInKeys = HashMultimap.create();
+
   /** Where each LATERAL subquery starts and ends. */
   private final NavigableMap<Integer, Integer> laterals = new TreeMap<>();
 
@@ -95,15 +107,51 @@ final class LostDetails {
 
   void addOperator(int index, String operator) {
     operators.put(offsets[index], operator);
+    missing.put(offsets[index], operator);
+  }
+
+  /** Notes an operator that the parser cannot tell from a stand-in. */
+  void addLookalike(int index, String operator) {
+    missing.put(offsets[index], operator);
   }
 
   void addWholeRow(int index) {
     wholeRows.add(offsets[index]);
+    missing.put(offsets[index], "*");
   }
 
   void restore(JsonNode tree) {
+    restore(tree, false);
+    missing.forEach(
+        (offset, written) -> {
+          boolean matters =
+              operators.containsKey(offset)
+                  || wholeRows.contains(offset)
+                  || !readingsInKeys.isEmpty();
+          if (matters && !isUnmistakable(written)) {
+            throw new Rejection(
+                "this cannot be told from a similar key of the GROUP BY, or is in a window that is not used; compute the keys in a subquery",
+                offset);
+          }
+        });
+  }
+
+  /** Whether a key has the same spelling, and no key has another that the parser reads alike. */
+  private boolean isUnmistakable(String written) {
+    Set<String> readings = readingsInKeys.get(written);
+    return !readings.isEmpty()
+        && readingsInKeys.entries().stream()
+            .allMatch(each -> each.getKey().equals(written) || !readings.contains(each.getValue()));
+  }
+
+  private void restore(JsonNode tree, boolean inKey) {
     if (tree instanceof ObjectNode node) {
       int offset = offsetOf(node);
+      String written =
+          node.path("type").asText().equals("OPERATOR_NOT") ? null : missing.remove(offset);
+      if (written != null && inKey) {
+        readingsInKeys.put(written, node.path("function_name").asText());
+      }
       if (operators.containsKey(offset) && !node.path("type").asText().equals("OPERATOR_NOT")) {
         node.put("function_name", operators.get(offset));
       }
@@ -117,7 +165,12 @@ final class LostDetails {
         default -> {}
       }
     }
-    tree.forEach(this::restore);
+    if (tree.isArray()) {
+      tree.forEach(element -> restore(element, inKey));
+    }
+    for (Map.Entry<String, JsonNode> field : tree.properties()) {
+      restore(field.getValue(), inKey || field.getKey().equals("group_expressions"));
+    }
   }
 
   private void findCastsAndLaterals(String code) {
@@ -189,7 +242,7 @@ final class LostDetails {
     return brackets != null && laterals.remove(brackets.getKey()) != null;
   }
 
-  private static int offsetOf(JsonNode node) {
+  static int offsetOf(JsonNode node) {
     JsonNode location = node.path("query_location");
     return location.isInt() ? location.intValue() : -1;
   }

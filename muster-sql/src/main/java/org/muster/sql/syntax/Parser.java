@@ -35,12 +35,13 @@ public final class Parser {
     if (sql.indexOf('\0') >= 0) {
       throw new Rejection("the statement holds a NUL character");
     }
-    SourceText source = SourceText.of(sql);
-    JsonNode reply = source.restore(Keywords.parseAllowingNames(source.text(), Parser::serialize));
+    String plain = PlainSpelling.of(sql);
+    SourceText source = SourceText.of(plain);
+    JsonNode reply = Keywords.parseAllowingNames(source.text(), Parser::serialize);
     if (reply.path("error").asBoolean()) {
-      throw rejection(sql, reply, source.restore(reply.path("error_message").asText()));
+      throw rejection(plain, reply, source.restore(reply.path("error_message").asText()));
     }
-    List<Syntax> statements = new Syntax(reply, 0).children("statements");
+    List<Syntax> statements = new Syntax(source.restore(reply), 0).children("statements");
     if (statements.size() != 1) {
       throw new Rejection("send exactly one SELECT statement");
     }

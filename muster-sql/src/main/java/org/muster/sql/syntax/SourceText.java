@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -61,6 +62,10 @@ record SourceText(String text, LostDetails details, Map<String, String> namesByS
       Pattern.compile(
           "#|(?:<<=?|>>=?|&&|!?~~?\\*?|\\b(?:not\\s++)?i?like)(?=\\s*+(?:any|all|some)\\s*+\\()");
 
+  /** The operators that stand in for those, where the query itself has them. */
+  private static final Pattern LIKE_A_STAND_IN =
+      Pattern.compile("(?<![|<>!=])(?:\\|(?![|/])|=(?=\\s*+(?:any|all|some)\\s*+\\())");
+
   private static final Pattern EMPTY_SELECT =
       Pattern.compile("\\bexists\\s*+\\(\\s*+select(\\s)\\s*+from\\b");
 
@@ -68,7 +73,11 @@ record SourceText(String text, LostDetails details, Map<String, String> namesByS
       ImmutableMap.of(
           "like", "~~", "not like", "!~~", "ilike", "~~*", "not ilike", "!~~*", "~", "regexp_like");
 
-  /** The text with everything outside quotes in lower case, as PostgreSQL reads it. */
+  /**
+   * The text with everything outside quotes in lower case, as PostgreSQL reads it.
+   *
+   * @param sql as {@link PlainSpelling} leaves it
+   */
   static SourceText of(String sql) {
     char[] folded = sql.toCharArray();
     char[] unquoted = sql.toCharArray();
@@ -77,9 +86,7 @@ record SourceText(String text, LostDetails details, Map<String, String> namesByS
       if (lexeme.kind() == Lexeme.Kind.QUOTED_NAME) {
         hideCapitals(sql, lexeme, folded, names);
       }
-      if (lexeme.kind() == Lexeme.Kind.BLANK) {
-        Arrays.fill(unquoted, lexeme.start(), lexeme.end(), ' ');
-      } else if (QUOTED.contains(lexeme.kind())) {
+      if (QUOTED.contains(lexeme.kind())) {
         Arrays.fill(unquoted, lexeme.start(), lexeme.end(), '\0');
       }
     }
@@ -101,7 +108,6 @@ record SourceText(String text, LostDetails details, Map<String, String> namesByS
         .matcher(code)
         .results()
         .mapToInt(empty -> empty.start(1))
-        .filter(gap -> Character.isWhitespace(folded[gap]))
         .forEach(gap -> folded[gap] = '*');
     LostDetails details = new LostDetails(sql, code);
     for (MatchResult row : WHOLE_ROW.matcher(code).results().toList()) {
@@ -115,13 +121,17 @@ record SourceText(String text, LostDetails details, Map<String, String> namesByS
       Arrays.fill(folded, operator.start(), operator.end(), ' ');
       folded[operator.start()] = written.equals("#") ? '|' : '=';
     }
+    LIKE_A_STAND_IN
+        .matcher(code)
+        .results()
+        .forEach(real -> details.addLookalike(real.start(), real.group()));
     return new SourceText(new String(folded), details, names);
   }
 
   /** The parser's reply, with all that was taken from the text put back. */
   JsonNode restore(JsonNode reply) {
     details.restore(reply);
-    return namesByStandIn.isEmpty() ? reply : Keywords.restore(reply, namesByStandIn);
+    return namesByStandIn.isEmpty() ? reply : Keywords.restore(reply, text, namesByStandIn);
   }
 
   /** An error message of the parser's, with the names as they were written. */
@@ -148,8 +158,12 @@ record SourceText(String text, LostDetails details, Map<String, String> namesByS
     }
     String written = sql.substring(start, end);
     String standIn = new String(text, start, end - start);
-    if (!standIn.equals(written)) {
-      names.put(standIn.replace("\"\"", "\""), written.replace("\"\"", "\""));
+    if (CharMatcher.javaIsoControl().matchesAnyOf(standIn)) {
+      String meant = written.replace("\"\"", "\"");
+      String other = names.put(standIn.replace("\"\"", "\""), meant);
+      if (other != null && !other.equals(meant)) {
+        throw new Rejection("take the control characters out of the names", offset(sql, start));
+      }
     }
   }
 

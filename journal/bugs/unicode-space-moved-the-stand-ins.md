@@ -1,0 +1,18 @@
+# A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`
+
+**Fixed.** Wrong answer. It was Q4 in the review of f9e5d496.
+
+**How it showed.** A search for indicators that was pasted from a wiki counted 0 for 360. After such a space, even in a comment, `#` became `|`,
+and `1e3, 5e5` became 1000, 1000. After `/* it's */`, a no-break space inside a string became a plain one.
+
+**Cause.** Operators that DuckDB's parser refuses are replaced by stand-ins, and are put back by byte offset. But the parser first replaces each
+Unicode space with one byte, which moves every later offset. It finds the quotes for that in a way that knows no block comments and no escapes.
+
+**Fix.** `Lexeme` counts Unicode spaces as blank, and every other character beyond ASCII as a letter. `PlainSpelling` replaces spaces and comments
+with as many plain spaces as they had bytes, and writes `\'` as `''`. So the parser finds no space to replace, and agrees on where quotes end.
+Two spellings on which it could still disagree are rejected: a backslash in the continuation of an `E'...'` string, and a quoted Unicode space after
+a bare name with `$`. If a stand-in is not found in the tree, the question is rejected.
+
+**Test.** `PastedTextTest`, which fails without the fix.
+
+**Cost.** None in speed. Those two spellings are no longer accepted.

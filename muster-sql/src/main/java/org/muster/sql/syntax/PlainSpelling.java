@@ -1,0 +1,57 @@
+package org.muster.sql.syntax;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.regex.Pattern;
+
+/**
+ * Respells a statement so that the parser cuts it into the same pieces as {@link Lexeme} does.
+ *
+ * <p>Before DuckDB parses, it replaces each Unicode space that it takes to be outside quotes with
+ * one byte. That moves every later position. And it looks for quotes in a simple way of its own,
+ * which knows neither block comments, nor escapes, nor dollar signs in names. So it is given no
+ * such space outside quotes, and nothing that could mislead it about those within.
+ */
+final class PlainSpelling {
+  private static final Pattern UNICODE_SPACE = Pattern.compile("[" + Lexeme.SPACES + "&&[^ ]]");
+  private static final Pattern ESCAPE = Pattern.compile("\\\\.", Pattern.DOTALL);
+
+  private PlainSpelling() {}
+
+  /** The same statement, with every piece at the same byte offset. */
+  static String of(String sql) {
+    StringBuilder plain = new StringBuilder();
+    boolean inEscapeString = false;
+    boolean hasDollarInName = false;
+    for (Lexeme lexeme : Lexeme.split(sql)) {
+      String text = lexeme.in(sql);
+      if (lexeme.kind() == Lexeme.Kind.BLANK) {
+        // A line break between two strings joins them.
+        for (byte each : text.getBytes(UTF_8)) {
+          plain.append(each == '\n' || each == '\r' ? (char) each : ' ');
+        }
+        continue;
+      }
+      boolean isString = lexeme.kind() == Lexeme.Kind.STRING;
+      boolean hasEscapes = isString && !text.startsWith("'");
+      if (inEscapeString && text.startsWith("'") && text.contains("\\")) {
+        throw new Rejection(
+            "a string that continues an E'...' string cannot hold a backslash; join the two with ||",
+            SourceText.offset(sql, lexeme.start()));
+      }
+      if (hasDollarInName && UNICODE_SPACE.matcher(text).find()) {
+        throw new Rejection(
+            "a Unicode space in quotes cannot follow a name with $; put that name in double quotes",
+            SourceText.offset(sql, lexeme.start()));
+      }
+      inEscapeString = hasEscapes || (inEscapeString && isString);
+      hasDollarInName |= lexeme.kind() == Lexeme.Kind.WORD && text.contains("$");
+      plain.append(hasEscapes ? withDoubledQuotes(text) : text);
+    }
+    return plain.toString();
+  }
+
+  private static String withDoubledQuotes(String string) {
+    return ESCAPE.matcher(string).replaceAll(escape -> escape.group().equals("\\'") ? "''" : "$0");
+  }
+}
