@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
@@ -89,14 +88,30 @@ final class ListReader {
   private static List<AttachedList.Column> readColumns(JsonParser parser) throws IOException {
     List<AttachedList.Column> columns = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      JsonNode column = parser.readValueAsTree();
+      checkArgument(parser.currentToken() == JsonToken.START_OBJECT, SHAPE);
       checkArgument(
-          column != null && column.path("name").isTextual() && column.path("type").isTextual(),
-          SHAPE);
-      columns.add(
-          new AttachedList.Column(column.path("name").asText(), column.path("type").asText()));
+          columns.size() < AttachedList.MOST_COLUMNS,
+          "A list may have %s columns.",
+          AttachedList.MOST_COLUMNS);
+      columns.add(readColumn(parser));
     }
     return columns;
+  }
+
+  private static AttachedList.Column readColumn(JsonParser parser) throws IOException {
+    String name = null;
+    String type = null;
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      String field = parser.currentName();
+      String text = parser.nextTextValue();
+      name = field.equals("name") ? text : name;
+      type = field.equals("type") ? text : type;
+      parser.skipChildren();
+    }
+    if (name == null || type == null) {
+      throw new IllegalArgumentException(SHAPE);
+    }
+    return new AttachedList.Column(name, type);
   }
 
   /** A number is kept as it was written, so that it loses no digit. */

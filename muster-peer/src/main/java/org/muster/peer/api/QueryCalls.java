@@ -46,6 +46,10 @@ public final class QueryCalls {
 
   private void ask(Call call) throws HttpException, IOException {
     long arrivedAt = System.nanoTime();
+    if (call.exchange().hasParameters()) {
+      throw new HttpException(
+          400, "invalid_query", "A question's terms belong in the body, and not in the URL.");
+    }
     large.serve(
         call,
         _ -> {

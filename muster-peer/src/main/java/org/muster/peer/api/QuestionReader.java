@@ -29,7 +29,7 @@ public final class QuestionReader {
    * Of a request without its tables. Like the parser's limit, it has room for 10,000 IPv6
    * indicators with a label each.
    */
-  private static final long MAX_QUESTION_BYTES = 1 << 20;
+  public static final int MAX_QUESTION_BYTES = 1 << 20;
 
   private final JsonNode body;
 
@@ -43,26 +43,25 @@ public final class QuestionReader {
   public static Question read(String analyst, InputStream input) throws HttpException, IOException {
     byte[] bytes = input.readAllBytes();
     try (JsonParser parser = Replies.JSON.createParser(bytes)) {
+      checkSize(bytes);
       ObjectNode fields = Replies.JSON.createObjectNode();
       List<AttachedList> lists = List.of();
-      long bytesLeft = MAX_QUESTION_BYTES;
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
         String field = parser.currentName();
-        long start = parser.currentTokenLocation().getByteOffset();
+        if (fields.has(field)) {
+          throw invalid("The field \"" + field + "\" is given twice.");
+        }
         parser.nextToken();
         if (field.equals("tables")) {
           lists = ListReader.read(parser, bytes);
+          fields.putNull(field);
         } else {
           fields.set(field, parser.readValueAsTree());
-          bytesLeft -= parser.currentLocation().getByteOffset() - start;
         }
-        if (bytesLeft < 0) {
-          throw new HttpException(
-              413,
-              "too_large",
-              "A question may have 1,048,576 bytes at most, apart from its tables. Attach a long list as a table.");
-        }
+      }
+      if (isObject && parser.nextToken() != null) {
+        throw invalid("The body must be one JSON object, with nothing after it.");
       }
       return new QuestionReader(fields, lists).question(analyst);
     } catch (JacksonException malformed) {
@@ -70,6 +69,31 @@ public final class QuestionReader {
     } catch (IllegalArgumentException unusable) {
       throw invalid(String.valueOf(unusable.getMessage()));
     }
+  }
+
+  /** Measures the fields before any is read, since a tree takes forty times its text's size. */
+  private static void checkSize(byte[] body) throws HttpException, IOException {
+    try (JsonParser parser = Replies.JSON.createParser(body)) {
+      long bytesOfTables = 0;
+      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+      while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
+        boolean isTables = parser.currentName().equals("tables");
+        parser.nextToken();
+        long start = parser.currentLocation().getByteOffset();
+        parser.skipChildren();
+        bytesOfTables += isTables ? parser.currentLocation().getByteOffset() - start : 0;
+      }
+      if (body.length - bytesOfTables > MAX_QUESTION_BYTES) {
+        throw tooLarge();
+      }
+    }
+  }
+
+  public static HttpException tooLarge() {
+    return new HttpException(
+        413,
+        "too_large",
+        "A question may have 1,048,576 bytes at most, apart from its tables. Attach a long list as a table.");
   }
 
   private Question question(String analyst) throws HttpException {

@@ -63,6 +63,10 @@ public final class Exchange {
     return Optional.ofNullable(head.headers().get(name));
   }
 
+  public boolean hasParameters() {
+    return !new QueryStringDecoder(head.uri()).rawQuery().isEmpty();
+  }
+
   /** The first value of a parameter in the URL's query string. */
   public Optional<String> parameter(String name) throws HttpException {
     try {

@@ -13,8 +13,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.api.Caller;
@@ -38,11 +36,6 @@ final class PostgresConnection {
   private static final int TLS_REQUEST = 80_877_103;
   private static final int GSS_REQUEST = 80_877_104;
   private static final int SECONDS_TO_LOG_IN = 10;
-
-  /**
-   * One setting in the start-up parameter "options": {@code -c name=value} or {@code --name=value}.
-   */
-  private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([\\w.]+)=(\\S*)");
 
   private final Socket socket;
   private final Services services;
@@ -150,7 +143,8 @@ final class PostgresConnection {
     Caller caller = authorize(token);
     String database = parameters.getOrDefault("database", "muster");
     Interpreter session =
-        new Interpreter(services.questions(), settings(parameters), caller.name(), database);
+        new Interpreter(
+            services.questions(), StartupSettings.of(parameters), caller.name(), database);
     interpreter = session;
     output.authenticated(cancelKey);
     for (Map.Entry<String, String> setting : Settings.FIXED.entrySet()) {
@@ -163,9 +157,7 @@ final class PostgresConnection {
         message = Incoming.read(input)) {
       // The token is checked again, because a pool keeps its connections for weeks, and a revoked
       // token must not last that long.
-      if (message.type() == 'Q' || message.type() == 'P' || message.type() == 'B') {
-        authorize(token);
-      }
+      authorize(token);
       conversation.handle(message);
     }
   }
@@ -190,19 +182,6 @@ final class PostgresConnection {
       parameters.put(name, opening.text());
     }
     return parameters;
-  }
-
-  private static Settings settings(Map<String, String> parameters) throws SqlError {
-    Settings settings = new Settings();
-    for (Map.Entry<String, String> parameter : parameters.entrySet()) {
-      if (!List.of("user", "database", "options").contains(parameter.getKey())) {
-        settings.setAtStart(parameter.getKey(), parameter.getValue());
-      }
-    }
-    for (Matcher option = OPTION.matcher(parameters.getOrDefault("options", "")); option.find(); ) {
-      settings.setAtStart(option.group(1), option.group(2));
-    }
-    return settings;
   }
 
   private void part(SqlError reason) {

@@ -62,18 +62,27 @@ final class QueryProtocol {
         default -> throw new ProtocolException("no message of type " + type + " is expected");
       }
     } catch (SqlError error) {
+      interpreter.noteError();
       output.error(error);
       output.flush();
       skipping = true;
     }
     if (type == 'Q' || type == 'S') {
-      skipping = false;
-      boolean inTransaction = interpreter.endOfRequest();
-      if (!inTransaction) {
-        portals.clear();
-      }
-      output.ready(inTransaction);
+      endRequest();
     }
+  }
+
+  private void endRequest() throws IOException {
+    skipping = false;
+    try {
+      interpreter.endOfRequest();
+    } catch (SqlError error) {
+      output.error(error);
+    }
+    if (!interpreter.inTransaction()) {
+      portals.clear();
+    }
+    output.ready(interpreter.inTransaction());
   }
 
   private void query(String sql) throws IOException, SqlError {

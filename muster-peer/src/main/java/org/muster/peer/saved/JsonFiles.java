@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Disk;
+import org.muster.peer.api.QuestionReader;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,8 @@ public final class JsonFiles<T> {
         throw HttpException.badRequest("The body must be a JSON object.");
       }
       return request;
+    } catch (QuestionBodyReader.TooLarge _) {
+      throw QuestionReader.tooLarge();
     } catch (UnrecognizedPropertyException unknown) {
       throw HttpException.badRequest(
           "There is no field \"%s\". These exist: %s."

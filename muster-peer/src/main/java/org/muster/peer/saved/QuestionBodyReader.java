@@ -9,12 +9,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.io.StringWriter;
+import org.muster.peer.api.QuestionReader;
 
 /**
  * Reads a question's JSON, but keeps its {@code tables} as text. As a tree, a long list would take
  * several times as much memory, at every tick of a standing question.
  */
 final class QuestionBodyReader extends JsonDeserializer<ObjectNode> {
+  /** The question is too large, apart from its tables. */
+  static final class TooLarge extends IOException {}
+
   @Override
   public ObjectNode deserialize(JsonParser parser, DeserializationContext context)
       throws IOException {
@@ -22,17 +26,27 @@ final class QuestionBodyReader extends JsonDeserializer<ObjectNode> {
       return context.reportInputMismatch(this, "a question must be an object");
     }
     ObjectNode question = context.getNodeFactory().objectNode();
+    long characters = 0;
     for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+      if (question.has(field)) {
+        return context.reportInputMismatch(this, "a field is given twice");
+      }
       if (parser.nextToken() == JsonToken.START_OBJECT && field.equals("tables")) {
-        question.putRawValue(field, new RawValue(textOfObject(parser)));
+        question.putRawValue(field, new RawValue(textOfValue(parser)));
       } else {
-        question.set(field, context.readTree(parser));
+        // The text is measured first, since its tree may be forty times as large.
+        String text = textOfValue(parser);
+        characters += field.length() + text.length();
+        if (characters > QuestionReader.MAX_QUESTION_BYTES) {
+          throw new TooLarge();
+        }
+        question.set(field, JsonFiles.JSON.readTree(text));
       }
     }
     return question;
   }
 
-  private static String textOfObject(JsonParser parser) throws IOException {
+  private static String textOfValue(JsonParser parser) throws IOException {
     StringWriter text = new StringWriter();
     try (JsonGenerator copy = JsonFiles.JSON.createGenerator(text)) {
       int depth = 0;

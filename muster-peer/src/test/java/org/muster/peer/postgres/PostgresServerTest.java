@@ -1,5 +1,6 @@
 package org.muster.peer.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +11,7 @@ import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -135,6 +136,123 @@ class PostgresServerTest {
     assertThat(pact.asked.getLast().terms())
         .isEqualTo(first.terms().toBuilder().clearRequireSites().setDeadlineMillis(7_000).build());
     assertThat(first.terms().getMinCoverage()).isEqualTo(0.75);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--muster.min-coverage=1",
+        "-c muster.min-coverage=1",
+        "-cMuster.Min_Coverage=1",
+        "-c application_name=a\\ b  -c muster.min_coverage=1"
+      })
+  void optionsAreReadAsPostgresReadsThem(String options) throws SQLException {
+    try (var connection = connect("secret", "options=" + URLEncoder.encode(options, UTF_8))) {
+      connection.createStatement().execute("RESET ALL; SELECT * FROM flows");
+    }
+    assertThat(pact.asked.getLast().terms().getMinCoverage()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-c muster.min_coverage = 1",
+        "muster.min_coverage=1",
+        "-c muster.require_sites=a, b",
+        "-c muster_min_coverage=1",
+        "-c"
+      })
+  void anOptionThatCannotBeHonouredIsRefused(String options) {
+    assertThatThrownBy(() -> connect("secret", "options=" + URLEncoder.encode(options, UTF_8)))
+        .isInstanceOf(SQLException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET require_sites = 'c'",
+        "SET max_lag = '1s'",
+        "SET as_of = '2027-01-04'",
+        "SET min_covrage = 1",
+        "SET muster_min_coverage = 1",
+        "SET mustr.min_coverage = 1",
+        "SET \"muster.min-coverage\" = 1",
+        "SET muster.require_sites = 'a' 'b'",
+        "SET LOCAL muster.min_coverage = 1",
+        "RESET min_coverage",
+        "BEGIN; ROLLBACK TO nowhere",
+        "SELECT set_config('muster.min_coverage', '1', false) FROM pg_settings"
+      })
+  void aTermThatWouldBeDroppedIsRefused(String sql) throws IOException {
+    assertThat(psql("").run(sql)).contains("ERROR:");
+  }
+
+  @Test
+  void whatDriversSetIsAccepted() throws IOException {
+    assertThat(
+            psql("")
+                .run(
+                    "SET extra_float_digits = 3; SET TIME ZONE 'UTC'; SET app.user_id = 7",
+                    "SET search_path = public, other; SET client_min_messages TO warning",
+                    "RESET SESSION AUTHORIZATION; RESET TIME ZONE; RESET ROLE; DISCARD TEMP",
+                    "SET LOCAL muster.min_coverage = 1; SELECT * FROM flows"))
+        .doesNotContain("ERROR");
+    assertThat(pact.asked.getLast().terms().getMinCoverage()).isOne();
+  }
+
+  /** Each bar starts a new request, and each % stands for the setting of the minimum coverage. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET % = 1|BEGIN|SET % = 0.5|ROLLBACK",
+        "SET % = 1|BEGIN|RESET ALL|ABORT",
+        "SET % = 1|BEGIN|SAVEPOINT s|SET LOCAL % = 0.5|ROLLBACK TO s",
+        "SET % = 1|BEGIN|SAVEPOINT s|SET % = 0.5|SAVEPOINT s|RELEASE s|ROLLBACK TO s|COMMIT",
+        "SET % = 1|BEGIN|SET LOCAL % TO DEFAULT|COMMIT",
+        "SET % = 1|SET % = 0.5; SHOW nothing",
+        "SET % = 1|BEGIN|SET % = 0.5|SHOW nothing|COMMIT",
+        "SET % = 1|BEGIN|COMMIT AND CHAIN|SET % = 0.5|ROLLBACK",
+        "BEGIN|SET % = 1|ROLLBACK",
+        "SET % = 1; SHOW nothing"
+      })
+  void noRollbackLowersTheCoverage(String requests) throws IOException {
+    psql("")
+        .run((requests + "|SELECT * FROM flows").replace("%", "muster.min_coverage").split("\\|"));
+    assertThat(pact.asked.getLast().terms().getMinCoverage()).isOne();
+  }
+
+  @Test
+  void aRollbackKeepsEveryDemandAndUndoesTheRest() throws IOException {
+    psql("")
+        .run(
+            "SET muster.require_sites = 'a'; SET muster.max_lag = '1s'",
+            "BEGIN; SET muster.require_sites = 'b'; RESET muster.max_lag",
+            "SET muster.as_of = '2001-01-01'; ROLLBACK",
+            "SELECT * FROM flows",
+            "BEGIN; SET muster.min_coverage = 0.5; SET LOCAL muster.min_coverage = 1; COMMIT",
+            "SELECT * FROM flows");
+
+    Question afterRollback = pact.asked.getFirst();
+    assertThat(afterRollback.terms().getRequireSitesList()).containsExactly("a", "b");
+    assertThat(afterRollback.terms().getMaxLagMillis()).isEqualTo(1_000);
+    assertThat(Instant.ofEpochMilli(afterRollback.asOfMillis())).isAfter("2002-01-01T00:00:00Z");
+    assertThat(pact.asked.getLast().terms().getMinCoverage()).isEqualTo(0.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'E', 'D'})
+  void aRevokedTokenCannotRunWhatItHasBound(char type) throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send('P', "\0SELECT * FROM flows\0\0\0");
+      client.send('B', "\0".repeat(8));
+      client.send('H', "");
+      client.readUntil('2');
+      callers.remove("secret");
+      client.send(type, type == 'D' ? "P\0" : "\0".repeat(5));
+      client.send('S', "");
+      assertThat(client.readUntil('Z')).contains("28P01");
+    }
+    assertThat(pact.asked).isEmpty();
   }
 
   @Test
@@ -270,8 +388,7 @@ class PostgresServerTest {
   void anOversizedMessageEndsOnlyItsOwnConnection() throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       new DataOutputStream(socket.getOutputStream()).writeInt(Integer.MAX_VALUE);
-      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-          .contains("08P01");
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("08P01");
     }
     assertThat(psql("").run("SELECT * FROM flows")).contains("(3 rows)");
   }

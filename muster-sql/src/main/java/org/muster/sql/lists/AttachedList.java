@@ -26,7 +26,7 @@ public record AttachedList(
     ByteString content,
     List<String> columnNames,
     List<SqlType> columnTypes) {
-  private static final int MOST_COLUMNS = 100;
+  public static final int MOST_COLUMNS = 100;
 
   /** A column as a client describes it. Its type is named as in PostgreSQL. */
   public record Column(String name, String type) {}

@@ -29,7 +29,7 @@ public final class Totals {
   record Step(Kind kind, int field, Field result, List<Field> distinct) {}
 
   private final List<Total> totals = new ArrayList<>();
-  private int[] rowCounts = {};
+  private long[] rowCounts = {};
 
   Totals(List<Step> steps, int groups) {
     steps.forEach(step -> totals.add(new Total(step)));
@@ -61,8 +61,8 @@ public final class Totals {
   /** The number of groups that have any rows. */
   public int countWithRows() {
     int count = 0;
-    for (int rows : rowCounts) {
-      count += -rows >>> 31;
+    for (long rows : rowCounts) {
+      count += Long.signum(rows);
     }
     return count;
   }
@@ -73,8 +73,7 @@ public final class Totals {
 
   /** What {@link #bytes} would be after {@link #makeRoom}, with the values of DISTINCT measures. */
   public long bytesWithRoomFor(int groups) {
-    long bytes =
-        (long) roomFor(groups) * (Integer.BYTES + totals.size() * (Long.BYTES + Integer.BYTES));
+    long bytes = (long) roomFor(groups) * Long.BYTES * (1 + 2 * totals.size());
     for (Total total : totals) {
       bytes += total.firstOccurrences == null ? 0 : total.firstOccurrences.bytes();
     }
@@ -102,12 +101,12 @@ public final class Totals {
 
   /** Those of the groups that have any rows, in the same order. */
   public int[] withRows(int[] groups) {
-    int[] counts = rowCounts;
+    long[] counts = rowCounts;
     int[] kept = new int[groups.length];
     int count = 0;
     for (int group : groups) {
       kept[count] = group;
-      count += -counts[group] >>> 31;
+      count += Long.signum(counts[group]);
     }
     return count == kept.length ? kept : Arrays.copyOf(kept, count);
   }
@@ -131,9 +130,9 @@ public final class Totals {
   private void change(int[] groups, int count, Rows input, int sign) {
     // Adding to one element again and again would have each row wait for the one before it.
     boolean isOneGroup = count > 0 && Arrays.mismatch(groups, 0, count - 1, groups, 1, count) < 0;
-    int[] counts = rowCounts;
+    long[] counts = rowCounts;
     if (isOneGroup) {
-      counts[groups[0]] += sign * count;
+      counts[groups[0]] += (long) sign * count;
     } else {
       for (int row = 0; row < count; row++) {
         counts[groups[row]] += sign;
@@ -153,7 +152,7 @@ public final class Totals {
     private final Step step;
     private final Vector results;
     private final @Nullable FirstOccurrences firstOccurrences;
-    private int @Nullable [] nullCounts;
+    private long @Nullable [] nullCounts;
 
     Total(Step step) {
       this.step = step;
@@ -197,7 +196,7 @@ public final class Totals {
         compareOne(group, count, input);
       }
       if (nulls != null) {
-        nullCounts()[group] += sign * countTrue(nulls, count);
+        nullCounts()[group] += (long) sign * countTrue(nulls, count);
       }
       return true;
     }
@@ -236,15 +235,15 @@ public final class Totals {
       results.values()[group] = known ^ inversion;
     }
 
-    private int[] nullCounts() {
-      nullCounts = nullCounts == null ? new int[rowCounts.length] : nullCounts;
+    private long[] nullCounts() {
+      nullCounts = nullCounts == null ? new long[rowCounts.length] : nullCounts;
       return nullCounts;
     }
 
     void change(int[] groups, int count, Vector input, int sign) {
       boolean[] nulls = input.nulls();
       if (nulls != null) {
-        int[] counts = nullCounts();
+        long[] counts = nullCounts();
         for (int row = 0; row < count; row++) {
           counts[groups[row]] += nulls[row] ? sign : 0;
         }
@@ -306,7 +305,7 @@ public final class Totals {
       if (carries != null && Arrays.stream(carries).anyMatch(carry -> carry != 0)) {
         throw new QueryException("bigint out of range");
       }
-      int[] nulls = nullCounts;
+      long[] nulls = nullCounts;
       // Only the one group of an aggregate without keys can have no rows.
       if (step.kind != Kind.COUNT && nulls == null && result.size() > 1) {
         return result;
@@ -314,7 +313,7 @@ public final class Totals {
       long[] values = result.values();
       for (int row = 0; row < result.size(); row++) {
         int group = groups == null ? row : groups[row];
-        int present = rowCounts[group] - (nulls == null ? 0 : nulls[group]);
+        long present = rowCounts[group] - (nulls == null ? 0 : nulls[group]);
         if (step.kind == Kind.COUNT) {
           values[row] = present;
         } else if (present == 0) {

@@ -30,7 +30,9 @@ public final class Interpreter {
     SqlText statement = Catalogue.expandShorthand(given);
     if (SessionCommands.covers(statement)) {
       return session.run(statement);
-    } else if (statement.find(ANSWER, "(") >= 0) {
+    }
+    session.noteQuery();
+    if (statement.find(ANSWER, "(") >= 0) {
       return storedAnswer(statement);
     } else if (statement.find(MANIFEST, "(") >= 0) {
       Call call = Call.in(statement, MANIFEST);
@@ -59,9 +61,16 @@ public final class Interpreter {
         : pact.describe(statement);
   }
 
-  /** Ends one request, and returns whether a transaction is still open. */
-  public boolean endOfRequest() {
+  /** Notes that the client is given an error, which fails its transaction. */
+  public void noteError() {
+    session.noteError();
+  }
+
+  public void endOfRequest() throws SqlError {
     session.endOfRequest();
+  }
+
+  public boolean inTransaction() {
     return session.inTransaction();
   }
 

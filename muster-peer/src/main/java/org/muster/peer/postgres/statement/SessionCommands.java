@@ -15,8 +15,8 @@ import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.syntax.Lexeme;
 
 /**
- * Handles SET, SHOW and transactions. Nothing can be written, so BEGIN and COMMIT are only
- * acknowledged, as drivers expect. A transaction does not give two questions the same snapshots.
+ * Handles SET, SHOW and transactions. Nothing can be written, so a transaction affects only the
+ * settings. It does not give two questions the same snapshots.
  */
 final class SessionCommands {
   private static final ImmutableSet<String> WORDS =
@@ -36,10 +36,14 @@ final class SessionCommands {
           "deallocate");
 
   private final Settings settings;
-  private boolean inTransaction;
+  private final Transaction transaction;
+
+  /** A term that SET LOCAL has set in this request, if no question has followed yet. */
+  private @Nullable String unusedLocalTerm;
 
   SessionCommands(Settings settings) {
     this.settings = settings;
+    this.transaction = new Transaction(settings);
   }
 
   static boolean covers(SqlText statement) {
@@ -47,7 +51,7 @@ final class SessionCommands {
   }
 
   boolean inTransaction() {
-    return inTransaction;
+    return transaction.isOpen();
   }
 
   List<ResultColumn> describe(SqlText statement) throws SqlError {
@@ -64,33 +68,63 @@ final class SessionCommands {
         return show(statement);
       }
       case "begin", "start" -> {
-        inTransaction = true;
+        transaction.begin();
         return Result.of("BEGIN");
       }
       case "commit", "end", "rollback", "abort" -> {
-        if (statement.find("to") < 0) {
-          inTransaction = false;
-          settings.endTransaction();
-        }
-        return Result.of(word.equals("commit") || word.equals("end") ? "COMMIT" : "ROLLBACK");
+        return end(statement, word.equals("commit") || word.equals("end"));
       }
+      case "savepoint" -> transaction.save(statement.value(statement.size() - 1));
+      case "release" -> transaction.release(statement.value(statement.size() - 1));
       case "reset", "discard" -> {
         if (statement.has(1, "all")) {
           settings.resetAll();
-        } else {
-          settings.reset(joined(statement, 1, statement.size()));
+        } else if (word.equals("reset")) {
+          settings.reset(nameAfterCommand(statement), false);
         }
+        transaction.resume();
       }
       default -> {}
     }
     return Result.of(word.toUpperCase(Locale.ROOT));
   }
 
-  /** Ends what SET LOCAL did outside a transaction. */
-  void endOfRequest() {
-    if (!inTransaction) {
-      settings.endTransaction();
+  /** Notes that a statement for the pact or the catalogue has run under the present settings. */
+  void noteQuery() {
+    unusedLocalTerm = null;
+  }
+
+  void noteError() {
+    unusedLocalTerm = null;
+    transaction.fail();
+  }
+
+  /** Ends the request's own transaction, and throws if that drops a term that was never used. */
+  void endOfRequest() throws SqlError {
+    String unused = unusedLocalTerm;
+    unusedLocalTerm = null;
+    if (!transaction.isOpen()) {
+      transaction.end(true);
+      if (unused != null) {
+        throw new SqlError(
+                State.NO_TRANSACTION,
+                "SET LOCAL " + unused + " has no effect outside a transaction.")
+            .withHint("Leave out LOCAL, or write BEGIN first.");
+      }
     }
+  }
+
+  private Result end(SqlText statement, boolean commit) throws SqlError {
+    if (!commit && statement.find("to") >= 0) {
+      transaction.rollBackTo(statement.value(statement.size() - 1));
+    } else {
+      unusedLocalTerm = null;
+      transaction.end(commit);
+      if (statement.find("and", "chain") >= 0) {
+        transaction.begin();
+      }
+    }
+    return Result.of(commit ? "COMMIT" : "ROLLBACK");
   }
 
   private Result set(SqlText statement) throws SqlError {
@@ -110,10 +144,17 @@ final class SessionCommands {
     }
     String name = zone ? "timezone" : joined(statement, start, sign);
     String value = joined(statement, sign + 1, statement.size());
-    if (statement.has(sign + 1, "default")) {
-      settings.reset(name);
+    if (Settings.isTerm(name)) {
+      checkSeparated(statement, sign + 1);
+    }
+    if (statement.kind(sign + 1) == Lexeme.Kind.WORD && value.equals("default")) {
+      settings.reset(name, local);
     } else {
       settings.set(name, value, local);
+    }
+    transaction.resume();
+    if (local && Settings.isTerm(name)) {
+      unusedLocalTerm = name;
     }
     return Settings.fixed(name)
         .filter(fixed -> !fixed.regionMatches(true, 0, value, 0, value.length()))
@@ -127,12 +168,31 @@ final class SessionCommands {
       settings.all().forEach((name, value) -> rows.add(Arrays.asList(name, value)));
       return shown(rows, "name", "setting");
     }
-    String name =
-        statement.has(1, "transaction", "isolation", "level")
-            ? "transaction_isolation"
-            : joined(statement, 1, statement.size());
+    String name = nameAfterCommand(statement);
     rows.add(Arrays.asList(settings.show(name)));
     return shown(rows, name);
+  }
+
+  /** The setting that SHOW or RESET names. */
+  private static String nameAfterCommand(SqlText statement) {
+    if (statement.has(1, "transaction", "isolation", "level")) {
+      return "transaction_isolation";
+    }
+    return statement.has(1, "session", "authorization")
+        ? "session_authorization"
+        : joined(statement, 1, statement.size());
+  }
+
+  /** Two values without a comma between them must not be read as one. */
+  private static void checkSeparated(SqlText statement, int first) throws SqlError {
+    for (int index = first + 1; index < statement.size(); index++) {
+      if (statement.token(index).start() > statement.token(index - 1).end()
+          && !statement.has(index, ",")
+          && !statement.has(index - 1, ",")) {
+        throw new SqlError(State.INVALID_QUERY, "Put the whole value in one pair of quotes.")
+            .at(statement.token(index).start() + 1);
+      }
+    }
   }
 
   private static Result shown(List<List<@Nullable String>> rows, String... columns) {

@@ -2,6 +2,7 @@ package org.muster.peer.postgres.statement;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Map;
@@ -60,53 +61,122 @@ public final class Settings {
           "63");
 
   private static final int MOST_SETTINGS = 100;
+  private static final int MOST_CHARACTERS = 1 << 18;
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?) *([a-z]*)");
   private static final ImmutableMap<String, Long> UNIT_MILLIS =
       ImmutableMap.of(
           "", 1L, "ms", 1L, "s", 1_000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
+  /** The settings at one moment, to which a rollback can return. */
+  record Saved(ImmutableMap<String, String> session, ImmutableMap<String, String> inForce) {}
+
   private final Map<String, String> atStart = new TreeMap<>(DEFAULTS);
-  private final Map<String, String> session = new TreeMap<>();
-  private final Map<String, String> transaction = new TreeMap<>();
+
+  /** What will be in force once the transaction has ended. */
+  private Map<String, String> session = new TreeMap<>(DEFAULTS);
+
+  /** The session's settings, with what SET LOCAL has changed. */
+  private Map<String, String> inForce = new TreeMap<>(DEFAULTS);
+
+  /** It includes the values that this transaction has replaced, since savepoints keep them. */
+  private long charactersHeld;
 
   /** Applies a setting that the client gave when it connected. RESET goes back to this value. */
   public void setAtStart(String name, String value) throws SqlError {
-    put(atStart, name, value);
+    set(name, value, false);
+    atStart.putAll(session);
   }
 
   void set(String name, String value, boolean forTransaction) throws SqlError {
-    put(forTransaction ? transaction : session, name, value);
+    String key = knownKey(name);
+    checkValue(key, value);
+    if (fixed(name).isPresent()) {
+      return;
+    }
+    long characters = charactersHeld + key.length() + value.length();
+    if (characters > MOST_CHARACTERS
+        || (inForce.size() >= MOST_SETTINGS && !inForce.containsKey(key))) {
+      throw new SqlError(State.OVER_LIMIT, "This connection has too many settings.");
+    }
+    charactersHeld = characters;
+    inForce.put(key, value);
     if (!forTransaction) {
-      transaction.remove(key(name));
+      session.put(key, value);
     }
   }
 
-  void reset(String name) {
-    session.remove(key(name));
-    transaction.remove(key(name));
+  void reset(String name, boolean forTransaction) throws SqlError {
+    String key = knownKey(name);
+    inForce.compute(key, (_, _) -> atStart.get(key));
+    if (!forTransaction) {
+      session.compute(key, (_, _) -> atStart.get(key));
+    }
   }
 
   void resetAll() {
-    session.clear();
-    transaction.clear();
+    session = new TreeMap<>(atStart);
+    inForce = new TreeMap<>(atStart);
   }
 
   void endTransaction() {
-    transaction.clear();
+    inForce = new TreeMap<>(session);
+    charactersHeld =
+        session.entrySet().stream()
+            .mapToLong(setting -> setting.getKey().length() + setting.getValue().length())
+            .sum();
+  }
+
+  Saved save() {
+    return new Saved(ImmutableMap.copyOf(session), ImmutableMap.copyOf(inForce));
+  }
+
+  /**
+   * Undoes what was set since, except that a stricter demand for coverage stays. Drivers begin
+   * transactions unasked and roll back after a refusal, and the next try must not accept less.
+   */
+  void rollBackTo(Saved saved) {
+    session = withStricterDemands(saved.session(), session);
+    inForce = withStricterDemands(saved.inForce(), inForce);
+  }
+
+  private static Map<String, String> withStricterDemands(
+      Map<String, String> earlier, Map<String, String> later) {
+    Map<String, String> merged = new TreeMap<>(earlier);
+    merged.merge(
+        MIN_COVERAGE,
+        later.getOrDefault(MIN_COVERAGE, "0"),
+        (before, after) -> share(after) > share(before) ? after : before);
+    merged.merge(
+        MAX_LAG,
+        later.getOrDefault(MAX_LAG, ""),
+        (before, after) ->
+            before.isEmpty() || (!after.isEmpty() && millis(after) < millis(before))
+                ? after
+                : before);
+    merged.merge(
+        REQUIRE_SITES,
+        later.getOrDefault(REQUIRE_SITES, ""),
+        (before, after) ->
+            sites(before).containsAll(sites(after))
+                ? before
+                : String.join(",", sites(before + "," + after)));
+    return merged;
+  }
+
+  /** Whether the setting is one of the terms on which questions are asked. */
+  static boolean isTerm(String name) {
+    return key(name).startsWith("muster.");
   }
 
   String show(String name) throws SqlError {
     return fixed(name)
-        .or(() -> Optional.ofNullable(all().get(key(name))))
+        .or(() -> Optional.ofNullable(inForce.get(key(name))))
         .orElseThrow(() -> unknown(name));
   }
 
   /** Returns the settings that can be set. */
   Map<String, String> all() {
-    Map<String, String> all = new TreeMap<>(atStart);
-    all.putAll(session);
-    all.putAll(transaction);
-    return all;
+    return ImmutableMap.copyOf(inForce);
   }
 
   Terms terms() throws SqlError {
@@ -119,8 +189,7 @@ public final class Settings {
                 timeout == 0
                     ? Questions.DEFAULT_DEADLINE_MILLIS
                     : Math.min(timeout, Questions.MAX_DEADLINE_MILLIS))
-            .addAllRequireSites(
-                Splitter.on(',').trimResults().omitEmptyStrings().split(show(REQUIRE_SITES)));
+            .addAllRequireSites(sites(show(REQUIRE_SITES)));
     if (!show(MAX_LAG).isEmpty()) {
       terms.setMaxLagMillis(millis(show(MAX_LAG)));
     }
@@ -138,15 +207,15 @@ public final class Settings {
         .findFirst();
   }
 
-  private static void put(Map<String, String> layer, String name, String value) throws SqlError {
+  private static String knownKey(String name) throws SqlError {
     String key = key(name);
-    // A misspelt min_coverage must not quietly leave the default in force.
-    if ((key.startsWith("muster.") && !DEFAULTS.containsKey(key)) || key.equals("min_coverage")) {
+    if (!DEFAULTS.containsKey(key) && fixed(name).isEmpty() && !SettingNames.canBeIgnored(key)) {
       throw unknown(name);
     }
-    if (layer.size() >= MOST_SETTINGS && !layer.containsKey(key)) {
-      throw new SqlError(State.OVER_LIMIT, "This connection has too many settings.");
-    }
+    return key;
+  }
+
+  private static void checkValue(String key, String value) throws SqlError {
     try {
       if (key.equals(MIN_COVERAGE)) {
         share(value);
@@ -160,9 +229,10 @@ public final class Settings {
           .withHint(
               "A coverage is like 0.9, a duration like '5s', a time like '2027-01-04T13:00:00Z'.");
     }
-    if (fixed(name).isEmpty()) {
-      layer.put(key, value);
-    }
+  }
+
+  private static ImmutableSet<String> sites(String names) {
+    return ImmutableSet.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().split(names));
   }
 
   private static double share(String text) {

@@ -1,0 +1,52 @@
+package org.muster.engine.rows.operators;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+
+class TotalsTest {
+  private static final int PAGE_ROWS = 1 << 16;
+
+  @Test
+  void aGroupIsCountedBeyondThirtyTwoBits() {
+    Totals totals = countsOf(-1);
+    Rows page = new Rows(List.of(new Vector(Field.BIGINT)));
+    int[] groups = new int[PAGE_ROWS];
+    for (long rows = PAGE_ROWS; rows <= 1L << 32; rows += PAGE_ROWS) {
+      totals.add(groups, PAGE_ROWS, page);
+      assertThat(totals.countWithRows()).isOne();
+    }
+    totals.add(groups, 3, page);
+
+    assertThat(totals.withRows(new int[] {0, 1})).containsExactly(0);
+    assertThat(totals.result(List.of(), new int[] {0}).vector(0).value(0))
+        .isEqualTo((1L << 32) + 3);
+  }
+
+  @Test
+  void soAreItsNulls() {
+    Totals totals = countsOf(0);
+    Vector values = new Vector(Field.BIGINT);
+    values.grow(PAGE_ROWS);
+    for (int row = 1; row < PAGE_ROWS; row++) {
+      values.setNull(row);
+    }
+    int[] groups = new int[PAGE_ROWS];
+    int pages = (1 << 15) + 1;
+    for (int page = 0; page < pages; page++) {
+      totals.add(groups, PAGE_ROWS, new Rows(List.of(values)));
+    }
+
+    assertThat(totals.withRows(new int[] {0, 1})).containsExactly(0);
+    assertThat(totals.result(List.of(), new int[] {0}).vector(0).value(0)).isEqualTo(pages);
+  }
+
+  private static Totals countsOf(int field) {
+    return new Totals(
+        List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())), 2);
+  }
+}

@@ -1,0 +1,39 @@
+package org.muster.peer.postgres.statement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
+
+/**
+ * The names that a client may set although Muster has no use for them. Any other name is refused,
+ * because it may be a misspelt term, whose default must not quietly stay in force.
+ */
+final class SettingNames {
+  private static final ImmutableSet<String> OF_POSTGRES = read("unused-settings.txt");
+
+  private static final Pattern LIKE_A_TERM =
+      Pattern.compile("muster|coverage|require.*site|max.?lag|\\bas.?of|statement.?timeout");
+
+  private SettingNames() {}
+
+  /** Whether the name, in lower case, is PostgreSQL's, or an application's, such as app.user. */
+  static boolean canBeIgnored(String name) {
+    return OF_POSTGRES.contains(name) || (name.contains(".") && !LIKE_A_TERM.matcher(name).find());
+  }
+
+  private static ImmutableSet<String> read(String file) {
+    try {
+      String names = Resources.toString(Resources.getResource(SettingNames.class, file), UTF_8);
+      return ImmutableSet.copyOf(
+          Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(names));
+    } catch (IOException brokenJar) {
+      throw new UncheckedIOException(brokenJar);
+    }
+  }
+}
