@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from logs import address_order, subnet, time_text
 from questions import groups, listed, question, total
 
-# The least threshold for which a leased filter is used. The SQL below repeats it.
+# A source at more sites than this is widespread. The SQL below repeats it.
 THRESHOLD = 20
 
 

@@ -47,7 +47,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [hunt-at-full-size.md](hunt-at-full-size.md): why 3,000 sites do not carry the hunt, and what was tried
 - [convoys.md](convoys.md), [deltas.md](deltas.md): getting a surge through thin links, in the first dataflow and in this one
 - [hint-then-prove.md](hint-then-prove.md): rankings and selective joins in two passes that share no state
-- [leased-filter.md](leased-filter.md): keeping rare addresses at home for all questions at once, and how often new scanners fail its proof
+- [leased-filter.md](leased-filter.md): keeping rare addresses at home for all questions at once, and how often new scanners failed its proof. It has been removed
 - [own-hosts.md](own-hosts.md): what the hunt makes sites send, and finishing the rows of a masked host at its own site
 - [filter-pass.md](filter-pass.md): a first pass that only filters, built and left out
 - [healing.md](healing.md): spreading the end of a partition, in eight forms

@@ -1,9 +1,11 @@
 # The leased filter
 
+**It [has been removed](bugs/leased-filter-hid-addresses.md)**, because members could hide an address through it. Its last commit is f9e5d496.
+
 **The problem.** A fifth of the hunt's questions, and two fifths of the attack load's, keep only the sources that more than some 40 sites have seen. Each site sent all of its 31,000 sources
 for them, though four fifths are at that site alone. A [hint](hint-then-prove.md) cannot help, because every site's own count is 1, and [a pass that only filters](filter-pass.md) saved no processor time.
 
-**The choice.** One filter of the widespread addresses serves all such questions for some seconds (2ab14e95). [ARCHITECTURE.md](../ARCHITECTURE.md#one-query) says how it works.
+**The choice.** One filter of the widespread addresses serves all such questions for some seconds (2ab14e95). ARCHITECTURE.md of that commit says how it works.
 It cuts these questions' bytes by a third to three quarters. **On the hunt's logs it saves hardly any processor time**, because a fifth of its proofs fail. It is kept for the thin links.
 
 The counts below are over the made-up logs of 3,000 full-size sites. The times are from 12 such sites, without a network.
@@ -17,7 +19,7 @@ The counts below are over the made-up logs of 3,000 full-size sites. The times a
 | A site keeps those addresses whole | keeping their hashes | Whoever found a collision could make every site withhold one address |
 | t is 10 | 20, or half of each question's threshold | One filter serves every threshold from 20 on, and ten sites is where the policy takes an address to be widespread |
 | Sites vouch, in a column, that an address is in the filter | sending the filter to the reducers | A plan holds two digests, and not 270 kB |
-| Two leases by different builders, and two vouches | one of each | One member cannot hide an address. [Two can](../docs/security.md#leased-filters) |
+| Two leases by different builders, and two vouches | one of each | One member cannot hide an address. [Two can](bugs/leased-filter-hid-addresses.md) |
 | The rule reads the finished plan | reading the SQL's tree | All spellings look alike there |
 
 These were argued, and only the first of each pair was built.

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
 import org.muster.core.masking.Pseudonyms;
-import org.muster.core.plan.FilterRole;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
@@ -17,8 +16,6 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
 import org.muster.engine.duckdb.AddedFunctions;
-import org.muster.engine.filter.Leases;
-import org.muster.engine.filter.Withholder;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.QueryException;
@@ -36,7 +33,6 @@ final class Contributions {
   private final SiteStore store;
   private final SiteProfile profile;
   private final Memory memory;
-  private final Leases leases = new Leases();
   private final ScanThreads scanThreads;
   private final Set<Connection> equipped = Collections.newSetFromMap(new WeakHashMap<>());
 
@@ -45,10 +41,6 @@ final class Contributions {
     this.store = store;
     this.profile = profile;
     this.memory = memory;
-  }
-
-  Leases leases() {
-    return leases;
   }
 
   static Contribution absent(MissingSite.Reason reason) {
@@ -61,29 +53,28 @@ final class Contributions {
         return absent(MissingSite.Reason.STALE);
       }
       return Contribution.newBuilder()
-          .setRows(rows(query, snapshot, computation, profile.pseudonyms(), memory))
+          .setRows(rows(snapshot, computation, profile.pseudonyms(), memory))
           .build();
     }
   }
 
-  Contribution.Rows ofEarlier(Query query, CoveredSite earlier, Computation computation)
+  Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
       throws SQLException, IOException {
     try (Snapshot snapshot =
         store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
       if (earlier.getMasked() == profile.pseudonyms().masks()) {
-        return rows(query, snapshot, computation, profile.pseudonyms(), memory);
+        return rows(snapshot, computation, profile.pseudonyms(), memory);
       }
       if (earlier.getMasked()) {
         throw new QueryException(NO_LONGER_MASKED);
       }
       // The site began to mask after that answer, so the rows in memory are of no use.
-      return rows(
-          query, snapshot, computation, Pseudonyms.NONE, new Memory(0, Ticker.systemTicker()));
+      return rows(snapshot, computation, Pseudonyms.NONE, new Memory(0, Ticker.systemTicker()));
     }
   }
 
   private Contribution.Rows rows(
-      Query query, Snapshot snapshot, Computation computation, Pseudonyms pseudonyms, Memory kept)
+      Snapshot snapshot, Computation computation, Pseudonyms pseudonyms, Memory kept)
       throws SQLException {
     equip(snapshot.connection());
     Bundle bundle =
@@ -96,16 +87,11 @@ final class Contributions {
                 store,
                 snapshot,
                 kept,
-                scanThreads),
-            withholder(query.getPlan().getFilter()));
+                scanThreads));
     return Contribution.Rows.newBuilder()
         .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
         .setBundle(bundle)
         .build();
-  }
-
-  private Withholder withholder(FilterRole role) {
-    return role.hasUse() ? leases.withholder(role.getUse(), memory) : Withholder.NONE;
   }
 
   private synchronized void equip(Connection connection) throws SQLException {

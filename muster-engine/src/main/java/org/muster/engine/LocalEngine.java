@@ -16,7 +16,6 @@ import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.engine.filter.Leases;
 import org.muster.engine.rows.deltas.DeltaDecoder;
 import org.muster.engine.rows.deltas.DeltaEncoder;
 import org.muster.engine.run.Computation;
@@ -78,15 +77,9 @@ public final class LocalEngine implements Engine {
                 }));
   }
 
-  /** The leased filters under which this site may withhold rows. */
-  public Leases leases() {
-    return contributions.leases();
-  }
-
   /** Computes a contribution again, from an earlier snapshot. May be called from any thread. */
   public void replay(Query query, CoveredSite earlier, Consumer<Computed<Contribution.Rows>> done) {
-    var _ =
-        submit(query, computation -> contributions.ofEarlier(query, earlier, computation), done);
+    var _ = submit(query, computation -> contributions.ofEarlier(earlier, computation), done);
   }
 
   @Override

@@ -44,7 +44,6 @@ import org.muster.engine.run.PhysicalPlanner;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
-import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
@@ -323,13 +322,7 @@ class AttachedListsTest {
     Attachments attachments = new Attachments(lists, NetworkDirectory.NONE);
     Plan plan =
         new Planner()
-            .firstPass(
-                sql,
-                attachments,
-                SampleLogs.AS_OF,
-                CostEstimator.TYPICAL,
-                PassPlanner.NEVER,
-                FilterPlanner.NEVER)
+            .firstPass(sql, attachments, SampleLogs.AS_OF, CostEstimator.TYPICAL, PassPlanner.NEVER)
             .plan();
     return Query.newBuilder()
         .setPlan(plan)

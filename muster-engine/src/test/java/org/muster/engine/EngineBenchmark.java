@@ -30,7 +30,6 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
-import org.muster.engine.filter.Withholder;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.QueryException;
@@ -272,8 +271,7 @@ public final class EngineBenchmark {
                     stores.get(site),
                     snapshot,
                     memory,
-                    new ScanThreads(1)),
-                Withholder.NONE);
+                    new ScanThreads(1)));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());

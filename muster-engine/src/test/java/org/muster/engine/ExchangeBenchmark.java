@@ -26,7 +26,6 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.Workspace;
-import org.muster.engine.filter.Withholder;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.packing.Batches;
@@ -203,7 +202,7 @@ public final class ExchangeBenchmark {
                   new ScanThreads(1));
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own, Spools.TEMPORARY)
-                .contribute(site, Withholder.NONE)
+                .contribute(site)
                 .writeDelimitedTo(out);
             own.tidy();
           }

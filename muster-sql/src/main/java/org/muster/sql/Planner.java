@@ -3,10 +3,8 @@ package org.muster.sql;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
@@ -17,7 +15,6 @@ import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.EngineChoice;
 import org.muster.sql.explain.Explanation;
-import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
@@ -51,14 +48,13 @@ public final class Planner {
     return firstPass(sql, asOf, CostEstimator.TYPICAL, PassPlanner.NEVER).plan();
   }
 
-  /** Plans a statement that has no lists attached, and uses no leased filter. */
+  /** Plans a statement that has no lists attached. */
   public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
-    return firstPass(sql, Attachments.none(), asOf, estimator, passes, FilterPlanner.NEVER);
+    return firstPass(sql, Attachments.none(), asOf, estimator, passes);
   }
 
   /**
-   * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay. One
-   * that gets no scout may use a leased filter.
+   * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
    */
@@ -67,8 +63,7 @@ public final class Planner {
       Attachments attachments,
       Instant asOf,
       CostEstimator estimator,
-      PassPlanner passes,
-      FilterPlanner filters) {
+      PassPlanner passes) {
     try {
       Request request = Request.of(sql);
       QueryTree query =
@@ -77,22 +72,15 @@ public final class Planner {
       var question = new PassPlanner.Question(query, plan, estimator, asOf);
       Function<Plan, List<String>> explain =
           each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
-      Function<UnaryOperator<Plan>, Pass> first =
-          finishing -> {
-            Pass pass = passes.first(question, Planner::checked, finishing);
-            return pass instanceof Pass.Plain ? filters.first(question, finishing) : pass;
-          };
       return switch (request.kind()) {
-        case RUN -> first.apply(each -> each);
-        case EXPLAIN -> {
-          List<String> texts = new ArrayList<>(passes.explain(question, Planner::checked, explain));
-          if (texts.size() == plan.getStagesCount()) {
-            filters.explain(question).ifPresent(texts::addFirst);
-          }
-          yield new Pass.Plain(listing(texts));
-        }
+        case RUN -> passes.first(question, Planner::checked, each -> each);
+        case EXPLAIN ->
+            new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
         case EXPLAIN_ANALYZE ->
-            first.apply(each -> Explanation.analyzing(each, explain.apply(each)));
+            passes.first(
+                question,
+                Planner::checked,
+                each -> Explanation.analyzing(each, explain.apply(each)));
       };
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);

@@ -3,7 +3,6 @@ package org.muster.core.plan;
 import com.google.common.base.Splitter;
 import com.google.common.math.IntMath;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,10 +37,6 @@ public final class BucketSet {
             .mapToInt(Integer::parseInt)
             .sorted()
             .toArray());
-  }
-
-  public static BucketSet of(List<Integer> members) {
-    return new BucketSet(members.stream().mapToInt(Integer::intValue).sorted().toArray());
   }
 
   public static String text(IntStream members) {

@@ -20,9 +20,6 @@ public final class Precedence {
   /** A look-up goes ahead of all queries but those that have less than this left. */
   public static final long LOOK_UP_MILLIS = 3_000;
 
-  /** The making of a leased filter is large and is for no analyst, so it yields to questions. */
-  private static final long UPKEEP_MILLIS = 25_000;
-
   private Precedence() {}
 
   /**
@@ -37,9 +34,6 @@ public final class Precedence {
 
   /** The place of a query that has so much time left at this time of day. */
   public static long at(long wallClockMillis, long remainingMillis, Plan plan) {
-    if (plan.getFilter().hasBuild() || plan.getFilter().hasPublication()) {
-      return wallClockMillis + UPKEEP_MILLIS;
-    }
     long longest = LookUps.isLookUp(plan) ? LOOK_UP_MILLIS : LONGEST_DEADLINE_MILLIS;
     return wallClockMillis + Math.clamp(remainingMillis, 0, longest);
   }

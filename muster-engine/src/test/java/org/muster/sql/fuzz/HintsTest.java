@@ -24,7 +24,6 @@ import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
-import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.fuzz.HintedQuestions.Kind;
 import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
@@ -115,14 +114,7 @@ final class HintsTest {
             seed % 4 < 3 ? List.of(drawn) : List.of(drawn, SampleList.restrict(drawn))) {
           Question question = new Question(seed, kind, sql, reference.ask(sql), after);
           CostEstimator estimator = seed / KINDS.size() % 2 == 0 ? FIVE_SITES : FIVE_MASKED_SITES;
-          if (new Planner()
-                  .firstPass(
-                      sql,
-                      SampleList.ATTACHED,
-                      SampleLogs.AS_OF,
-                      estimator,
-                      EAGER,
-                      FilterPlanner.NEVER)
+          if (new Planner().firstPass(sql, SampleList.ATTACHED, SampleLogs.AS_OF, estimator, EAGER)
               instanceof Pass.Scout scout) {
             trials.add(question.ask(scout, findings(before, scout)));
             List<Integer> fresh = findings(after, scout);

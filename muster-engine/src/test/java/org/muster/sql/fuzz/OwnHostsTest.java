@@ -21,7 +21,6 @@ import org.muster.engine.SiteProfile;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
-import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
@@ -98,9 +97,7 @@ final class OwnHostsTest {
       throws SQLException {
     String where = "%nseed %d, forged %s: %s%n".formatted(seed, forged, sql);
     try {
-      if (!(new Planner()
-              .firstPass(
-                  sql, SampleList.ATTACHED, SampleLogs.AS_OF, MASKED, EAGER, FilterPlanner.NEVER)
+      if (!(new Planner().firstPass(sql, SampleList.ATTACHED, SampleLogs.AS_OF, MASKED, EAGER)
           instanceof Pass.Hinted rewritten)) {
         return false;
       }

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -63,7 +62,6 @@ class PeerQuestionsTest {
                       frozenStack(),
                       resources,
                       () -> SiteStatistics.NONE,
-                      Map::of,
                       () -> 1,
                       false,
                       NetworkDirectory.NONE)
@@ -87,7 +85,6 @@ class PeerQuestionsTest {
               frozenStack(),
               resources,
               () -> SiteStatistics.NONE,
-              Map::of,
               () -> 1,
               false,
               NetworkDirectory.NONE);
@@ -134,7 +131,6 @@ class PeerQuestionsTest {
                   frozenStack(),
                   resources,
                   () -> SiteStatistics.NONE,
-                  Map::of,
                   () -> 1,
                   false,
                   NetworkDirectory.NONE)
@@ -165,7 +161,6 @@ class PeerQuestionsTest {
               frozenStack(),
               resources,
               () -> SiteStatistics.NONE,
-              Map::of,
               () -> 1,
               false,
               NetworkDirectory.NONE);

@@ -2,10 +2,8 @@ package org.muster.peer.policy;
 
 import java.util.EnumMap;
 import java.util.Map;
-import org.muster.core.plan.FilterBitmap;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Project;
-import org.muster.core.plan.Proofs;
 import org.muster.core.plan.Sort;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -27,9 +25,6 @@ final class Disclosure {
    * it took, and what a decline says is left. EXPLAIN ANALYZE tells as much again for each stage.
    */
   private static final Size OUTCOME = new Size(128, 128);
-
-  /** A proof that fails under a leased filter names some buckets, which a plan can fill at will. */
-  private static final Size SUSPECTS = suspects();
 
   static final double MOST_RESULT_ROWS = 100_000;
 
@@ -53,7 +48,6 @@ final class Disclosure {
   private final Size result;
   private final Size outcome;
   private final boolean showsNoRecords;
-  private final boolean usesFilter;
 
   Disclosure(Query query) throws Declined {
     bounds = new PlanBounds(query.getPlan());
@@ -63,20 +57,13 @@ final class Disclosure {
     result = inOrder(rowOf(bounds.result()), rows, sortedValues(query.getPlan())).times(rows);
     showsNoRecords = bounds.isStatistics() || WidespreadKeys.areAllThatShow(query.getPlan());
     boolean analysed = query.getPlan().getExplanationsCount() > 0;
-    Size usual = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
-    usesFilter = query.getPlan().getFilter().hasUse();
-    outcome = usesFilter ? usual.plus(SUSPECTS) : usual;
-  }
-
-  private static Size suspects() {
-    Weight bucket = Weight.packed(Weight.log2(FilterBitmap.BUCKETS), Weight.Detail.IDENTITY);
-    return new Size(bucket.bits(), bucket.identifying()).times(Proofs.MOST_SUSPECTS);
+    outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
   }
 
   /** What a question costs that has run, whether or not any rows leave. */
   Map<Resource, Long> ofRunning() {
     // A question about widespread addresses can still be made to fail on a rare one.
-    return charge(outcome, bounds.isStatistics() && !usesFilter);
+    return charge(outcome, bounds.isStatistics());
   }
 
   /** The most that the question can cost a site, whatever its logs hold. */

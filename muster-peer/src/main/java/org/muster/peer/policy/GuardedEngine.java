@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.muster.core.plan.Proofs;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
@@ -114,23 +113,8 @@ public final class GuardedEngine extends ContributionFilter {
             done.accept(computed);
           }
         };
-    scope.add(engine.finish(query, blocks, keepingSuspects(query, counting)));
+    scope.add(engine.finish(query, blocks, censoring(counting)));
     return scope;
-  }
-
-  /** Censors every failure but the list of suspects, for which the sites have charged the asker. */
-  private <T> Consumer<Computed<T>> keepingSuspects(Query query, Consumer<Computed<T>> done) {
-    return computed -> {
-      List<Integer> suspects =
-          query.getPlan().getFilter().hasUse() && computed instanceof Computed.QueryFault<T> fault
-              ? Proofs.suspectsIn(fault.message())
-              : List.of();
-      if (suspects.isEmpty()) {
-        censoring(done).accept(computed);
-      } else {
-        done.accept(new Computed.QueryFault<>(Proofs.failedFor(suspects)));
-      }
-    };
   }
 
   private <T> Consumer<Computed<T>> censoring(Consumer<Computed<T>> done) {

@@ -21,7 +21,6 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
 import org.muster.core.plan.WindowCall;
-import org.muster.core.plan.Withholding;
 import org.muster.peer.policy.Weight.Detail;
 
 /**
@@ -98,7 +97,7 @@ final class PlanBounds {
 
   private void exchange(int number) throws Declined {
     Exchange exchange = plan.getExchanges(number);
-    RowBound source = withVouches(bound(exchange.getSource()), exchange.getWithholding());
+    RowBound source = bound(exchange.getSource());
     sent.put(number, source);
     if (exchange.getKeysCount() > 1) {
       // A row's partition tells a few bits of its keys' hash, and other bits for each other key.
@@ -114,16 +113,6 @@ final class PlanBounds {
     }
     boolean copied = exchange.getDistribution() == Exchange.Distribution.BROADCAST;
     received.put(number, copied ? all.repeated(RowBound.UNLIMITED) : all);
-  }
-
-  /** Under a leased filter, a site writes one bit about each address into a column. */
-  private static RowBound withVouches(RowBound source, Withholding withholding) throws Declined {
-    if (!withholding.hasVouch()) {
-      return source;
-    }
-    List<Weight> columns = new ArrayList<>(source.columns());
-    columns.set(withholding.getVouch(), source.column(withholding.getVouch()).fromOneOf(2));
-    return new RowBound(source.rows(), columns);
   }
 
   /** A merge can be applied any number of times, so its bound is a fixed point. */

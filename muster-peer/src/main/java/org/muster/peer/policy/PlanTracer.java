@@ -53,12 +53,6 @@ final class PlanTracer {
   private Lineage output(Exchange exchange) throws Declined {
     List<Lineage> columns = trace(exchange.getSource());
     Declined.unlessWellFormed(columns.size() == exchange.getTypesCount());
-    if (exchange.hasWithholding()) {
-      // Whether a row is withheld tells whether the site has lately logged its address. An asker
-      // must not learn that of addresses which it has listed or computed itself.
-      Declined.unlessWellFormed(
-          column(columns, exchange.getWithholding().getAddress()).plain() != null);
-    }
     Lineage row = Lineage.CONSTANT;
     for (int position = 0; position < columns.size(); position++) {
       row = row.and(expressions.use(columns.get(position)));

@@ -51,10 +51,7 @@ final class PassRules {
           Optional.of(outcome.hasAnswer() ? () -> following(scout, outcome) : scout::plain);
       case Pass.Hinted hinted when outcome.getFailure().startsWith(Proofs.FAILED) ->
           Optional.of(hinted.retry());
-      case Pass.Filtered filtered when outcome.getFailure().startsWith(Proofs.FAILED) ->
-          Optional.of(() -> filtered.retry().apply(outcome.getFailure()));
       case Pass.Hinted hinted -> afterOtherOutcome(outcome, hinted.plain());
-      case Pass.Filtered filtered -> afterOtherOutcome(outcome, filtered.plain());
     };
   }
 

@@ -58,7 +58,6 @@ import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
-import org.muster.protocol.filter.LeasedFilters;
 import org.muster.protocol.membership.Census;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
@@ -108,13 +107,7 @@ final class Peer implements Closeable {
       logs = closer.register(new PeerLogs(configuration, store, resources));
       WarmUp.run(resources.planner, loop, engine);
       NettyTransport transport = listenToPeers(identity);
-      LeasedFilters filters =
-          new LeasedFilters(
-              loop,
-              guarded(identity, ledger),
-              new PeerFilterWork(resources.planner, engine.leases()));
-      ProtocolStack stack = protocol(identity, transport, filters);
-      filters.attachTo(stack);
+      ProtocolStack stack = protocol(identity, transport, guarded(identity, ledger));
       stack.keepReceiptsWith(ledger::sealed);
       StatisticsCache statistics =
           closer.register(
@@ -125,7 +118,6 @@ final class Peer implements Closeable {
               stack,
               resources,
               statistics,
-              filters::offers,
               () -> ledger.disclosureLeft(configuration.site()),
               ledger.policy().limits(Resource.DISCLOSED_ROWS),
               networks);

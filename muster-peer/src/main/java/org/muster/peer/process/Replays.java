@@ -126,10 +126,9 @@ record Replays(
           "list_gone",
           "This peer no longer has that question's lists. Ask any question that reads the same lists, and replay this one again.");
     }
-    // Leases are soft state, so the site no longer knows which rows it kept at home under them.
     Query query =
         Query.newBuilder()
-            .setPlan(plan.toBuilder().clearFilter())
+            .setPlan(plan)
             .addAllListContents(lists)
             .setIssuedAtMillis(System.currentTimeMillis())
             .build();
@@ -152,12 +151,8 @@ record Replays(
             .put("site", listed.getSite())
             .put("snapshot", HexFormat.of().formatHex(listed.getSnapshot().toByteArray()))
             .put("sequence", listed.getSequence());
-    if (plan.getFilter().hasUse()) {
-      json.put("includes_rows_kept_home", true);
-    } else {
-      json.put("bytes", rows.getBundle().getSerializedSize())
-          .put("rows_digest", Claim.digestOf(rows.getBundle()).toByteArray());
-    }
+    json.put("bytes", rows.getBundle().getSerializedSize())
+        .put("rows_digest", Claim.digestOf(rows.getBundle()).toByteArray());
     if (!rows.getSnapshot().getSnapshot().equals(listed.getSnapshot())) {
       json.put(
           "since_dropped_before", Timestamps.format(rows.getSnapshot().getRetainedFromMillis()));

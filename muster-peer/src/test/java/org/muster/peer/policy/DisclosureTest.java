@@ -2,7 +2,6 @@ package org.muster.peer.policy;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.peer.policy.SampleQuestions.plan;
 
 import com.google.protobuf.ByteString;
@@ -15,18 +14,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Exchange;
-import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.Union;
-import org.muster.core.plan.checks.PlanChecker;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.filter.FilterBuild;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
 
@@ -68,53 +64,6 @@ class DisclosureTest {
     assertThat(rowsCharged(scout.plan(), MANY)).isBetween(75L, 100L);
     assertThat(hinted.hasCounterexamples()).isTrue();
     assertThat(cost(hinted, MANY)).isEqualTo(cost(plan(sql), MANY));
-  }
-
-  @Test
-  void aFilterAndTheFlagshipsThatUseItAreChargedAsTotalsForWidespreadAddresses() throws Declined {
-    for (String flagship : SampleQuestions.ATTACK_LOAD.subList(0, 2)) {
-      Plan filtered = SampleQuestions.filtered(flagship);
-      Plan build = new FilterBuild(filtered.getFilter().getKind()).plan(SampleQuestions.NOW);
-
-      assertThat(cost(filtered, MANY)).isEqualTo(cost(plan(flagship), MANY));
-      // Even a site under a flood stays within the default of 2 MB for one question.
-      assertThat(cost(build, 3_000_000))
-          .containsOnlyKeys(Resource.STATISTICS_BYTES)
-          .allSatisfy((_, bytes) -> assertThat(bytes).isBetween(500_000L, 2_000_000L));
-    }
-  }
-
-  @Test
-  void theBucketsThatAFailedProofMayNameAreChargedAsDisclosure() throws Declined {
-    String flagship = SampleQuestions.ATTACK_LOAD.getFirst();
-    var filtered = Query.newBuilder().setPlan(SampleQuestions.filtered(flagship)).build();
-    var plain = Query.newBuilder().setPlan(plan(flagship)).build();
-
-    assertThat(new Disclosure(plain).ofRunning()).containsEntry(Resource.DISCLOSED_ROWS, 2L);
-    assertThat(new Disclosure(filtered).ofRunning()).containsEntry(Resource.DISCLOSED_ROWS, 14L);
-  }
-
-  /** Otherwise the rows that are left would show which of the asker's addresses a site has seen. */
-  @Test
-  void aSiteWithholdsOnlyAddressesFromItsOwnLogs() throws Declined {
-    Plan filtered = SampleQuestions.filtered(SampleQuestions.ATTACK_LOAD.get(1));
-    Plan.Builder probing = filtered.toBuilder();
-    Expression.Builder address =
-        probing
-            .getExchangesBuilder(0)
-            .getSourceBuilder()
-            .getProjectBuilder()
-            .getExpressionsBuilder(0);
-    address
-        .getLiteralBuilder()
-        .getNetworkBuilder()
-        .setAddress(ByteString.fromHex("cb007101"))
-        .setBits(32);
-    PlanChecker.check(probing.build());
-
-    assertThat(PlanTracer.releasedColumns(filtered, Policy.STANDARD)).contains("flows.src_ip");
-    assertThatThrownBy(() -> PlanTracer.releasedColumns(probing.build(), Policy.STANDARD))
-        .isInstanceOf(Declined.class);
   }
 
   /** The order of a thousand bytes can spell as much again, unless their values decide it. */

@@ -19,7 +19,6 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
@@ -116,13 +115,7 @@ class ListPolicyTest {
   private static Plan plan(String sql) {
     Attachments lists = new Attachments(List.of(BOOK), NetworkDirectory.NONE);
     return new Planner()
-        .firstPass(
-            sql,
-            lists,
-            SampleQuestions.NOW,
-            CostEstimator.TYPICAL,
-            PassPlanner.NEVER,
-            FilterPlanner.NEVER)
+        .firstPass(sql, lists, SampleQuestions.NOW, CostEstimator.TYPICAL, PassPlanner.NEVER)
         .plan();
   }
 }

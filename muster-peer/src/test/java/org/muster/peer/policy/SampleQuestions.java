@@ -1,19 +1,11 @@
 package org.muster.peer.policy;
 
-import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
-import org.muster.core.plan.FilterKind;
-import org.muster.core.plan.FilterRole;
 import org.muster.core.plan.Plan;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
-import org.muster.sql.cost.CostEstimator;
-import org.muster.sql.filter.FilterPlanner;
-import org.muster.sql.lists.Attachments;
-import org.muster.sql.passes.PassPlanner;
 import org.muster.testkit.synthetic.SyntheticQuestion;
 
 /** Real questions, as the real planner plans them. */
@@ -45,20 +37,6 @@ final class SampleQuestions {
             "SELECT CASE WHEN proto IN (6, 17) THEN host(src_ip) END, bytes * 1.5, packets / 2 FROM flows",
             "SELECT count(*) FROM flows f LEFT JOIN blocklist b ON f.site = b.site AND f.dst_ip <<= b.network");
     return Stream.concat(ATTACK_LOAD.stream(), others).toList();
-  }
-
-  /** The plan under a leased filter of the sources in the last 20 minutes. */
-  static Plan filtered(String sql) {
-    FilterKind kind = firstPass(sql, Map.of()).getFilter().getKind();
-    var leases = FilterRole.Use.newBuilder().addLeases(ByteString.copyFromUtf8("lease")).build();
-    return firstPass(sql, Map.of(kind, leases));
-  }
-
-  private static Plan firstPass(String sql, Map<FilterKind, FilterRole.Use> offers) {
-    FilterPlanner filters = FilterPlanner.standard(offers, NOW);
-    return PLANNER
-        .firstPass(sql, Attachments.none(), NOW, CostEstimator.TYPICAL, PassPlanner.NEVER, filters)
-        .plan();
   }
 
   static Plan plan(String sql) {

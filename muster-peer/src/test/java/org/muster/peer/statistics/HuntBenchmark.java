@@ -2,7 +2,6 @@ package org.muster.peer.statistics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -23,13 +22,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.muster.core.masking.Pseudonyms;
-import org.muster.core.plan.FilterKind;
-import org.muster.core.plan.FilterRole;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Proofs;
-import org.muster.core.plan.Table;
-import org.muster.core.plan.Type;
-import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
@@ -45,8 +39,6 @@ import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.explain.TooExpensive;
-import org.muster.sql.filter.FilterBuild;
-import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.passes.Margins;
 import org.muster.sql.passes.Pass;
@@ -68,7 +60,7 @@ import org.muster.testkit.synthetic.LogDesign;
  * number of questions; a pattern for the shapes to ask; and, in place of the hunt's shapes, a file
  * of others. With {@code -Dexplain=true} the questions are only explained, and with {@code
  * -Deach=true} each has a row of its own. {@code -DownHosts=false} plans as if no site masked its
- * hosts. {@code -Dleased=true} gives the sites the filter that a pact of 3,000 would have built.
+ * hosts.
  */
 public final class HuntBenchmark {
   private static final int FULL_SIZE = 3000;
@@ -78,13 +70,6 @@ public final class HuntBenchmark {
   private static final List<String> KINDS = List.of("hospital", "university", "isp");
   private static final List<String> REGIONS = List.of("eu", "us", "asia", "africa");
   private static final Layout LAYOUT = Layout.newBuilder().setPartitions(1).build();
-  private static final FilterKind SOURCES =
-      FilterKind.newBuilder()
-          .setTable(Table.FLOWS)
-          .setColumn(3)
-          .setMinutes(20)
-          .setMostSites(10)
-          .build();
   private static final Duration DEADLINE = Duration.ofSeconds(20);
 
   /** Takes about the same hints for a few sites as the standard planner does for thousands. */
@@ -129,7 +114,6 @@ public final class HuntBenchmark {
 
   private final LocalPact pact;
   private final int sites;
-  private final Map<FilterKind, FilterRole.Use> offers;
   private final List<SiteStatistics> statistics = new ArrayList<>();
 
   private HuntBenchmark(LocalPact pact, int sites) throws IOException, SQLException {
@@ -143,20 +127,6 @@ public final class HuntBenchmark {
         statistics.add(new SiteStatistics(own.samples(), masks));
       }
     }
-    offers = Boolean.getBoolean("leased") ? Map.of(SOURCES, lease()) : Map.of();
-  }
-
-  private FilterRole.Use lease() {
-    ByteString id = ByteString.copyFromUtf8("lease");
-    ByteString bitmap = new FilterCounts(FULL_SIZE, SOURCES.getMinutes(), 15).bitmap(10);
-    System.out.printf("The filter takes %,d bytes%n", bitmap.size());
-    Query build = Query.newBuilder().setPlan(new FilterBuild(SOURCES).plan(NOW)).build();
-    List<Type> types = build.getPlan().getExchanges(0).getTypesList();
-    for (int site = 0; site < sites; site++) {
-      Batch reported = pact.submission(site, build).rows().getBatches(0);
-      pact.engine(site).leases().hold(id, types, reported, bitmap);
-    }
-    return FilterRole.Use.newBuilder().addLeases(id).build();
   }
 
   public static void main(String[] arguments) throws IOException, SQLException {
@@ -230,14 +200,7 @@ public final class HuntBenchmark {
   }
 
   private Pass firstPass(String sql, CostEstimator estimator) {
-    return new Planner()
-        .firstPass(
-            sql,
-            Attachments.none(),
-            NOW,
-            estimator,
-            PassPlanner.suiting(1),
-            FilterPlanner.standard(offers, NOW));
+    return new Planner().firstPass(sql, Attachments.none(), NOW, estimator, PassPlanner.suiting(1));
   }
 
   private void explain(String sql, SiteStatistics own) {
@@ -298,9 +261,6 @@ public final class HuntBenchmark {
     }
     if (PhysicalPlanner.enginesOf(plan, 0) != PhysicalPlanner.Engines.IN_MEMORY) {
       bill.notes.add("DuckDB at the sites");
-    }
-    if (plan.hasFilter()) {
-      bill.notes.add(plan.getFilter().hasUse() ? "leased filter" : "asks for a leased filter");
     }
     long start = cpuNanos();
     List<Submission> cell =

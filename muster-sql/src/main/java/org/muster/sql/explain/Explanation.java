@@ -131,16 +131,13 @@ public final class Explanation {
           case GATHER, UNRECOGNIZED -> "to one peer";
         };
     String line =
-        "Exchange %d sends [%s] %s%s%s%s"
+        "Exchange %d sends [%s] %s%s%s"
             .formatted(
                 number,
                 DescribedColumn.join(source.columns(), ", "),
                 route,
                 exchange.hasMerge() ? ", merged on the way" : "",
-                exchange.hasSpreadAgainst() ? ", spreading hot keys" : "",
-                exchange.hasWithholding()
-                    ? ", without the addresses that a leased filter lacks"
-                    : "");
+                exchange.hasSpreadAgainst() ? ", spreading hot keys" : "");
     return Outline.over(line, source.columns(), List.of(source));
   }
 

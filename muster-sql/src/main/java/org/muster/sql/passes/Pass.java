@@ -27,12 +27,4 @@ public sealed interface Pass {
    * @param plain what to ask after any other failure, which the hint may have caused
    */
   record Hinted(Plan plan, Supplier<Pass> retry, Plain plain) implements Pass {}
-
-  /**
-   * Answers the question under a leased filter, or fails its proof as a hinted pass does.
-   *
-   * @param retry plans the pass that follows a failed proof, from the failure's text
-   * @param plain what to ask after any other failure
-   */
-  record Filtered(Plan plan, Function<String, Pass> retry, Plain plain) implements Pass {}
 }

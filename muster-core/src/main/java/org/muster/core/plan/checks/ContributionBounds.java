@@ -52,17 +52,7 @@ public final class ContributionBounds {
 
   /** Bounds what a site sends on an exchange of stage 0. */
   public RelationBounds of(Exchange exchange) {
-    RelationBounds source = of(exchange.getSource());
-    if (!exchange.getWithholding().hasVouch()) {
-      return source;
-    }
-    int vouch = exchange.getWithholding().getVouch();
-    List<ColumnBounds> columns = new ArrayList<>(source.columns());
-    columns.set(vouch, ColumnBounds.between(0, 1));
-    ImmutableSet<Integer> key = source.key();
-    // Rows that differed only in the overwritten column may now be equal.
-    return new RelationBounds(
-        columns, source.mostRows(), key == null || key.contains(vouch) ? null : key);
+    return of(exchange.getSource());
   }
 
   /** Bounds a relation of stage 0. */

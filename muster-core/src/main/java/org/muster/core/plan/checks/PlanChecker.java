@@ -24,7 +24,6 @@ import org.muster.core.plan.Type.Kind;
 import org.muster.core.plan.Union;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
-import org.muster.core.plan.Withholding;
 import org.muster.core.schema.Schema;
 
 /**
@@ -50,9 +49,6 @@ public final class PlanChecker {
 
   private static final int DIGEST_BYTES = 32;
   private static final int LONGEST_LIST_NAME = 200;
-
-  /** Each costs every site some work. */
-  private static final int MOST_LEASES = 2;
 
   private final Plan plan;
   private final List<List<Kind>> exchanges = new ArrayList<>();
@@ -99,13 +95,6 @@ public final class PlanChecker {
           stages.getLast().relation(plan.getCounterexamples()),
           List.of(Kind.BOOLEAN),
           "counterexamples that are not one boolean column");
-    }
-    if (plan.getFilter().hasUse()) {
-      unless(plan.getFilter().getUse().getLeasesCount() <= MOST_LEASES, "too many leases");
-      checkAlike(
-          stages.getLast().relation(plan.getFilter().getUse().getSuspects()),
-          List.of(Kind.INTEGER),
-          "suspects that are not one column of buckets");
     }
   }
 
@@ -160,23 +149,6 @@ public final class PlanChecker {
         !exchange.hasSpreadAgainst()
             || (exchange.getStage() == 0 && exchange(exchange.getSpreadAgainst()).getStage() == 0),
         "only rows from the sites can be spread");
-    if (exchange.hasWithholding()) {
-      checkWithholding(exchange, new ExpressionChecker(kinds, false));
-    }
-  }
-
-  private void checkWithholding(Exchange exchange, ExpressionChecker rows) {
-    Withholding withholding = exchange.getWithholding();
-    unless(
-        exchange.getStage() == 0 && plan.getFilter().hasUse(),
-        "only a site withholds rows, and only under a leased filter");
-    unless(
-        rows.columns(List.of(withholding.getAddress())).equals(List.of(Kind.INET)),
-        "rows are withheld only by an address");
-    unless(
-        !withholding.hasVouch()
-            || rows.columns(List.of(withholding.getVouch())).equals(List.of(Kind.BIGINT)),
-        "a site vouches only in a BIGINT");
   }
 
   private Exchange exchange(int number) {

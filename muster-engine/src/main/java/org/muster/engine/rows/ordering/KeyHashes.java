@@ -97,7 +97,7 @@ public final class KeyHashes {
   }
 
   /** The same for one plain value. */
-  public static long include(long hash, long value) {
+  static long include(long hash, long value) {
     long product = (hash + value) * SplitMix.GOLDEN_RATIO;
     return product ^ (product >>> Integer.SIZE);
   }

@@ -40,17 +40,11 @@ public final class ModelEngine implements Engine {
   private final ModelSite site;
   private final Loop loop;
   private final WorkQueue work;
-  private final ModelFilterWork filters;
 
   public ModelEngine(ModelSite site, Loop loop) {
     this.site = site;
     this.loop = loop;
     work = new WorkQueue(loop);
-    filters = new ModelFilterWork(site, loop);
-  }
-
-  public ModelFilterWork filters() {
-    return filters;
   }
 
   /** Jobs that are running or waiting. */
@@ -203,8 +197,7 @@ public final class ModelEngine implements Engine {
       if (flow.stage() == 0) {
         Provenance provenance = Provenance.of(query.getSql(), snapshot, exchange);
         double size = flow.grows() ? site.size() : site.scale();
-        Volume all = flow.perSite().times(size).mergedTo(flow.commonKeys());
-        Volume volume = flow.grows() ? filters.sent(all, query.getPlan()) : all;
+        Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys());
         bundle.addBatches(
             ModelPartitioner.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
                 .toBatch(exchange, site.paddedBytes()));

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
-import org.muster.lab.simulation.model.ModelFilterWork;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.answers.AnswerCodec;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
@@ -23,7 +22,6 @@ public final class SimulatedClients {
   private final List<String> answerIds = new ArrayList<>();
   private int asked;
   private int waiting;
-  private boolean usesFilters;
 
   public SimulatedClients(World world) {
     this.world = world;
@@ -31,11 +29,6 @@ public final class SimulatedClients {
 
   public void reportTo(Auditor auditor) {
     auditors.add(auditor);
-  }
-
-  /** From now on, flagships ask for as many sites as a leased filter needs. */
-  public void useLeasedFilters() {
-    usesFilters = true;
   }
 
   /** Asks a question. It calls back exactly once, at the latest a second after the deadline. */
@@ -63,7 +56,7 @@ public final class SimulatedClients {
       world.schedule(0, () -> ending.accept(read(turnedAway.get())));
       return;
     }
-    Plan plan = usesFilters ? ModelFilterWork.planWith(shape, asker.offeredLeases()) : shape.plan();
+    Plan plan = shape.plan();
     asker
         .stack()
         .ask(

@@ -11,7 +11,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.identity.Notary;
-import org.muster.core.plan.FilterRole;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
@@ -21,11 +20,9 @@ import org.muster.core.transport.Transport;
 import org.muster.lab.simulation.hostile.HostileMember;
 import org.muster.lab.simulation.hostile.Misconduct;
 import org.muster.lab.simulation.model.ModelEngine;
-import org.muster.lab.simulation.model.ModelFilterWork;
 import org.muster.lab.simulation.model.ModelSite;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
-import org.muster.protocol.filter.LeasedFilters;
 import org.muster.protocol.membership.StoredRoster;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.world.Host;
@@ -39,7 +36,6 @@ public final class Site {
   private record Running(
       Directory directory,
       ModelEngine engine,
-      LeasedFilters filters,
       ProtocolStack stack,
       @Nullable HostileMember hostile) {}
 
@@ -141,16 +137,6 @@ public final class Site {
     return process().stack();
   }
 
-  /** The leases that a question asked here would use. */
-  Optional<FilterRole.Use> offeredLeases() {
-    return Optional.ofNullable(process().filters().offers().get(ModelFilterWork.KIND));
-  }
-
-  /** Whether this site would withhold rows under these leases. */
-  boolean holdsAll(FilterRole.Use leases) {
-    return process().engine().filters().holdsAll(leases);
-  }
-
   List<SiteRecords> admission() {
     return admission;
   }
@@ -200,10 +186,8 @@ public final class Site {
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;
-      var filters = new LeasedFilters(host.loop(), engine, engine.filters());
-      var stack = new ProtocolStack(host.loop(), transport, directory, notary, filters, storage);
-      filters.attachTo(stack);
-      process = new Running(directory, engine, filters, stack, hostile);
+      var stack = new ProtocolStack(host.loop(), transport, directory, notary, engine, storage);
+      process = new Running(directory, engine, stack, hostile);
       if (hostile != null) {
         hostile.takeOver(stack.overlay());
       }

@@ -17,16 +17,10 @@ final class Attack {
   private static final double LOST_TOGETHER = 0.05;
   private static final int ANALYSTS = 200;
 
-  /** In a smaller pact, the benchmark's flagships ask for too few sites to use a leased filter. */
-  private static final int LEAST_SITES_FOR_FILTERS = 2_000;
-
   private Attack() {}
 
   static ScenarioReport run(Run run) {
     Trial trial = run.found(run.sites(3_000), 1);
-    if (trial.pact.sites().size() >= LEAST_SITES_FOR_FILTERS) {
-      trial.clients.useLeasedFilters();
-    }
     long millis = run.millis(60);
     SimulatedChurn churn = new SimulatedChurn(trial.pact, trial.faults);
     Cancellable churning = churn.start(CHURN_PER_MINUTE);

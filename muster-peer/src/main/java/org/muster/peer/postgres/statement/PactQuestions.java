@@ -26,7 +26,6 @@ import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
-import org.muster.sql.filter.FilterPlanner;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
@@ -88,8 +87,7 @@ final class PactQuestions {
                       new Attachments(List.of(), NO_NETWORKS),
                       Instant.ofEpochMilli(settings.asOfMillis()),
                       CostEstimator.TYPICAL,
-                      PassPlanner.NEVER,
-                      FilterPlanner.NEVER)
+                      PassPlanner.NEVER)
                   .plan());
     } catch (CancellationException stopped) {
       throw planning.isCancelled()

@@ -2,11 +2,14 @@ package org.muster.core.plan.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Plan;
 import org.muster.core.plan.Scan;
 import org.muster.core.query.Query;
 
@@ -52,6 +55,21 @@ class PlanVersionTest {
         Queries.variants(
             WIDE, Message.class, part -> part.toBuilder().setUnknownFields(later).build());
     assertThat(queries).hasSizeGreaterThan(100).noneMatch(query -> computes(NEW, query));
+  }
+
+  /** Earlier builds had such plans, and members with no role in them could hide an address. */
+  @Test
+  void aPlanThatLetsSitesWithholdRowsUnderALeasedFilterIsNotComputed() throws IOException {
+    int filterField = 50;
+    UnknownFieldSet filter =
+        UnknownFieldSet.newBuilder()
+            .addField(
+                filterField,
+                UnknownFieldSet.Field.newBuilder().addLengthDelimited(ByteString.EMPTY).build())
+            .build();
+    Plan plan = Plan.parseFrom(WIDE.getPlan().toByteString().concat(filter.toByteString()));
+
+    assertThat(computes(NEW, NEW.stamp(WIDE.toBuilder().setPlan(plan).build()))).isFalse();
   }
 
   @Test
