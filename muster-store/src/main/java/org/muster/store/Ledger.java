@@ -11,7 +11,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -90,10 +92,24 @@ final class Ledger {
   /** What one commit did. */
   record Commit(Head head, long rows, HeldBatch held) {}
 
-  /** After a {@link SQLException} the batch's fate is unknown until the database is opened anew. */
-  Commit commit(Head before, LogBatch batch, SiteNetworks networks, long nowMillis)
+  /**
+   * Commits batches in one transaction. After a {@link SQLException} their fate is unknown until
+   * the database is opened anew.
+   */
+  List<Commit> commit(Head before, List<LogBatch> batches, SiteNetworks networks, long nowMillis)
       throws SQLException {
     database.execute("BEGIN");
+    List<Commit> commits = new ArrayList<>();
+    for (LogBatch batch : batches) {
+      Head last = commits.isEmpty() ? before : commits.getLast().head();
+      commits.add(write(last, batch, networks, nowMillis));
+    }
+    database.commit(connection);
+    return commits;
+  }
+
+  private Commit write(Head before, LogBatch batch, SiteNetworks networks, long nowMillis)
+      throws SQLException {
     Commit commit;
     try (DuckDBAppender appender = connection.createAppender(Schema.name(batch.table()))) {
       HeldBatch held = new HeldBatch(batch.table(), before.sequence() + 1);
@@ -111,7 +127,6 @@ final class Ledger {
       throw e;
     }
     addLine(commit.head(), nowMillis, commit.rows(), batch);
-    database.commit(connection);
     return commit;
   }
 

@@ -81,6 +81,15 @@ public final class SiteStore implements Closeable {
    * at all; sending it again under the same key is safe.
    */
   public Receipt append(LogBatch batch) throws StoreException {
+    return appendTogether(List.of(batch));
+  }
+
+  /**
+   * Appends batches as {@link #append} does, but all or none of them. The last one's key and
+   * receipt stand for them all.
+   */
+  public Receipt appendTogether(List<LogBatch> batches) throws StoreException {
+    LogBatch batch = batches.getLast();
     return storage.exclusively(
         open -> {
           Optional<Receipt> earlier =
@@ -91,12 +100,13 @@ public final class SiteStore implements Closeable {
           checkRoom(0);
           boolean logIsNew = !Files.exists(folder.writeAheadLog());
           deleteReplacedBlocklists(open);
-          Ledger.Commit commit =
-              open.ledger().commit(head(), batch, networks, System.currentTimeMillis());
+          List<Ledger.Commit> commits =
+              open.ledger().commit(head(), batches, networks, System.currentTimeMillis());
           if (logIsNew) {
             folder.syncNames();
           }
-          open.latest().add(commit.held());
+          commits.forEach(each -> open.latest().add(each.held()));
+          Ledger.Commit commit = commits.getLast();
           pins.publish(commit.head());
           return new Receipt(commit.rows(), commit.head().sequence(), commit.head().snapshot());
         });

@@ -117,6 +117,22 @@ class SiteStoreTest {
   }
 
   @Test
+  void batchesThatAreAppendedTogetherAreStoredAllOrNone() throws Exception {
+    LogBatch last = blocklist("10.0.0.0/8").withBookmark(new Bookmark("file", "20"));
+    LogBatch bad = LogBatch.of(Table.FIREWALL, flows(0, 1).rows());
+    assertThatThrownBy(() -> store.appendTogether(List.of(flows(0, 10), last, bad)))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(store.position("file")).isEmpty();
+
+    assertThat(store.appendTogether(List.of(flows(0, 10), last)).sequence()).isEqualTo(2);
+    close();
+    open();
+    assertThat(store.position("file")).contains("20");
+    assertThat(count(store, Table.FLOWS)).isEqualTo(10);
+    assertThat(count(store, Table.BLOCKLIST)).isEqualTo(1);
+  }
+
+  @Test
   void aSnapshotStaysFixedThroughIngestReplacementAndRetention() throws Exception {
     store.append(flows(0, 10));
     Receipt receipt = store.append(blocklist("10.0.0.0/8", "10.0.0.0/8"));

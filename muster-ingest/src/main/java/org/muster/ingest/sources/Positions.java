@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Row;
 import org.muster.store.Bookmark;
 import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
@@ -41,9 +43,14 @@ record Positions(Path live, Rotations rotations, SiteStore store, SourceStatus s
   }
 
   void commit(RowList batch, Position position) throws IOException {
-    Table table = batch.rows.isEmpty() ? Table.FLOWS : batch.rows.getFirst().table();
+    List<LogBatch> batches = new ArrayList<>();
+    Multimaps.index(batch.rows, Row::table)
+        .asMap()
+        .forEach((table, rows) -> batches.add(LogBatch.of(table, rows)));
+    LogBatch last = batches.isEmpty() ? LogBatch.of(Table.FLOWS, List.of()) : batches.removeLast();
     String text = Base64.getEncoder().encodeToString(position.toByteArray());
-    store.append(LogBatch.of(table, batch.rows).withBookmark(new Bookmark(sourceName(), text)));
+    batches.add(last.withBookmark(new Bookmark(sourceName(), text)));
+    store.appendTogether(batches);
     status.stored(batch.rows.size());
   }
 

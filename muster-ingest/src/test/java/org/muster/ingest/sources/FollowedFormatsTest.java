@@ -1,0 +1,74 @@
+package org.muster.ingest.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.ingest.Findings.OPTIONS;
+import static org.muster.ingest.Findings.SAMPLES;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Row;
+import org.muster.ingest.Findings;
+import org.muster.ingest.files.LogFormat;
+import org.muster.store.SampleRows;
+import org.muster.store.SiteStore;
+
+/** Following a real log of any format stores the rows that reading it whole gives. */
+class FollowedFormatsTest {
+  @TempDir Path folder;
+
+  static Stream<LogFormat> formats() {
+    return Stream.of(LogFormat.values()).filter(LogFormat::isLineLog);
+  }
+
+  @ParameterizedTest
+  @MethodSource("formats")
+  void storesEveryRowOfTheSamples(LogFormat format) throws Exception {
+    Path live = folder.resolve("live.log");
+    Files.write(live, Files.readAllLines(SAMPLES.resolve(sample(format))));
+    List<Row> wanted = Findings.of(format, sample(format)).rows;
+    assertThat(wanted).isNotEmpty();
+
+    try (SiteStore store = SiteStore.open(folder.resolve("store"), "site")) {
+      follow(live, format, store);
+      follow(live, format, store);
+      for (Table table : List.of(Table.FLOWS, Table.FIREWALL)) {
+        assertThat(SampleRows.count(store, table))
+            .isEqualTo(wanted.stream().filter(row -> row.table() == table).count());
+      }
+    }
+  }
+
+  private static void follow(Path live, LogFormat format, SiteStore store) throws IOException {
+    try (FileFollower follower =
+        new FileFollower(
+            live,
+            () -> format.newParser("live.log", OPTIONS),
+            store,
+            new SourceStatus("test"),
+            Duration.ZERO)) {
+      assertThat(follower.step()).isFalse();
+    }
+  }
+
+  private static String sample(LogFormat format) {
+    return switch (format) {
+      case ZEEK -> "zeek-tsv/conn.log";
+      case SURICATA -> "suricata-eve/suricata-logs-evelog.log";
+      case NETFILTER -> "iptables/iptables-scan-multi-port.log";
+      case PF -> "pf-filterlog/pf-logs.log";
+      case ASA -> "asa/asa_raw.log";
+      case FORTIGATE -> "fortigate/fortios-syslog.log";
+      case MIKROTIK -> "mikrotik/mikrotik-logs.log";
+      case PROXMOX -> "proxmox/proxmox-iptables.log";
+      default -> throw new AssertionError("Name a sample of " + format);
+    };
+  }
+}
