@@ -3,10 +3,13 @@ package org.muster.sql.distribute;
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
+import org.muster.sql.tree.Computation;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
 
@@ -22,17 +25,24 @@ public final class Distributor {
   public static Plan distribute(QueryTree query, List<Node> counterexamples) {
     List<Node> roots = new ArrayList<>(List.of(query.root()));
     counterexamples.forEach(rows -> roots.add(new Node.Project(rows, ImmutableMap.of())));
+    Map<Computation, Node> computed = Computations.readBy(roots);
     // The union only holds the trees together, so that they can share scans and exchanges.
-    Node placed = unionOf(Placer.placeResults(roots));
+    Node placed = unionOf(Placer.placeAll(roots, computed));
     Node atSites = SharedScans.shareAtSites(SiteConstant.apply(SharedScans.shareExchanges(placed)));
     List<Node> trees = BandJoins.bucket(UnequalPairs.subtract(atSites)).inputs();
+    Map<Computation, Node.Exchange> exchanges = new HashMap<>();
+    for (Computation computation : computed.keySet()) {
+      exchanges.put(computation, (Node.Exchange) trees.get(roots.size() + exchanges.size()));
+    }
     Plan plan =
         Stages.of(
             query.withRoot(trees.getFirst()),
-            counterexamples.isEmpty() ? null : unionOf(trees.subList(1, trees.size())));
+            counterexamples.isEmpty() ? null : unionOf(trees.subList(1, roots.size())),
+            exchanges);
     return plan.toBuilder()
         .addAllLists(
-            listsIn(unionOf(roots))
+            Stream.concat(roots.stream(), computed.values().stream())
+                .flatMap(Distributor::listsIn)
                 .distinct()
                 .sorted(Comparator.comparing(ListReference::getName))
                 .toList())

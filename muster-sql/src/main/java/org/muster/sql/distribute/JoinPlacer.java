@@ -210,7 +210,10 @@ record JoinPlacer(Shipping shipping, Node.Join join, PlacedTree left, PlacedTree
       merge = Shipping.mergeOf(distinct);
       // Blocklists repeat between sites, but hardly within one.
       boolean onlyLists =
-          !rows.contains(part -> part instanceof Node.Scan scan && scan.table() != Table.BLOCKLIST);
+          !rows.contains(
+              part ->
+                  part instanceof Node.Shared
+                      || (part instanceof Node.Scan scan && scan.table() != Table.BLOCKLIST));
       rows = onlyLists && !rows.outputs().isEmpty() ? rows : distinct;
     }
     return Shipping.sendMerged(side.with(rows.filter(List.of(test))), route, merge);

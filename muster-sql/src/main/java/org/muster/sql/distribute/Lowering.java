@@ -72,8 +72,14 @@ final class Lowering {
       case Node.Received _ -> requireNonNull(received);
       case Node.Exchange exchange ->
           receive(stages.add(exchange, OptionalInt.empty()), exchange.outputs());
+      case Node.Shared shared ->
+          project(
+              receive(
+                  stages.add(shared.computation()),
+                  stages.exchangeOf(shared.computation()).outputs()),
+              shared.columns());
       case Node.Filter filter -> filter(lower(filter.input()), filter.condition());
-      case Node.Project project -> project(project);
+      case Node.Project project -> project(lower(project.input()), project.assignments());
       case Node.Aggregate aggregate -> aggregate(aggregate);
       case Node.Join join -> join(join);
       case Node.Sort sort -> sort(sort);
@@ -134,11 +140,11 @@ final class Lowering {
                     .setCondition(input.expression(condition))));
   }
 
-  private LoweredRelation project(Node.Project project) {
-    LoweredRelation computed =
-        lower(project.input()).holding(List.copyOf(project.assignments().values()));
+  private static LoweredRelation project(
+      LoweredRelation input, Map<Variable, ? extends Term> assignments) {
+    LoweredRelation computed = input.holding(List.copyOf(assignments.values()));
     Map<Term, Integer> positions = new LinkedHashMap<>();
-    project.assignments().forEach((column, term) -> positions.put(column, computed.position(term)));
+    assignments.forEach((column, term) -> positions.put(column, computed.position(term)));
     return new LoweredRelation(computed.relation(), computed.width(), positions);
   }
 

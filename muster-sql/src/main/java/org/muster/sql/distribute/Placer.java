@@ -1,6 +1,10 @@
 package org.muster.sql.distribute;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.distribute.PlacedTree.Where;
+import org.muster.sql.tree.Computation;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
@@ -23,16 +28,46 @@ final class Placer {
   private static final long ENOUGH_TO_FAIL = 100_001;
 
   private final Shipping shipping;
+  private final Map<Computation, Node> computed;
+  private final Map<Computation, Node.Exchange> sent = new HashMap<>();
 
-  private Placer(Shipping shipping) {
+  private Placer(Shipping shipping, Map<Computation, Node> computed) {
     this.shipping = shipping;
+    this.computed = computed;
   }
 
-  /** Each tree with its exchanges, ending on one peer. */
-  static List<Node> placeResults(List<Node> roots) {
-    boolean byPrefix = roots.stream().anyMatch(root -> root.contains(Placer::gainsFromPrefixes));
-    Placer placer = new Placer(new Shipping(byPrefix));
-    return roots.stream().map(root -> gatherResult(placer.place(root)).node()).toList();
+  /**
+   * Each root with its exchanges, ending on one peer. After those comes the tree of each
+   * computation, ending in an exchange.
+   */
+  static List<Node> placeAll(List<Node> roots, Map<Computation, Node> computed) {
+    boolean byPrefix =
+        Stream.concat(roots.stream(), computed.values().stream())
+            .anyMatch(root -> root.contains(Placer::gainsFromPrefixes));
+    Placer placer = new Placer(new Shipping(byPrefix), computed);
+    return Stream.concat(
+            roots.stream().map(root -> gatherResult(placer.place(root)).node()),
+            computed.keySet().stream().map(placer::send))
+        .toList();
+  }
+
+  /**
+   * The rows are sent even if they are where their readers want them. Only then do readers in
+   * different stages get the same rows, whichever engine runs each and however often it tries.
+   */
+  private Node.Exchange send(Computation computation) {
+    Node.Exchange exchange = sent.get(computation);
+    if (exchange == null) {
+      PlacedTree rows = place(requireNonNull(computed.get(computation)));
+      List<Variable> keys =
+          rows.where() == Where.PARTITIONS && !rows.keys().isEmpty()
+              ? rows.keys().stream().map(key -> key.iterator().next()).distinct().toList()
+              : rows.node().outputs();
+      Node.Exchange.Route route = rows.isWhole() ? Shipping.GATHER : shipping.together(keys);
+      exchange = new Node.Exchange(rows.node(), route, null);
+      sent.put(computation, exchange);
+    }
+    return exchange;
   }
 
   /** Whether, with neighbouring addresses kept together, the node needs no exchange of its own. */
@@ -72,6 +107,9 @@ final class Placer {
       case Node.Sort sort -> placeSort(sort);
       case Node.Window window -> placeWindow(window, Constant.TRUE);
       case Node.Union union -> placeUnion(union);
+      case Node.Shared shared ->
+          Shipping.arrived(send(shared.computation()))
+              .with(shared, new LinkedHashMap<>(shared.columns()));
       case Node.Scan _, Node.Values _, Node.ListScan _, Node.Exchange _, Node.Received _ ->
           throw new IllegalStateException("a leaf has its place already");
     };

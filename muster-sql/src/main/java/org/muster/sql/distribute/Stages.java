@@ -1,9 +1,13 @@
 package org.muster.sql.distribute;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,6 +18,7 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Stage;
+import org.muster.sql.tree.Computation;
 import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Nulls;
@@ -32,18 +37,39 @@ final class Stages {
 
   private final List<Piece> pieces = new ArrayList<>();
   private final Set<Integer> spreading = new HashSet<>();
+  private final Map<Computation, Node.Exchange> computed;
+  private final Map<Computation, Integer> numbersOfComputed = new HashMap<>();
 
-  private Stages() {}
+  private Stages(Map<Computation, Node.Exchange> computed) {
+    this.computed = computed;
+  }
 
-  static Plan of(QueryTree query, @Nullable Node counterexamples) {
-    return new Stages().build(query, counterexamples);
+  static Plan of(
+      QueryTree query, @Nullable Node counterexamples, Map<Computation, Node.Exchange> computed) {
+    return new Stages(computed).build(query, counterexamples);
   }
 
   /** Whether the node is an exchange whose rows come from the sites. */
   static boolean leavesSite(Node node) {
     return node instanceof Node.Exchange exchange
         && !Home.isConstant(exchange)
-        && !exchange.input().contains(Node.Exchange.class::isInstance);
+        && !exchange
+            .input()
+            .contains(part -> part instanceof Node.Exchange || part instanceof Node.Shared);
+  }
+
+  /** Adds the computation's exchange the first time, and gives its number. */
+  int add(Computation computation) {
+    Integer number = numbersOfComputed.get(computation);
+    if (number == null) {
+      number = add(exchangeOf(computation), OptionalInt.empty());
+      numbersOfComputed.put(computation, number);
+    }
+    return number;
+  }
+
+  Node.Exchange exchangeOf(Computation computation) {
+    return requireNonNull(computed.get(computation));
   }
 
   /** Adds the exchange, unless an equal one is there already, and gives its number. */

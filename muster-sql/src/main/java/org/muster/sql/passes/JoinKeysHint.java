@@ -20,6 +20,7 @@ import org.muster.sql.tree.Ranking;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Ties;
 import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
@@ -90,7 +91,8 @@ record JoinKeysHint(Node target, Sides sides, Key largeKey, Key smallKey) implem
         small.add(sides.largeIsLeft() ? pair.right() : pair.left());
       }
     }
-    if (sides.small().contains(JoinKeysHint::mayVary)) {
+    // The join and its proof may each compute the small side, so both must get the same keys.
+    if (Ties.mayVary(sides.small())) {
       return Optional.empty();
     }
     return large.isEmpty()
@@ -118,18 +120,6 @@ record JoinKeysHint(Node target, Sides sides, Key largeKey, Key smallKey) implem
     return sides.spans(arguments.getLast(), arguments.getFirst())
         ? Optional.of(new JoinKeysHint(target, sides, network, address))
         : Optional.empty();
-  }
-
-  /**
-   * The join and its proof may each compute the small side, so both must get the same keys. The
-   * sort of a subquery breaks all ties, but a window need not, and sums of fractions depend on
-   * their order.
-   */
-  private static boolean mayVary(Node node) {
-    return node instanceof Node.Window
-        || (node instanceof Node.Aggregate groups
-            && groups.measures().values().stream()
-                .anyMatch(measure -> measure.type().isNumber() && !measure.type().isExact()));
   }
 
   private static Node withJoin(Node node, UnaryOperator<Node> change) {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.muster.sql.tree.Nulls;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Ties;
 import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
@@ -72,6 +74,11 @@ record Leaders(
         || groups.step() != Node.Aggregate.Step.GROUPED
         || !Buckets.suit(groups.keys().values())
         || Home.runs(groups)) {
+      return Optional.empty();
+    }
+    // The proof computes the groups again, and must find that the same ones pass.
+    if (Ties.mayVary(groups.input())
+        || !Collections.disjoint(condition.variables(), Ties.unsettled(groups))) {
       return Optional.empty();
     }
     List<Floor> floors =

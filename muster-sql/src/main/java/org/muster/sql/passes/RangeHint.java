@@ -11,6 +11,7 @@ import org.muster.sql.tree.Node;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Ties;
 import org.muster.sql.tree.Uniqueness;
 
 /**
@@ -32,7 +33,8 @@ record RangeHint(Sides sides, Term condition, Term ofRow, Term value, boolean ab
 
   /** Empty unless the small side is one row, and the join compares a number with it. */
   static Optional<RangeHint> of(Sides sides) {
-    if (Uniqueness.mostRows(sides.small()) > 1) {
+    // The join and its proof may each compute the value, so both must get the same.
+    if (Uniqueness.mostRows(sides.small()) > 1 || Ties.mayVary(sides.small())) {
       return Optional.empty();
     }
     for (Term condition : sides.join().conditions()) {

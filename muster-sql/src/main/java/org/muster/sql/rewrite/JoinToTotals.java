@@ -58,7 +58,9 @@ final class JoinToTotals implements Rule {
       default ->
           Uniqueness.mostRows(rows) <= FEW_ROWS
               || !rows.contains(
-                  part -> part instanceof Node.Scan scan && scan.table() != Table.SITES);
+                  part ->
+                      part instanceof Node.Shared
+                          || (part instanceof Node.Scan scan && scan.table() != Table.SITES));
     };
   }
 }

@@ -31,7 +31,17 @@ public final class Optimizer {
    * and that is the form in which hints are looked for.
    */
   public static QueryTree prepare(QueryTree query) {
-    Node node = simplify(query.withRoot(RefineInexactNumerics.refine(query.root()))).root();
+    Node refined = RefineInexactNumerics.refine(query.root());
+    return prepareShared(query.withRoot(ComputeOnce.share(refined, query.columns())));
+  }
+
+  /** Takes a computation's tree through all the steps, for readers that need only these columns. */
+  public static Node optimizeComputation(Node root, List<Variable> columns) {
+    return optimize(prepareShared(new QueryTree(root, columns, List.of()))).root();
+  }
+
+  private static QueryTree prepareShared(QueryTree query) {
+    Node node = simplify(query).root();
     if (node.contains(SplitAlternativeMatches::isList)) {
       node = simplify(query.withRoot(upward(node, new SplitAlternativeMatches()))).root();
     }
@@ -45,14 +55,20 @@ public final class Optimizer {
    * are shown with it. Other joins and aggregates stay as they were written.
    */
   public static QueryTree simplify(QueryTree query) {
-    Node node = query.root();
-    for (int pass = 0; pass < 2; pass++) {
-      node = PruneColumns.prune(repeat(node, FILTERING), query.columns());
-    }
+    Node node = filterEarly(query.root(), query.columns());
     node = once(node, new JoinToTotals());
     node = once(node, new TotalRowsRatherThanGroups());
     node = once(node, new TakeFirstRowsEarly());
     return query.withRoot(node);
+  }
+
+  /** Moves filters down, and drops all that these columns do not need. */
+  static Node filterEarly(Node root, List<Variable> columns) {
+    Node node = root;
+    for (int pass = 0; pass < 2; pass++) {
+      node = PruneColumns.prune(repeat(node, FILTERING), columns);
+    }
+    return node;
   }
 
   /** Rewrites a prepared query so that less leaves the sites. */

@@ -54,6 +54,8 @@ final class PruneColumns {
     return switch (node) {
       case Node.Scan scan -> new Node.Scan(scan.table(), keep(scan.columns(), needed));
       case Node.ListScan scan -> new Node.ListScan(scan.list(), keep(scan.columns(), needed));
+      case Node.Shared shared ->
+          new Node.Shared(shared.computation(), keep(shared.columns(), needed));
       case Node.Values values ->
           new Node.Values(
               keep(values.outputs(), values.outputs(), needed),

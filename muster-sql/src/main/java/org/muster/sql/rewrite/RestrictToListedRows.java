@@ -6,6 +6,7 @@ import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Node.Join.Kind;
 import org.muster.sql.tree.Nodes;
+import org.muster.sql.tree.Ties;
 import org.muster.sql.tree.Variable;
 
 /**
@@ -30,7 +31,9 @@ final class RestrictToListedRows implements Rule {
   }
 
   private static Node.Join restrictRight(Node.Join join) {
-    if (!Home.isConstant(join.left()) || Home.isConstant(join.right())) {
+    if (!Home.isConstant(join.left())
+        || Home.isConstant(join.right())
+        || Ties.mayVary(join.left())) {
       return join;
     }
     Map<Variable, Variable> renamed = new HashMap<>();

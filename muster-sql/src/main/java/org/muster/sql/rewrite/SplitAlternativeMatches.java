@@ -17,7 +17,6 @@ import org.muster.sql.tree.Nodes;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
-import org.muster.sql.tree.Ties;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
 
@@ -47,7 +46,9 @@ final class SplitAlternativeMatches implements Rule {
     List<Term> common = new ArrayList<>(join.conditions());
     common.remove(either.get());
     // The sides are about to be copied, and every copy must give the same rows.
-    Node.Join settled = join.with(Ties.breakAll(join.left()), Ties.breakAll(join.right()), common);
+    Node.Join settled =
+        join.with(
+            ComputeOnce.repeatable(join.left()), ComputeOnce.repeatable(join.right()), common);
     List<Term> alternatives = either.get().argumentsOf(Operator.OR);
     return join.kind().onlyTests() ? test(settled, alternatives) : pair(settled, alternatives);
   }

@@ -29,7 +29,8 @@ final class SplitDistinctAggregates implements Rule {
         || aggregate.step() == Node.Aggregate.Step.PARTIAL
         || Variety.greatest(aggregate.keys().values()).atLeast(Variety.MANY)
         || Home.runs(aggregate)
-        || !Home.runs(aggregate.input())) {
+        || !Home.runs(aggregate.input())
+        || !Copy.isFaithful(aggregate.input())) {
       return node;
     }
     Set<Variable> site = Home.siteColumns(aggregate.input()).orElseThrow();

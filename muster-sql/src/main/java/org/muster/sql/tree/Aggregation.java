@@ -85,6 +85,13 @@ public record Aggregation(
     return distinct || (isMergeable() && kind != Kind.COUNT && kind != Kind.SUM);
   }
 
+  /**
+   * Whether the result is rounded at each step, so that its last digits hang on the rows' order.
+   */
+  boolean rounds() {
+    return kind == Kind.COVARIANCE || (kind == Kind.SUM && type.isNumber() && !type.isExact());
+  }
+
   public boolean isOrderStatistic() {
     return switch (kind) {
       case PERCENTILE, PERCENTILE_BELOW, PERCENTILE_ABOVE, MODE -> true;

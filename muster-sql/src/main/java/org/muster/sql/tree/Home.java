@@ -29,9 +29,9 @@ public final class Home {
     return siteColumns(node).isPresent();
   }
 
-  /** Whether the tree reads no table, so that any peer can compute it. */
+  /** Whether the tree reads no table and no shared rows, so that any peer can compute it. */
   public static boolean isConstant(Node node) {
-    return !node.contains(Node.Scan.class::isInstance);
+    return !node.contains(part -> part instanceof Node.Scan || part instanceof Node.Shared);
   }
 
   /** If the tree runs at home, its columns that always hold the name of the site. */
@@ -51,7 +51,12 @@ public final class Home {
               .filter(below -> !Collections.disjoint(below, window.partition()));
       case Node.Join join -> ofKnownJoin(join);
       case Node.Union union -> ofUnion(union);
-      case Node.Values _, Node.ListScan _, Node.Sort _, Node.Exchange _, Node.Received _ ->
+      case Node.Values _,
+          Node.ListScan _,
+          Node.Shared _,
+          Node.Sort _,
+          Node.Exchange _,
+          Node.Received _ ->
           Optional.empty();
     };
   }

@@ -40,6 +40,22 @@ public sealed interface Node {
     }
   }
 
+  /**
+   * Reads rows that are computed once for all their readers; each column is given with the
+   * computation's own. It is a leaf, so no rewrite can change the rows for one reader alone.
+   */
+  record Shared(Computation computation, Map<Variable, Variable> columns) implements Node {
+    @Override
+    public List<Variable> outputs() {
+      return List.copyOf(columns.keySet());
+    }
+
+    /** A tree that gives the same rows, from which their properties can be deduced. */
+    Node inlined() {
+      return new Project(computation.root(), new LinkedHashMap<>(columns));
+    }
+  }
+
   record Filter(Node input, Term condition) implements Node {
     @Override
     public List<Variable> outputs() {

@@ -16,14 +16,23 @@ public final class Nodes {
    * A copy of the tree in which every column that it defines is new, as {@code renamed} records.
    */
   public static Node copy(Node node, Map<Variable, Variable> renamed) {
+    return copy(node, renamed, Variable::holding);
+  }
+
+  /** The same, with a function that is asked for each new column, in the order of the tree. */
+  public static Node copy(
+      Node node, Map<Variable, Variable> renamed, UnaryOperator<Variable> newColumn) {
     Node over =
-        node.mapInputs(input -> copy(input, renamed)).mapTerms(term -> term.substitute(renamed));
-    UnaryOperator<Variable> rename = column -> renamed.computeIfAbsent(column, Variable::holding);
+        node.mapInputs(input -> copy(input, renamed, newColumn))
+            .mapTerms(term -> term.substitute(renamed));
+    UnaryOperator<Variable> rename = column -> renamed.computeIfAbsent(column, newColumn);
     return switch (over) {
       case Node.Scan scan -> new Node.Scan(scan.table(), mapKeys(scan.columns(), rename));
       case Node.Values values ->
           new Node.Values(values.outputs().stream().map(rename).toList(), values.rows());
       case Node.ListScan scan -> new Node.ListScan(scan.list(), mapKeys(scan.columns(), rename));
+      case Node.Shared shared ->
+          new Node.Shared(shared.computation(), mapKeys(shared.columns(), rename));
       case Node.Project project ->
           new Node.Project(project.input(), mapKeys(project.assignments(), rename));
       case Node.Aggregate aggregate ->
@@ -74,7 +83,7 @@ public final class Nodes {
     Interruption.check();
 
     return switch (node) {
-      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Received _ -> List.of();
+      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Shared _, Node.Received _ -> List.of();
       case Node.Filter filter -> List.of(filter.input());
       case Node.Project project -> List.of(project.input());
       case Node.Aggregate aggregate -> List.of(aggregate.input());
@@ -97,7 +106,7 @@ public final class Nodes {
     }
     Node input = after.getFirst();
     return switch (node) {
-      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Received _ -> node;
+      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Shared _, Node.Received _ -> node;
       case Node.Filter filter -> new Node.Filter(input, filter.condition());
       case Node.Project project -> new Node.Project(input, project.assignments());
       case Node.Aggregate aggregate ->
@@ -118,7 +127,13 @@ public final class Nodes {
 
   static Node mapTerms(Node node, UnaryOperator<Term> change) {
     return switch (node) {
-      case Node.Scan _, Node.Values _, Node.ListScan _, Node.Received _, Node.Exchange _ -> node;
+      case Node.Scan _,
+          Node.Values _,
+          Node.ListScan _,
+          Node.Shared _,
+          Node.Received _,
+          Node.Exchange _ ->
+          node;
       case Node.Filter filter -> new Node.Filter(filter.input(), change.apply(filter.condition()));
       case Node.Project project ->
           new Node.Project(project.input(), mapValues(project.assignments(), change));

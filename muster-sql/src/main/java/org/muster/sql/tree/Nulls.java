@@ -55,6 +55,7 @@ public final class Nulls {
             .forEach((column, measure) -> addIf(neverNull(measure, hasRows, below), known, column));
       }
       case Node.Join join -> addJoined(join, known);
+      case Node.Shared shared -> known.addAll(absentFrom(shared.inlined()));
       case Node.Sort sort -> known.addAll(absentFrom(sort.input()));
       case Node.Exchange exchange -> known.addAll(absentFrom(exchange.input()));
       case Node.Union union -> {

@@ -25,7 +25,8 @@ public final class Ties {
     }
     // Its last key is the value itself, which is there only as a last resort.
     List<Order> order = new ArrayList<>(measure.order());
-    order.addAll(order.size() - 1, keys);
+    List<Order> earlier = order.subList(0, order.size() - 1);
+    earlier.addAll(keys.stream().filter(key -> !earlier.contains(key)).toList());
     return new Aggregation(
         measure.kind(), measure.type(), measure.arguments(), false, measure.filter(), order);
   }
@@ -52,8 +53,50 @@ public final class Ties {
   }
 
   /**
+   * The columns that the node itself computes, and that may come out otherwise when it is computed
+   * again, even after {@link #breakAll}.
+   */
+  public static Set<Variable> unsettled(Node node) {
+    return switch (node) {
+      case Node.Aggregate groups ->
+          Maps.filterValues(groups.measures(), Aggregation::rounds).keySet();
+      case Node.Window window ->
+          Maps.filterValues(window.functions(), Ties::cannotBeSettled).keySet();
+      default -> Set.of();
+    };
+  }
+
+  /** Whether any node of the tree has such a column. */
+  public static boolean hasUnsettled(Node root) {
+    return root.contains(node -> !unsettled(node).isEmpty());
+  }
+
+  /**
+   * Whether two computations of the tree as it is may differ. The sort of a subquery breaks all
+   * ties, but a window need not.
+   */
+  public static boolean mayVary(Node root) {
+    return root.contains(Node.Window.class::isInstance) || hasUnsettled(root);
+  }
+
+  private static boolean cannotBeSettled(WindowFunction call) {
+    Aggregation measure = call.aggregation();
+    if (measure != null) {
+      // A text without an order of its own is joined in the window's.
+      return measure.rounds()
+          || (measure.kind() == Aggregation.Kind.STRING_AGG
+              && measure.order().isEmpty()
+              && frameByPosition(call).isEmpty());
+    }
+    return switch (call.function()) {
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> frameByPosition(call).isEmpty();
+      default -> false;
+    };
+  }
+
+  /**
    * The tree, made fit to be computed more than once. Its windows break ties by every column that
-   * the tree uses, so each copy gives the same rows.
+   * the tree uses, so each copy gives the same rows, unless it has {@link #unsettled} columns.
    */
   public static Node breakAll(Node root) {
     Set<Variable> used = new HashSet<>(root.outputs());

@@ -20,6 +20,7 @@ public final class Uniqueness {
               && !Collections.disjoint(Home.siteColumns(scan).orElseThrow(), columns);
       case Node.Values values -> values.rows().size() <= 1;
       case Node.ListScan _ -> false;
+      case Node.Shared shared -> holds(shared.inlined(), columns);
       case Node.Filter filter -> holds(filter.input(), columns);
       case Node.Window window -> holds(window.input(), columns);
       case Node.Sort sort -> mostRows(sort) <= 1 || holds(sort.input(), columns);
@@ -48,6 +49,7 @@ public final class Uniqueness {
     return switch (node) {
       case Node.Values values -> values.rows().size();
       case Node.ListScan scan -> scan.list().getRows();
+      case Node.Shared shared -> mostRows(shared.inlined());
       case Node.Aggregate aggregate
           when aggregate.keys().isEmpty() && aggregate.step() != Node.Aggregate.Step.PARTIAL ->
           1;
