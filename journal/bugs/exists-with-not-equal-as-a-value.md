@@ -12,6 +12,7 @@ The fuzzer seldom correlated a subquery by more than one condition, and seldom u
 The system property `muster.duckdb.disabled_optimizers` turns off more of them, so that a suspect one can be tested.
 
 **Test.** The cases "A subquery with <> that is used as a value" in `subqueries.test`, which `SqlFilesTest` runs, fail without the fix.
+So does `DifferentialTest.subqueriesThatAreUsedAsValuesAgree`. That class also runs its statements with all of DuckDB's optimizers off.
 
 **Cost.** A mark join in DuckDB now always finds the distinct outer values first, which is one more hash table. This is reasoned, not measured.
 No release has been made, so the plan version is unchanged. A site that runs an older build is still wrong about such a join until it is upgraded.

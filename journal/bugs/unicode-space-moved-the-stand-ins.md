@@ -13,6 +13,6 @@ with as many plain spaces as they had bytes, and writes `\'` as `''`. So the par
 Two spellings on which it could still disagree are rejected: a backslash in the continuation of an `E'...'` string, and a quoted Unicode space after
 a bare name with `$`. If a stand-in is not found in the tree, the question is rejected.
 
-**Test.** `PastedTextTest`, which fails without the fix.
+**Test.** `PastedTextTest` and `DifferentialTest.otherSpellingsOfTheSameTextAgree`, which fail without the fix.
 
 **Cost.** None in speed. Those two spellings are no longer accepted.

@@ -11,9 +11,11 @@ public final class DuckDbSettings {
 
   /**
    * In DuckDB 1.5.6 the first fails internally on some nested filters of row_number(). The second
-   * gives wrong rows for a correlated EXISTS whose conditions include {@code <>}.
+   * gives wrong rows for a correlated EXISTS whose conditions include {@code <>}. The third
+   * computes a window's input twice, and loses rows where the two differ in the last bit of a sum.
    */
-  private static final String FAULTY_OPTIMIZERS = "top_n_window_elimination,deliminator";
+  private static final String FAULTY_OPTIMIZERS =
+      "top_n_window_elimination,deliminator,window_self_join";
 
   private DuckDbSettings() {}
 

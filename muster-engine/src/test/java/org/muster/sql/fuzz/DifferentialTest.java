@@ -3,7 +3,11 @@ package org.muster.sql.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +17,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Plan;
@@ -26,6 +33,7 @@ import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
 import org.muster.sql.reference.ResultRows;
 import org.muster.sql.reference.SampleLogs;
+import org.muster.store.DuckDbSettings;
 
 /**
  * A seed names one query, and the logs that it is asked of. For a long run: {@code mvn test -Dquick
@@ -34,6 +42,7 @@ import org.muster.sql.reference.SampleLogs;
 final class DifferentialTest {
   private static final int FIRST = Integer.getInteger("fuzz.first", 0);
   private static final int COUNT = Integer.getInteger("fuzz.count", 500);
+  private static final int FEWER = COUNT * 2 / 5;
   private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
   private static final int QUERIES_PER_PACT = 50;
 
@@ -115,16 +124,80 @@ final class DifferentialTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void agreesWithPostgres(boolean windowed) throws Exception {
+    List<Trial> answered =
+        check(COUNT, seed -> new QueryGenerator(seed, windowed).generate(), (sql, _) -> sql);
+
+    assertThat(CONSTRUCTS)
+        .allMatch(construct -> answered.stream().anyMatch(trial -> trial.sql.contains(construct)));
+  }
+
+  @Test
+  void subqueriesThatAreUsedAsValuesAgree() throws Exception {
+    check(FEWER, seed -> generator(seed).subqueryAsValue(), (sql, _) -> sql);
+  }
+
+  @Test
+  void unsettledValuesAgreeWithThemselves() throws Exception {
+    check(FEWER, seed -> generator(seed).unsettledValueReadTwice(), (sql, _) -> sql);
+  }
+
+  @Test
+  void otherSpellingsOfTheSameTextAgree() throws Exception {
+    check(FEWER, seed -> generator(seed).generate(), Respelling::of);
+  }
+
+  /**
+   * The other tests hold these same statements to the same rows with the optimizers on. So if only
+   * one of the two fails, the fault is DuckDB's.
+   */
+  @Test
+  void theStatementsAgreeWithoutDuckDbsOptimizers() throws Exception {
+    System.setProperty(DuckDbSettings.ALSO_DISABLED, allOptimizers());
+    try {
+      check(
+          FEWER,
+          seed -> seed % 4 < 2 ? generator(seed).generate() : generator(seed).subqueryAsValue(),
+          (sql, _) -> sql);
+    } finally {
+      System.clearProperty(DuckDbSettings.ALSO_DISABLED);
+    }
+  }
+
+  private static QueryGenerator generator(int seed) {
+    return new QueryGenerator(seed, seed % 2 == 1);
+  }
+
+  private static String allOptimizers() throws SQLException {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement();
+        ResultSet names =
+            statement.executeQuery("SELECT string_agg(name, ',') FROM duckdb_optimizers()")) {
+      names.next();
+      return names.getString(1);
+    }
+  }
+
+  /**
+   * Gives the trials that were answered with rows.
+   *
+   * @param spelling how a query is written for Muster, given its seed
+   */
+  private static List<Trial> check(
+      int count,
+      IntFunction<QueryGenerator.Generated> queries,
+      BiFunction<String, Integer, String> spelling)
+      throws Exception {
     List<Trial> trials = new ArrayList<>();
     try (Postgres postgres = new Postgres();
         ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
       Map<Integer, List<Integer>> seedsByPact =
-          IntStream.range(FIRST, FIRST + COUNT)
+          IntStream.range(FIRST, FIRST + count)
               .boxed()
               .collect(Collectors.groupingBy(seed -> seed / QUERIES_PER_PACT));
       List<Future<List<Trial>>> runs = new ArrayList<>();
       seedsByPact.forEach(
-          (pact, seeds) -> runs.add(threads.submit(() -> run(postgres, pact, seeds, windowed))));
+          (pact, seeds) ->
+              runs.add(threads.submit(() -> run(postgres, pact, seeds, queries, spelling))));
       for (Future<List<Trial>> run : runs) {
         trials.addAll(run.get());
       }
@@ -136,16 +209,18 @@ final class DifferentialTest {
     with.apply(Outcome.REJECTED).forEach(System.out::println);
 
     assertThat(with.apply(Outcome.DIFFERENT)).isEmpty();
-    assertThat(with.apply(Outcome.ROWS).size()).isGreaterThanOrEqualTo(COUNT / 2);
-    assertThat(with.apply(Outcome.REJECTED).size()).isLessThanOrEqualTo(COUNT / 50);
-    assertThat(with.apply(Outcome.NO_REFERENCE).size()).isLessThanOrEqualTo(COUNT / 20);
-    List<Trial> answered = with.apply(Outcome.ROWS);
-    assertThat(CONSTRUCTS)
-        .allMatch(construct -> answered.stream().anyMatch(trial -> trial.sql.contains(construct)));
+    assertThat(with.apply(Outcome.ROWS).size()).isGreaterThanOrEqualTo(count / 2);
+    assertThat(with.apply(Outcome.REJECTED).size()).isLessThanOrEqualTo(count / 50);
+    assertThat(with.apply(Outcome.NO_REFERENCE).size()).isLessThanOrEqualTo(count / 20);
+    return with.apply(Outcome.ROWS);
   }
 
   private static List<Trial> run(
-      Postgres postgres, int pactNumber, List<Integer> seeds, boolean windowed)
+      Postgres postgres,
+      int pactNumber,
+      List<Integer> seeds,
+      IntFunction<QueryGenerator.Generated> queries,
+      BiFunction<String, Integer, String> spelling)
       throws IOException, SQLException {
     Random random = new Random(new SplittableRandom(pactNumber).nextLong());
     // Some sites are missing, and now and then all but one.
@@ -159,13 +234,18 @@ final class DifferentialTest {
     SampleLogs logs = SampleLogs.draw(pactNumber, sites, 6 + random.nextInt(12));
     try (LoadedPact pact = new LoadedPact(logs);
         Postgres.Session reference = postgres.load(logs)) {
-      return seeds.stream().map(seed -> compare(seed, windowed, pact, reference)).toList();
+      return seeds.stream()
+          .map(seed -> compare(seed, queries.apply(seed), spelling, pact, reference))
+          .toList();
     }
   }
 
   private static Trial compare(
-      int seed, boolean windowed, LoadedPact pact, Postgres.Session reference) {
-    QueryGenerator.Generated query = new QueryGenerator(seed, windowed).generate();
+      int seed,
+      QueryGenerator.Generated query,
+      BiFunction<String, Integer, String> spelling,
+      LoadedPact pact,
+      Postgres.Session reference) {
     ResultRows expected;
     try {
       expected = reference.ask(query.sql());
@@ -176,7 +256,7 @@ final class DifferentialTest {
       return new Trial(seed, query.sql(), Outcome.NO_REFERENCE, "too many rows");
     }
     try {
-      Plan plan = new Planner().plan(query.sql(), SampleLogs.AS_OF);
+      Plan plan = new Planner().plan(spelling.apply(query.sql(), seed), SampleLogs.AS_OF);
       // Every question is estimated before it is asked, so no plan may make that fail.
       assertThat(CostEstimator.TYPICAL.estimate(plan, SampleLogs.AS_OF).waitSeconds()).isFinite();
       assertThat(CostEstimator.TYPICAL.bestCase(plan, SampleLogs.AS_OF).waitSeconds()).isFinite();

@@ -86,6 +86,99 @@ final class QueryGenerator {
         ordered);
   }
 
+  /**
+   * A query that uses a correlated subquery as a value. Its conditions mix equalities with {@code
+   * <>} and {@code <}, and many of the columns in them have NULLs.
+   */
+  Generated subqueryAsValue() {
+    Source outer = from(List.of(), 0);
+    Source inner = source(List.of(), 1);
+    List<String> conditions = new ArrayList<>();
+    for (String operators : List.of("=; =; =; IS NOT DISTINCT FROM", "<>", "<; >=; <>; =")) {
+      if (conditions.isEmpty() || chance(75)) {
+        Column column = expressions.pick(inner.columns);
+        conditions.add(
+            String.join(" ", column.sql(), expressions.pick(operators), partner(column, outer)));
+      }
+    }
+    Column value = expressions.pick(inner.columns);
+    String test =
+        expressions
+            .pick("EXISTS; EXISTS; NOT EXISTS; # IN; # NOT IN; # <> ANY; # = ALL; # < ANY")
+            .replace("#", partner(value, outer));
+    String use =
+        "SELECT count(*) FILTER (WHERE #) FROM @; SELECT {INTEGER}, # FROM @; SELECT count(*) FROM @ WHERE {BOOLEAN} OR #;"
+            + " SELECT count(*) FROM @ WHERE #; SELECT #, count(*) FROM @ GROUP BY 1";
+    String subquery =
+        "(%s (SELECT %s FROM %s WHERE %s))"
+            .formatted(test, value.sql(), inner.sql, String.join(" AND ", conditions));
+    String template = expressions.fill(expressions.pick(use), outer.columns, 0);
+    return new Generated(template.replace("@", outer.sql).replace("#", subquery), false);
+  }
+
+  /** Mostly the other source's column of the same name, since that has the same values. */
+  private String partner(Column column, Source other) {
+    String name = column.sql().substring(column.table().length());
+    return Column.only(column.kind(), other.columns).stream()
+        .map(Column::sql)
+        .filter(each -> each.endsWith(name) && chance(80))
+        .findFirst()
+        .orElseGet(() -> expressions.of(column.kind(), other.columns, 0));
+  }
+
+  /**
+   * A query that reads a value twice, though the value hangs on the order of rows. Its readers need
+   * different columns beside it. Each compares the value only with itself or with a distant bound,
+   * so the result is determined all the same.
+   */
+  Generated unsettledValueReadTwice() {
+    Source from = from(List.of(), 1);
+    Kind keyKind = expressions.pick(EXACT);
+    Kind otherKind = expressions.pick(EXACT);
+    String key = expressions.of(keyKind, from.columns, 1);
+    String inexact =
+        "sum(sqrt(abs({BIGINT}) + 2.0::float8)); avg(ln(abs({INTEGER}) + 2.0::float8)); sum({INTEGER} / 7.0::float8 + 1e6);"
+            + " avg({BIGINT} / 7.0); stddev_pop({INTEGER} / 7.0::float8); covar_pop({INTEGER}, {INTEGER})";
+    String measure = expressions.fill(expressions.pick(inexact), from.columns, 0);
+    String rows;
+    if (chance(65)) {
+      String other =
+          chance(50)
+              ? expressions.aggregate(otherKind, from.columns)
+              : expressions.fill(
+                  expressions.pick(
+                      "count(DISTINCT {ADDRESS}); count(DISTINCT {SITE}); mode() WITHIN GROUP (ORDER BY {INTEGER})"),
+                  from.columns,
+                  0);
+      rows =
+          "SELECT %s AS k, %s AS v, %s AS other FROM %s GROUP BY 1"
+              .formatted(key, measure, other, from.sql);
+    } else {
+      String call =
+          chance(40) ? measure : expressions.pick("last_value({BIGINT}); nth_value({INTEGER}, 2)");
+      String window = call + " OVER (PARTITION BY %s ORDER BY {BOOLEAN})".formatted(key);
+      rows =
+          "SELECT %s AS k, %s AS v, %s AS other FROM %s"
+              .formatted(
+                  key,
+                  expressions.fill(window, from.columns, 0),
+                  expressions.of(otherKind, from.columns, 0),
+                  from.sql);
+    }
+    String reading =
+        """
+        SELECT k, other FROM t WHERE coalesce(v, 0) IN (SELECT coalesce(v, 0) FROM t)
+        SELECT k, other FROM t WHERE NOT EXISTS (SELECT 1 FROM t u WHERE u.v IS NOT DISTINCT FROM t.v)
+        SELECT DISTINCT t.k, t.other FROM t JOIN t u ON coalesce(t.v, 0) = coalesce(u.v, 0) AND t.k = u.k
+        SELECT count(*) > 0, count(other) >= 0 FROM t WHERE coalesce(v, 0) = (SELECT max(coalesce(v, 0)) FROM t)
+        SELECT other, (SELECT count(*) FROM sites WHERE length(site) + 1e30::float8 > coalesce(t.v, 0)) FROM t
+        SELECT other, n FROM t, LATERAL (SELECT count(*) AS n FROM sites WHERE length(site) - 1e30::float8 < coalesce(t.v, 0)) x
+        SELECT count(*) FROM (SELECT v FROM t WHERE other IS NOT NULL EXCEPT SELECT v FROM t) d
+        SELECT count(DISTINCT v) = (SELECT count(DISTINCT v) FROM t) FROM (SELECT v FROM t UNION ALL SELECT v FROM t WHERE other IS NULL) b
+        """;
+    return new Generated("WITH t AS (" + rows + ") " + expressions.pick(reading), false);
+  }
+
   /** Every array has a full order, since PostgreSQL's is otherwise open. */
   private String arraysOf(Source source) {
     List<String> names = source.columns.stream().map(Column::sql).toList();

@@ -18,6 +18,7 @@ import org.muster.sql.tree.Order;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Variable;
 import org.muster.sql.typing.Arithmetic;
 import org.muster.sql.typing.ArrayValues;
 import org.muster.sql.typing.Conversions;
@@ -111,9 +112,14 @@ final class AggregateBinder {
     return new AggregateBinder(call, binder, collector).bind();
   }
 
-  /** Arguments are computed before the filter is applied, which may be there to protect them. */
+  /**
+   * Arguments are computed before the filter is applied, which may be there to protect them. Even a
+   * sum of two columns needs that, since it can overflow.
+   */
   private Term guard(Term term) {
-    return Terms.cannotFail(term) || term.variables().isEmpty() ? term : Terms.onlyIf(filter, term);
+    return filter.equals(Constant.TRUE) || term instanceof Variable || term.variables().isEmpty()
+        ? term
+        : Terms.onlyIf(filter, term);
   }
 
   private static int arity(String name) {

@@ -166,7 +166,7 @@ final class Grouping {
     return new Node.Aggregate(
         input,
         by,
-        Aggregation.byColumn(measures),
+        Nodes.mapValues(Aggregation.byColumn(measures), Ties.inStep(measures.keySet())),
         by.isEmpty() ? Node.Aggregate.Step.SCALAR : Node.Aggregate.Step.GROUPED);
   }
 

@@ -43,9 +43,15 @@ final class SelectBinder {
 
   SelectBinder(Syntax select, NameScope outer) {
     this.select = select;
-    source = FromBinder.bind(select.child("from_table"), outer, outer);
+    FromBinder.Source from = FromBinder.bind(select.child("from_table"), outer, outer);
+    Optional<WrittenOrder> written = WrittenOrder.of(from.node());
+    source =
+        new FromBinder.Source(
+            written.map(WrittenOrder::rows).orElse(from.node()), from.columns(), from.order());
     scope = outer.nest(source.columns());
-    grouping = new Grouping(scope, source.order());
+    List<Order> rowOrder = new ArrayList<>(source.order());
+    written.ifPresent(rows -> rowOrder.add(Order.ascending(rows.position())));
+    grouping = new Grouping(scope, rowOrder);
   }
 
   BoundQuery bind(Modifiers modifiers) {

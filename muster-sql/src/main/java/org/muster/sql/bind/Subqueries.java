@@ -25,6 +25,7 @@ import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Ties;
 import org.muster.sql.tree.Uniqueness;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
@@ -93,10 +94,12 @@ final class Subqueries {
           "the subquery has " + query.columns().size() + " columns, not " + operands.size());
     }
     Term matches = test.apply(List.copyOf(query.columns()));
-    Term found = mark(query.root(), matches);
+    // The search for NULLs reads a copy.
+    Node rows = Ties.breakAll(query.root());
+    Term found = mark(rows, matches);
 
     Map<Variable, Variable> renamed = new HashMap<>();
-    Node copy = Nodes.copy(query.root(), renamed);
+    Node copy = Nodes.copy(rows, renamed);
     Term unknown;
     if (operands.size() > 1) {
       unknown = mark(copy, Terms.isNull(matches.substitute(renamed)));

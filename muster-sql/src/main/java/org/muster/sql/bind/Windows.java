@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.core.plan.WindowCall;
@@ -94,6 +95,13 @@ final class Windows {
   }
 
   Node attach(Node rows, UnaryOperator<Term> regroup, List<Order> rowOrder) {
+    UnaryOperator<Aggregation> inStep =
+        Ties.inStep(
+            byPartition.values().stream()
+                .flatMap(calls -> calls.keySet().stream())
+                .map(call -> call.mapTerms(regroup).aggregation())
+                .filter(Objects::nonNull)
+                .toList());
     Node node = rows;
     for (Map.Entry<List<Term>, Map<WindowFunction, Variable>> window : byPartition.entrySet()) {
       Map<Variable, Term> partition = new LinkedHashMap<>();
@@ -102,8 +110,15 @@ final class Windows {
       window
           .getValue()
           .forEach(
-              (function, column) ->
-                  functions.put(column, Ties.breakBy(function.mapTerms(regroup), rowOrder)));
+              (function, column) -> {
+                WindowFunction call = Ties.breakBy(function.mapTerms(regroup), rowOrder);
+                Aggregation measure = call.aggregation();
+                functions.put(
+                    column,
+                    measure == null
+                        ? call
+                        : WindowFunction.of(inStep.apply(measure), call.order(), call.frame()));
+              });
       node = new Node.Window(node.extend(partition), List.copyOf(partition.keySet()), functions);
     }
     return node;

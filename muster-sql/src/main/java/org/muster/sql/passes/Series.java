@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.checks.InvalidPlanException;
 import org.muster.sql.distribute.Distributor;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.rewrite.OwnHosts;
@@ -58,11 +59,14 @@ record Series(
     return new Series(query, hints, wide ? margins.widened() : margins, !wide, ownHosts, checking);
   }
 
-  /** A hint makes a plan larger, which may take it past a limit that the plain plan keeps to. */
+  /**
+   * A hint makes a plan larger, which may take it past a limit that the plain plan keeps to. Nor
+   * should a fault in an optional rewrite cost the answer.
+   */
   static Pass orPlain(Supplier<Pass> planning, Pass.Plain plain) {
     try {
       return planning.get();
-    } catch (Rejection | StackOverflowError tooLarge) {
+    } catch (Rejection | InvalidPlanException | StackOverflowError unusable) {
       return plain;
     }
   }

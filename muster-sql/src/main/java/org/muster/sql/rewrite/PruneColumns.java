@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.muster.sql.tree.Home;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Node.Join.Kind;
 import org.muster.sql.tree.Terms;
@@ -87,12 +88,16 @@ final class PruneColumns {
     };
   }
 
-  /** An inner join only tests, if one side adds no columns and cannot match a row twice. */
+  /**
+   * An inner join only tests, if one side adds no columns and cannot match a row twice. One that
+   * runs at home must go on doing so, since what is above it may read the site's name.
+   */
   private static Optional<Node> asTest(Node.Join join, Set<Variable> needed) {
     boolean onlyTests =
         Collections.disjoint(needed, join.right().outputs()) && Uniqueness.matchesOnce(join);
-    return onlyTests
-        ? Optional.of(new Node.Join(Kind.SEMI, join.left(), join.right(), join.conditions()))
+    Node test = new Node.Join(Kind.SEMI, join.left(), join.right(), join.conditions());
+    return onlyTests && (Home.runs(test) || !Home.runs(join))
+        ? Optional.of(test)
         : Optional.empty();
   }
 

@@ -135,7 +135,10 @@ public final class Terms {
     return column;
   }
 
-  /** Whether the term can be computed early, on rows that a later filter or join would remove. */
+  /**
+   * Whether the term can be computed early, on rows that a later filter or join would remove. It
+   * may still overflow 64 bits there, which SQL allows to be noticed.
+   */
   public static boolean cannotFail(Term term) {
     if (!(term instanceof Apply apply)) {
       return true;

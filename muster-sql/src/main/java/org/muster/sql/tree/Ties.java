@@ -2,10 +2,12 @@ package org.muster.sql.tree;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.core.plan.WindowCall;
 
@@ -18,9 +20,7 @@ public final class Ties {
 
   /** The aggregation, taking rows that its own order leaves tied in the order of these keys. */
   public static Aggregation breakBy(Aggregation measure, List<Order> keys) {
-    if (measure.kind() != Aggregation.Kind.STRING_AGG
-        || measure.distinct()
-        || measure.order().isEmpty()) {
+    if (!joinsInOwnOrder(measure)) {
       return measure;
     }
     // Its last key is the value itself, which is there only as a last resort.
@@ -32,8 +32,29 @@ public final class Ties {
   }
 
   /**
-   * The same for a window function. More keys would change a rank or a RANGE frame, since those are
-   * defined by which rows tie, so such a frame must first be written as an equal ROWS frame.
+   * Has those of the measures that join texts take tied rows in one order, so that their elements
+   * line up. By itself, each would sort its own values.
+   */
+  public static UnaryOperator<Aggregation> inStep(Collection<Aggregation> measures) {
+    List<Order> values =
+        measures.stream()
+            .filter(Ties::joinsInOwnOrder)
+            .map(measure -> measure.order().getLast())
+            .distinct()
+            .toList();
+    return measure -> values.size() > 1 ? breakBy(measure, values) : measure;
+  }
+
+  private static boolean joinsInOwnOrder(Aggregation measure) {
+    return measure.kind() == Aggregation.Kind.STRING_AGG
+        && !measure.distinct()
+        && !measure.order().isEmpty();
+  }
+
+  /**
+   * The same as {@link #breakBy(Aggregation, List)} for a window function. More keys would change a
+   * rank or a RANGE frame, since those are defined by which rows tie, so such a frame must first be
+   * written as an equal ROWS frame.
    */
   public static WindowFunction breakBy(WindowFunction call, List<Order> keys) {
     if (keys.isEmpty()) {

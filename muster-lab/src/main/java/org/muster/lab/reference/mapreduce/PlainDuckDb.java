@@ -38,7 +38,7 @@ final class PlainDuckDb {
       SET GLOBAL threads = %d; SET GLOBAL memory_limit = '%dB'; SET GLOBAL temp_directory = '%s';
       SET GLOBAL integer_division = true; SET GLOBAL preserve_insertion_order = false;
       SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc';
-      SET GLOBAL disabled_optimizers = 'top_n_window_elimination,deliminator';
+      SET GLOBAL disabled_optimizers = 'top_n_window_elimination,deliminator,window_self_join';
       SET GLOBAL partitioned_write_max_open_files = 2000;
       SET GLOBAL allowed_directories = ['%s']; SET GLOBAL enable_external_access = false;
       SET GLOBAL lock_configuration = true;

@@ -1,0 +1,36 @@
+package org.muster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class DuckDbSettingsTest {
+  /** Threads add doubles in any order, so a second computation of the sums would give others. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH sums AS (%s) SELECT k, count(*) OVER (PARTITION BY total) FROM sums",
+        "WITH sums AS MATERIALIZED (%s) SELECT a.k FROM sums a JOIN sums b USING (total) WHERE a.k < 5",
+        "WITH sums AS (%s) SELECT EXISTS (SELECT 1 FROM range(3) r(i) WHERE i <> total AND i < k) FROM sums"
+      })
+  void duckDbComputesASubqueryOnce(String query) throws SQLException {
+    try (Connection database =
+            DriverManager.getConnection("jdbc:duckdb:", DuckDbSettings.of(2, "64MiB"));
+        Statement statement = database.createStatement()) {
+      statement.execute("CREATE TABLE t AS SELECT i % 10 AS k, sqrt(i) AS x FROM range(100) r(i)");
+      try (ResultSet plan =
+          statement.executeQuery(
+              "EXPLAIN " + query.formatted("SELECT k, sum(x) AS total FROM t GROUP BY k"))) {
+        plan.next();
+
+        assertThat(plan.getString(2)).containsOnlyOnce("SEQ_SCAN");
+      }
+    }
+  }
+}
