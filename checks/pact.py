@@ -76,7 +76,7 @@ class Pact:
     def audit_entries(self, name):
         for path in (Path(self.sites[name]["state_dir"]) / "audit").rglob("*.jsonl*"):
             with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as lines:
-                yield from map(json.loads, lines)
+                yield from (json.loads(line) for line in lines if line.strip())
 
     def limit_uplink(self, name, megabits):
         """From its next start."""

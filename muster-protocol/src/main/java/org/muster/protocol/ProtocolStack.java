@@ -4,13 +4,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.muster.core.identity.Notary;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
-import org.muster.core.query.Query;
-import org.muster.core.query.Receipt;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
 import org.muster.core.runtime.Cancellable;
@@ -26,6 +23,7 @@ import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.lists.ListStore;
 import org.muster.protocol.dataflow.transfer.Limits;
+import org.muster.protocol.dataflow.trust.ReceiptLog;
 import org.muster.protocol.membership.ContactAddresses;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.membership.PortCheck;
@@ -145,7 +143,7 @@ public final class ProtocolStack {
   }
 
   /** See {@link Dataflow#keepReceiptsWith}. */
-  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> log) {
+  public void keepReceiptsWith(ReceiptLog log) {
     dataflow.keepReceiptsWith(log);
   }
 

@@ -1,6 +1,9 @@
 package org.muster.peer.audit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +27,13 @@ public record AuditEntry(
     @Nullable List<String> recipients,
     @Nullable List<byte[]> receipts) {
 
-  /** How the site's part ended. */
+  /** How the site's part began or ended. */
   public enum Outcome {
+    /**
+     * The question is about to run. If no entry for its end follows, it is still running, or the
+     * process ended while it ran.
+     */
+    STARTED,
     RELEASED,
     /** Rows that had been released were sent to a further peer. */
     COPIED,
@@ -45,7 +53,7 @@ public record AuditEntry(
     /** As an aggregator, this site merged other sites' rows. */
     SEALED;
 
-    /** Returns whether this outcome ends a question that the site had admitted. */
+    /** Returns whether this outcome begins or ends a question that the site had admitted. */
     public boolean wasAdmitted() {
       return this != COPIED && this != TURNED_AWAY && this != SEALED;
     }
@@ -70,6 +78,7 @@ public record AuditEntry(
   /**
    * Describes the rows that were released, and the snapshot that they came from.
    *
+   * @param rowsDigest the hash of the rows, which the site signs. Earlier releases did not log it
    * @param columns the stored columns that the rows' values were made from
    * @param hintedPlan the encoded plan, if it followed a hint or read a list, and so cannot be made
    *     again from the SQL
@@ -80,10 +89,19 @@ public record AuditEntry(
       long sequence,
       long rows,
       long bytes,
+      byte @Nullable [] rowsDigest,
       @Nullable List<String> columns,
       byte @Nullable [] hintedPlan) {}
 
   public Instant time() {
     return Instant.parse(at);
+  }
+
+  /** Returns this entry, with another's charges added to its own. */
+  AuditEntry withChargesOf(AuditEntry other) {
+    Map<String, Long> both = new LinkedHashMap<>(requireNonNullElse(charged, Map.of()));
+    requireNonNullElse(other.charged, Map.<String, Long>of())
+        .forEach((resource, amount) -> both.merge(resource, amount, Long::sum));
+    return new AuditEntry(at, asked, outcome, reason, both, release, recipients, receipts);
   }
 }

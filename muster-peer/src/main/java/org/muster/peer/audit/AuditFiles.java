@@ -1,8 +1,10 @@
 package org.muster.peer.audit;
 
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,6 +14,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.io.MoreFiles;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -26,10 +29,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -38,23 +43,30 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The audit log on disk. Every method blocks. One thread may write while any process reads.
+ * The audit log on disk. Every method blocks. One thread may append and another may tidy, while any
+ * process reads.
  *
  * <p>Entries are appended to a file that is named for their hour. When the hour is over, that file
  * is replaced by a folder with one compressed file for each asking site, so that {@link FairShares}
- * can drop one site's entries and keep the others'.
+ * can drop one site's entries and keep the others'. The folder takes the file's name, so if a crash
+ * leaves both, it is plain that the file is not to be read.
  */
 public final class AuditFiles {
-  private static final String OPEN = ".jsonl";
   private static final String CLOSED = ".jsonl.gz";
   private static final String UNFINISHED = "closing";
 
   /** While an hour is closed, at most about this many characters of it are held in memory. */
   private static final int BUFFERED_CHARACTERS = 4 << 20;
+
+  /** The reserve for a full disk is this part of the log's size, which is 4 MiB by default. */
+  private static final int RESERVE_DIVISOR = 512;
+
+  private static final int MOST_RESERVE_BYTES = 64 << 20;
 
   private static final int HOUR_CHARACTERS = "2027-01-04T13".length();
 
@@ -73,17 +85,19 @@ public final class AuditFiles {
           .build();
 
   private final Path folder;
+  private final OpenFiles.Opener opener;
   private @Nullable FairShares shares;
-  private @Nullable Path open;
-  private boolean mayBeTorn;
+  private @Nullable OpenFiles open;
+  private volatile @Nullable Instant lastAppended;
   private volatile boolean fillingTooFast;
 
-  private AuditFiles(Path folder) {
-    this.folder = folder;
+  AuditFiles(Path stateFolder, OpenFiles.Opener opener) {
+    this.folder = stateFolder.resolve("audit");
+    this.opener = opener;
   }
 
   public static AuditFiles under(Path stateFolder) {
-    return new AuditFiles(stateFolder.resolve("audit"));
+    return new AuditFiles(stateFolder, OpenFiles.REAL_DISK);
   }
 
   public Path folder() {
@@ -106,57 +120,61 @@ public final class AuditFiles {
         .sum();
   }
 
-  /** Reads the entries, oldest first. A line that a crash cut short is reported and skipped. */
+  /**
+   * Reads the entries, oldest first. The start of a question is left out if its end follows in the
+   * same hour. A line that a crash cut short is reported and skipped.
+   */
   public void read(Instant since, Consumer<AuditEntry> reader) throws IOException {
     String firstHour = hourOf(since.toString());
-    Map<String, List<Path>> hours = new TreeMap<>();
+    Map<String, Set<Path>> hours = new TreeMap<>();
     for (Path path : hours()) {
-      hours.computeIfAbsent(hourOf(path), _ -> new ArrayList<>()).add(path);
+      hours.computeIfAbsent(hourOf(path), _ -> new TreeSet<>()).add(closedFolderOf(path));
     }
-    for (Map.Entry<String, List<Path>> hour : hours.entrySet()) {
+    for (Map.Entry<String, Set<Path>> hour : hours.entrySet()) {
       if (hour.getKey().compareTo(firstHour) >= 0) {
         List<AuditEntry> entries = new ArrayList<>();
-        for (Path path : hour.getValue()) {
-          for (Path file : Files.isDirectory(path) ? list(path) : List.of(path)) {
-            readEntries(file, (entry, _) -> entries.add(entry));
-          }
+        for (Path closed : hour.getValue()) {
+          readOpenOrClosed(closed, (entry, _) -> entries.add(entry));
         }
         entries.removeIf(entry -> entry.time().isBefore(since));
         entries.sort(Comparator.comparing(AuditEntry::time));
-        entries.forEach(reader);
+        withoutEndedStarts(entries).forEach(reader);
       }
     }
   }
 
+  /** Appends entries and syncs them. */
+  void append(List<AuditEntry> entries) throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    Map<String, Long> bytesByAsker = new HashMap<>();
+    for (AuditEntry entry : entries) {
+      long before = lines.size();
+      JSON.writeValue(lines, entry);
+      lines.write('\n');
+      bytesByAsker.merge(entry.asked().site(), lines.size() - before, Long::sum);
+    }
+    open().append(hourOf(entries.getLast().at()), lines.toByteArray(), bytesByAsker);
+    lastAppended = entries.getLast().time();
+  }
+
   /**
-   * Appends entries, and then makes the log fit {@code keptBytes}.
+   * Renews the reserve, compresses the finished files, and makes the log fit {@code limitBytes}.
    *
    * @return the asking sites for which the log has no more room
    */
-  synchronized Set<String> append(List<AuditEntry> entries, long keptBytes) throws IOException {
-    Path file = folder.resolve(hourOf(entries.getLast().at()) + OPEN);
-    FairShares known = shares;
-    if (known == null || !file.equals(open)) {
-      known = closeOpenHours();
-      open = file;
+  Set<String> tidy(long limitBytes) throws IOException {
+    int reserveBytes = (int) Math.min(limitBytes / RESERVE_DIVISOR, MOST_RESERVE_BYTES);
+    long keptBytes = limitBytes - reserveBytes;
+    open().renewReserve(reserveBytes);
+    FairShares known = closeFinishedFiles();
+    Instant now = lastAppended;
+    if (now == null) {
+      return Set.of();
     }
-    ByteArrayOutputStream lines = new ByteArrayOutputStream();
-    if (mayBeTorn) {
-      lines.write('\n');
-    }
-    for (AuditEntry entry : entries) {
-      int before = lines.size();
-      JSON.writeValue(lines, entry);
-      lines.write('\n');
-      known.addOpen(entry.asked().site(), lines.size() - before);
-    }
-    mayBeTorn = true;
-    Files.write(file, lines.toByteArray(), CREATE, APPEND);
-    mayBeTorn = false;
-    Instant now = entries.getLast().time();
     known.trim(keptBytes, now);
     if (known.totalBytes() > keptBytes) {
-      known = closeOpenHours();
+      open().finishCurrent();
+      known = closeFinishedFiles();
       known.trim(keptBytes, now);
       known.forceWithin(keptBytes);
     }
@@ -165,16 +183,22 @@ public final class AuditFiles {
   }
 
   /**
-   * Whether, at the last append, the log was nearly full of entries less than a month old. It does
-   * not block.
+   * Whether, when it was last tidied, the log was nearly full of entries less than a month old. It
+   * does not block.
    */
   public boolean isFillingTooFast() {
     return fillingTooFast;
   }
 
-  /** Closes every open file, and measures the closed ones if that has not been done yet. */
-  private FairShares closeOpenHours() throws IOException {
-    Files.createDirectories(folder);
+  private synchronized OpenFiles open() throws IOException {
+    if (open == null) {
+      open = new OpenFiles(folder, hours().stream().filter(Files::isRegularFile).toList(), opener);
+    }
+    return open;
+  }
+
+  /** Closes the finished files, and measures the closed ones if that has not been done yet. */
+  private FairShares closeFinishedFiles() throws IOException {
     FairShares known = shares;
     // If this fails, the closed files are measured again next time.
     shares = null;
@@ -186,12 +210,19 @@ public final class AuditFiles {
         }
       }
     }
-    for (Path path : hours()) {
-      if (!Files.isDirectory(path)) {
-        count(close(path), known);
+    for (Path file : open().finished()) {
+      Path closed = closedFolderOf(file);
+      if (!Files.exists(closed) && Files.exists(file) && Files.size(file) > 0) {
+        close(file, closed);
+        count(closed, known);
       }
+      // An earlier attempt may have ended before the folder's name was synced.
+      DurableFiles.sync(folder);
+      DurableFiles.delete(file);
+      open().forget(file);
     }
     known.forgetOpen();
+    open().bytesByAsker().forEach(known::addOpen);
     shares = known;
     return known;
   }
@@ -204,13 +235,26 @@ public final class AuditFiles {
     }
   }
 
-  /** Splits an open file's lines by asking site into a new folder, and returns that folder. */
-  private Path close(Path file) throws IOException {
+  /** Makes the folder that replaces an open file. It appears whole and synced, or not at all. */
+  private void close(Path file, Path closed) throws IOException {
     Path unfinished = folder.resolve(UNFINISHED);
     Files.createDirectories(unfinished);
-    for (Path leftover : list(unfinished)) {
-      Files.delete(leftover);
+    try {
+      MoreFiles.deleteDirectoryContents(unfinished, ALLOW_INSECURE);
+      splitByAsker(file, unfinished);
+      for (Path part : list(unfinished)) {
+        DurableFiles.sync(part);
+      }
+      DurableFiles.sync(unfinished);
+    } catch (IOException failure) {
+      // On a full disk, the parts would take the room that new entries need.
+      MoreFiles.deleteDirectoryContents(unfinished, ALLOW_INSECURE);
+      throw failure;
     }
+    DurableFiles.move(unfinished, closed);
+  }
+
+  private static void splitByAsker(Path file, Path unfinished) throws IOException {
     Map<String, StringBuilder> linesByAsker = new HashMap<>();
     AtomicInteger buffered = new AtomicInteger();
     readEntries(
@@ -226,14 +270,6 @@ public final class AuditFiles {
           }
         });
     compress(linesByAsker, unfinished);
-    // An hour is closed more than once if the peer restarts, or the log fills, during it.
-    Path closed = folder.resolve(hourOf(file) + ".1");
-    for (int part = 2; Files.exists(closed); part++) {
-      closed = folder.resolve(hourOf(file) + "." + part);
-    }
-    Files.move(unfinished, closed);
-    Files.delete(file);
-    return closed;
   }
 
   /** Appends each site's lines to its file, and forgets them. */
@@ -253,23 +289,53 @@ public final class AuditFiles {
     void accept(AuditEntry entry, String line) throws IOException;
   }
 
-  private static void readEntries(Path file, EntryReader reader) throws IOException {
+  /** Reads a closed folder, or else the open file that it will replace. */
+  private static void readOpenOrClosed(Path closed, EntryReader reader) throws IOException {
+    Path open = closed.resolveSibling(closed.getFileName() + OpenFiles.SUFFIX);
+    if (Files.isDirectory(closed) || !readEntries(open, reader)) {
+      for (Path file : list(closed)) {
+        readEntries(file, reader);
+      }
+    }
+  }
+
+  /** Moves what the start of each question was charged to its end, if it has one. */
+  private static List<AuditEntry> withoutEndedStarts(List<AuditEntry> entries) {
+    Map<Integer, AuditEntry> kept = new LinkedHashMap<>();
+    Map<AuditEntry.Asked, Integer> starts = new HashMap<>();
+    for (int place = 0; place < entries.size(); place++) {
+      AuditEntry entry = entries.get(place);
+      if (entry.outcome() == AuditEntry.Outcome.STARTED) {
+        starts.put(entry.asked(), place);
+      } else if (entry.outcome().wasAdmitted() && starts.containsKey(entry.asked())) {
+        entry = entry.withChargesOf(requireNonNull(kept.remove(starts.remove(entry.asked()))));
+      }
+      kept.put(place, entry);
+    }
+    return List.copyOf(kept.values());
+  }
+
+  /** Returns false if there is no such file. */
+  private static boolean readEntries(Path file, EntryReader reader) throws IOException {
     try (InputStream stored = Files.newInputStream(file);
         InputStream plain =
             file.toString().endsWith(CLOSED) ? new GZIPInputStream(stored) : stored;
         var lines = new BufferedReader(new InputStreamReader(plain, UTF_8))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         try {
-          if (!line.isEmpty()) {
+          if (!line.isBlank()) {
             reader.accept(JSON.readValue(line, AuditEntry.class), line);
           }
         } catch (JsonProcessingException e) {
           LOG.warn("Skipped a damaged line of {}", file);
         }
       }
-    } catch (NoSuchFileException | EOFException | ZipException e) {
-      LOG.warn("Skipped the rest of {}, which is damaged or has just been moved", file);
+    } catch (NoSuchFileException moved) {
+      return false;
+    } catch (EOFException | ZipException e) {
+      LOG.warn("Skipped the rest of {}, which is damaged", file);
     }
+    return true;
   }
 
   /** The open files and the folders of closed ones, oldest first. */
@@ -288,7 +354,12 @@ public final class AuditFiles {
     }
   }
 
-  private static String hourOf(Path path) {
+  /** The folder that replaces an open file. A closed folder is its own. */
+  static Path closedFolderOf(Path path) {
+    return path.resolveSibling(path.getFileName().toString().replace(OpenFiles.SUFFIX, ""));
+  }
+
+  static String hourOf(Path path) {
     return hourOf(path.getFileName().toString());
   }
 

@@ -74,10 +74,7 @@ final class FairShares {
     totalBytes += bytes;
   }
 
-  /**
-   * Forgets the open file's size. Call it once that file has been closed and its parts have been
-   * added.
-   */
+  /** Forgets the sizes of the open files, so that they can be added afresh. */
   void forgetOpen() {
     for (Share share : shares.values()) {
       totalBytes -= share.openBytes;

@@ -216,6 +216,12 @@ record HealthReport(
               "The logs take %d%% of retention.gigabytes. At the limit, records are dropped before their days are over. Raise it, or keep fewer days."
                   .formatted(Math.round(100 * storage.limits().logsShare()))));
     }
+    if (storage.limits().auditFailing()) {
+      problems.add(
+          new Problem(
+              Kind.AUDIT_FAILING,
+              "The audit log cannot be written, so this site declines every question. Make room on the state folder's disk, or mend it."));
+    }
     if (storage.limits().auditNearlyFull()) {
       problems.add(
           new Problem(

@@ -19,6 +19,7 @@ record Problem(Kind kind, String message) {
     DISK_NEARLY_FULL,
     LOGS_NEARLY_FULL,
     AUDIT_NEARLY_FULL,
+    AUDIT_FAILING,
     ANSWERS_NEARLY_FULL,
     ANSWER_QUOTA_NEARLY_USED,
     ANSWERS_TOO_NEW,

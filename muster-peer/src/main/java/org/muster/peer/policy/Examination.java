@@ -2,13 +2,16 @@ package org.muster.peer.policy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.attestation.Claim;
 import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
@@ -17,9 +20,18 @@ import org.muster.core.runtime.Loop;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditEntry.Release;
 
-/** Takes one question past the policy: its plan first, then its running time, then its rows. */
+/**
+ * Takes one question past the policy: its plan first, then its running time, then its rows. It runs
+ * only once the audit log on the disk names it.
+ */
 final class Examination implements Cancellable {
   private static final long NOT_STARTED = Long.MIN_VALUE;
+
+  /** Larger rows are hashed off the loop. */
+  private static final int MOST_BYTES_HASHED_AT_ONCE = 64 << 10;
+
+  private static final Contribution UNRECORDED =
+      Contribution.newBuilder().setAbsent(Reason.DECLINED).build();
 
   private final Loop loop;
   private final Policy policy;
@@ -27,8 +39,10 @@ final class Examination implements Cancellable {
   private final Budgets budgets;
   private final Query query;
   private final Consumer<Contribution> done;
+
+  /** What has been charged, and is in no entry yet. */
   private final Map<Resource, Long> charged = new EnumMap<>(Resource.class);
-  private @Nullable List<String> recipients;
+
   private List<String> columns = List.of();
   private @Nullable Disclosure disclosure;
   private Cancellable work = Cancellable.NOTHING;
@@ -47,7 +61,7 @@ final class Examination implements Cancellable {
 
   void begin(GuardedEngine.Scanner scanner) {
     if (!ledger.canRecord()) {
-      turnAway(Contribution.newBuilder().setAbsent(Reason.FAILED).build());
+      turnAway(UNRECORDED);
       return;
     }
     try {
@@ -61,11 +75,8 @@ final class Examination implements Cancellable {
       disclosure = new Disclosure(query);
       budgets.require(asker(), Map.of(Resource.WORK_MILLIS, 1L));
       take(disclosure.ofRunning());
-      long limit = budgets.allowed(asker(), Resource.WORK_MILLIS);
-      work = scanner.contribute(query, () -> startedAt = loop.now(), this::computed);
-      if (limit < RecentQuestions.HOUR_MILLIS) {
-        watchRunningTime(limit);
-      }
+      ledger.recordStart(query, charged, isOnDisk -> run(scanner, isOnDisk));
+      charged.clear();
     } catch (Declined no) {
       watch = loop.schedule(0, () -> decline(no));
     }
@@ -75,7 +86,23 @@ final class Examination implements Cancellable {
   public void cancel() {
     work.cancel();
     if (!over) {
-      end(Outcome.CANCELLED, null, null);
+      end(Outcome.CANCELLED, null);
+    }
+  }
+
+  private void run(GuardedEngine.Scanner scanner, boolean isLogged) {
+    if (over) {
+      return;
+    }
+    if (!isLogged) {
+      end(Outcome.DECLINED, "the audit log could not be written");
+      done.accept(UNRECORDED);
+      return;
+    }
+    long limit = budgets.allowed(asker(), Resource.WORK_MILLIS);
+    work = scanner.contribute(query, () -> startedAt = loop.now(), this::computed);
+    if (limit < RecentQuestions.HOUR_MILLIS) {
+      watchRunningTime(limit);
     }
   }
 
@@ -98,20 +125,29 @@ final class Examination implements Cancellable {
   private void computed(Contribution contribution) {
     watch.cancel();
     switch (contribution.getKindCase()) {
-      case ROWS -> release(contribution);
+      case ROWS -> hashAndRelease(contribution);
       case FAILURE -> {
-        end(Outcome.FAILED, contribution.getFailure(), null);
+        end(Outcome.FAILED, contribution.getFailure());
         done.accept(
             Contribution.newBuilder().setFailure(policy.shown(contribution.getFailure())).build());
       }
       case ABSENT, KIND_NOT_SET -> {
-        end(Outcome.ABSENT, contribution.getAbsent().name(), null);
+        end(Outcome.ABSENT, contribution.getAbsent().name());
         done.accept(contribution);
       }
     }
   }
 
-  private void release(Contribution contribution) {
+  private void hashAndRelease(Contribution contribution) {
+    Bundle bundle = contribution.getRows().getBundle();
+    if (bundle.getSerializedSize() <= MOST_BYTES_HASHED_AT_ONCE) {
+      release(contribution, Claim.digestOf(bundle));
+    } else {
+      loop.offload(() -> Claim.digestOf(bundle), digest -> release(contribution, digest));
+    }
+  }
+
+  private void release(Contribution contribution, ByteString digest) {
     if (over) {
       return;
     }
@@ -135,12 +171,19 @@ final class Examination implements Cancellable {
     }
     String snapshot = HexFormat.of().formatHex(rows.getSnapshot().getSnapshot().toByteArray());
     long count = rows.getBundle().getBatchesList().stream().mapToLong(Batch::getRows).sum();
-    over = true;
-    recipients = ledger.handOver(query, () -> done.accept(contribution));
-    end(
-        Outcome.RELEASED,
-        null,
-        new Release(snapshot, rows.getSnapshot().getSequence(), count, bytes, columns, hintedPlan));
+    stop();
+    ledger.handOver(
+        query,
+        new Release(
+            snapshot,
+            rows.getSnapshot().getSequence(),
+            count,
+            bytes,
+            digest.toByteArray(),
+            columns,
+            hintedPlan),
+        charged,
+        () -> done.accept(contribution));
   }
 
   /** Charges the asker for all of these amounts, or declines and charges for none. */
@@ -156,16 +199,20 @@ final class Examination implements Cancellable {
 
   private void decline(Declined no) {
     if (!over) {
-      end(Outcome.DECLINED, no.getMessage(), null);
+      end(Outcome.DECLINED, no.getMessage());
       done.accept(explained(no));
     }
   }
 
-  private void end(Outcome outcome, @Nullable String reason, @Nullable Release release) {
+  private void end(Outcome outcome, @Nullable String reason) {
+    stop();
+    ledger.recordEnd(query, outcome, reason, charged);
+  }
+
+  private void stop() {
     over = true;
     watch.cancel();
     charge(Map.of(Resource.WORK_MILLIS, workMillis()));
-    ledger.record(query, outcome, reason, charged, release, recipients);
   }
 
   private String asker() {

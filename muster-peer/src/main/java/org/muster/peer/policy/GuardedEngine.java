@@ -66,10 +66,11 @@ public final class GuardedEngine extends ContributionFilter {
   }
 
   @Override
-  public boolean release(Query query, Contribution.Rows rows, String recipient) {
+  public void release(
+      Query query, Contribution.Rows rows, String recipient, Consumer<Boolean> done) {
     boolean isShownToAsker =
         recipient.equals(query.getAskingSite()) && !mayAggregateOwnQueries.test(recipient);
-    return ledger.recordCopy(query, rows.getBundle(), recipient, isShownToAsker);
+    ledger.recordCopy(query, rows.getBundle(), recipient, isShownToAsker, done);
   }
 
   @Override

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Decline.Rule;
@@ -51,7 +53,8 @@ public final class PolicyLedger implements AutoCloseable {
   /** What an entry is charged for each receipt. */
   private static final int RECEIPT_BYTES = 220;
 
-  private record Handover(Query query, List<String> recipients) {}
+  /** The copies that were asked for while rows were handed over, and wait for the rows' entry. */
+  private record Handover(Query query, List<String> recipients, List<Consumer<Boolean>> waiting) {}
 
   private final Loop loop;
   private final Disk disk;
@@ -69,33 +72,48 @@ public final class PolicyLedger implements AutoCloseable {
 
   private @Nullable Handover handover;
 
-  /** Blocks. Call it before the peer starts. */
-  public PolicyLedger(Loop loop, Disk disk, AuditFiles files, long keptBytes, Policy policy)
+  /**
+   * Blocks. Call it before the peer starts.
+   *
+   * @param diskThreads on which the audit log waits for the disk
+   */
+  public PolicyLedger(
+      Loop loop, Executor diskThreads, Disk disk, AuditFiles files, long keptBytes, Policy policy)
       throws IOException {
     this.loop = loop;
     this.disk = disk;
     this.policy = policy;
-    this.log = new AuditLog(loop, files, keptBytes);
     this.budgets = new Budgets(loop, policy);
     this.meters = new Meters(policy);
     Optional<ByteString> saved = disk.read(FLOORS_FILE);
     Floors floors = saved.isPresent() ? Floors.parseFrom(saved.get()) : Floors.getDefaultInstance();
     recent = new RecentQuestions(loop, floors);
     files.read(Instant.ofEpochMilli(floors.getUntilMillis()), this::recall);
+    log = new AuditLog(loop, diskThreads, files, keptBytes);
     loop.schedule(SAVE_EVERY_MILLIS, this::tidy);
   }
 
-  /** Notes whose rows passed through this site as an aggregator, with their signatures. */
-  public void sealed(Query query, List<Receipt> receipts) {
-    long bytes = ENTRY_BYTES + (long) RECEIPT_BYTES * receipts.size();
-    if (log.hasRoom() && hasAuditBudget(query.getAskingSite(), bytes)) {
-      List<byte[]> encoded = receipts.stream().map(Receipt::toByteArray).toList();
-      Map<Resource, Long> cost = Map.of(Resource.AUDIT_BYTES, bytes);
-      charge(query, cost);
-      log.add(
-          new AuditEntry(
-              now(), briefly(query), Outcome.SEALED, null, keys(cost), null, null, encoded));
+  /**
+   * Notes whose rows passed through this site as an aggregator, with their signatures, and tells
+   * {@code done} whether that is on the disk. The asker's last seal may overdraw its budget, since
+   * the sites have by then sent their rows.
+   */
+  public void sealed(Query query, List<Receipt> receipts, Consumer<Boolean> done) {
+    String asker = query.getAskingSite();
+    if (!log.hasRoom()
+        || exceedsShare(asker)
+        || budgets.allowed(asker, Resource.AUDIT_BYTES) == 0) {
+      done.accept(false);
+      return;
     }
+    List<byte[]> encoded = receipts.stream().map(Receipt::toByteArray).toList();
+    Map<Resource, Long> cost =
+        Map.of(Resource.AUDIT_BYTES, ENTRY_BYTES + (long) RECEIPT_BYTES * receipts.size());
+    charge(query, cost);
+    log.add(
+        new AuditEntry(
+            now(), briefly(query), Outcome.SEALED, null, keys(cost), null, null, encoded),
+        done);
   }
 
   @Override
@@ -122,7 +140,8 @@ public final class PolicyLedger implements AutoCloseable {
     return budgets;
   }
 
-  boolean canRecord() {
+  /** Whether the audit log takes entries. Thread-safe. */
+  public boolean canRecord() {
     return log.hasRoom();
   }
 
@@ -161,49 +180,68 @@ public final class PolicyLedger implements AutoCloseable {
     meters.charged(query, amounts);
   }
 
-  /** Logs how an admitted question ended, and all that it has been charged. */
-  void record(
-      Query query,
-      Outcome outcome,
-      @Nullable String reason,
-      Map<Resource, Long> charged,
-      @Nullable Release release,
-      @Nullable List<String> recipients) {
-    String why = reason == null ? null : shorten(reason, MAX_TEXT_CHARACTERS);
+  /**
+   * Logs that an admitted question is about to run, and tells {@code done} whether that is on the
+   * disk. The entry costs the asker nothing more, because it repeats the texts of the one that will
+   * follow, and so takes almost no room once it is compressed.
+   */
+  void recordStart(Query query, Map<Resource, Long> charged, Consumer<Boolean> done) {
     log.add(
-        new AuditEntry(
-            now(), asked(query), outcome, why, keys(charged), release, recipients, null));
+        new AuditEntry(now(), asked(query), Outcome.STARTED, null, keys(charged), null, null, null),
+        done);
+  }
+
+  /** Logs that a question ended without rows, and what it was charged since its last entry. */
+  void recordEnd(
+      Query query, Outcome outcome, @Nullable String reason, Map<Resource, Long> charged) {
+    String why = reason == null ? null : shorten(reason, MAX_TEXT_CHARACTERS);
+    log.add(new AuditEntry(now(), asked(query), outcome, why, keys(charged), null, null, null));
   }
 
   /**
-   * Hands over rows whose first copy has been charged, and gives that copy's recipient if it was
-   * named meanwhile. That saves the recipient an entry of its own.
+   * Hands over rows whose first copy has been charged, and logs them. No copy leaves before {@link
+   * #recordCopy} allows it. If the first is asked for meanwhile, it needs no entry of its own.
    */
-  List<String> handOver(Query query, Runnable delivery) {
-    Handover current = new Handover(query, new ArrayList<>());
+  void handOver(Query query, Release release, Map<Resource, Long> charged, Runnable delivery) {
+    Handover current = new Handover(query, new ArrayList<>(), new ArrayList<>());
     prepaid.add(query);
     handover = current;
     try {
       delivery.run();
     } finally {
       handover = null;
+      log.add(
+          new AuditEntry(
+              now(),
+              asked(query),
+              Outcome.RELEASED,
+              null,
+              keys(charged),
+              release,
+              current.recipients(),
+              null),
+          isOnDisk -> current.waiting().forEach(done -> done.accept(isOnDisk)));
     }
-    return current.recipients();
   }
 
   /**
-   * Charges and logs a copy of released rows. It is false if the asker's budgets forbid it.
+   * Charges and logs a copy of released rows. It tells {@code done} true once the entry is on the
+   * disk, or false if the asker's budgets forbid the copy or the log cannot be written.
    *
    * @param isShownToAsker whether the copy discloses all of the rows, and not only a result
    */
-  boolean recordCopy(Query query, Bundle rows, String recipient, boolean isShownToAsker) {
+  void recordCopy(
+      Query query, Bundle rows, String recipient, boolean isShownToAsker, Consumer<Boolean> done) {
     boolean isPrepaid = !isShownToAsker && prepaid.remove(query);
     if (isPrepaid && handover != null && handover.query().equals(query)) {
-      return handover.recipients().add(recipient);
+      handover.recipients().add(recipient);
+      handover.waiting().add(done);
+      return;
     }
     String asker = query.getAskingSite();
     if (!log.hasRoom() || exceedsShare(asker)) {
-      return false;
+      done.accept(false);
+      return;
     }
     Map<Resource, Long> cost = new EnumMap<>(Resource.class);
     cost.put(Resource.AUDIT_BYTES, (long) ENTRY_BYTES);
@@ -215,10 +253,11 @@ public final class PolicyLedger implements AutoCloseable {
       }
       budgets.require(asker, cost);
     } catch (Declined no) {
-      return false;
+      done.accept(false);
+      return;
     }
     charge(query, cost);
-    log.add(
+    AuditEntry copied =
         new AuditEntry(
             now(),
             briefly(query),
@@ -227,12 +266,13 @@ public final class PolicyLedger implements AutoCloseable {
             keys(cost),
             null,
             List.of(recipient),
-            null));
-    return true;
-  }
-
-  private boolean hasAuditBudget(String asker, long bytes) {
-    return !exceedsShare(asker) && bytes <= budgets.allowed(asker, Resource.AUDIT_BYTES);
+            null);
+    if (handover == null) {
+      log.add(copied, done);
+    } else {
+      // The copy's entry must follow that of the rows, which holds their charges.
+      loop.execute(() -> log.add(copied, done));
+    }
   }
 
   private boolean exceedsShare(String asker) {

@@ -103,7 +103,8 @@ final class Peer implements Closeable {
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
       engine = new LocalEngine(loop, resources.workers, store, profile);
       AuditFiles audit = AuditFiles.under(configuration.stateDir());
-      PolicyLedger ledger = SiteRules.openLedger(configuration, loop, audit);
+      PolicyLedger ledger =
+          SiteRules.openLedger(configuration, loop, resources.auditThreads, audit);
       closer.register(ledger::close);
       logs = closer.register(new PeerLogs(configuration, store, resources));
       WarmUp.run(resources.planner, loop, engine);
@@ -138,7 +139,9 @@ final class Peer implements Closeable {
               transport,
               store,
               logs.statuses(),
-              () -> new SizeLimits(logs.shareOfSizeLimit(), audit.isFillingTooFast()),
+              () ->
+                  new SizeLimits(
+                      logs.shareOfSizeLimit(), audit.isFillingTooFast(), !ledger.canRecord()),
               configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
       loop.execute(monitor::start);

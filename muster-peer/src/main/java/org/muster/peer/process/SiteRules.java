@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.runtime.Loop;
@@ -65,10 +66,11 @@ final class SiteRules {
         .orElseThrow();
   }
 
-  static PolicyLedger openLedger(SiteConfiguration site, Loop loop, AuditFiles files)
+  static PolicyLedger openLedger(
+      SiteConfiguration site, Loop loop, Executor diskThreads, AuditFiles files)
       throws IOException {
     return new PolicyLedger(
-        loop, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
+        loop, diskThreads, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
   }
 
   /** The default policy, with an hourly share of the audit log that suits the log's size. */

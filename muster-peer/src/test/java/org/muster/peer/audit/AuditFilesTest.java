@@ -1,6 +1,8 @@
 package org.muster.peer.audit;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.testkit.Syncs;
 
 class AuditFilesTest {
   private static final long KEPT_BYTES = 1 << 20;
@@ -23,12 +26,21 @@ class AuditFilesTest {
   @TempDir Path state;
   private final Random random = new Random(1);
   private AuditFiles files;
+  private boolean isDiskFull;
   private Instant now = Instant.parse("2027-01-04T13:00:00Z");
   private Set<String> crowdedOut = Set.of();
 
   @BeforeEach
   void start() {
-    files = AuditFiles.under(state);
+    files =
+        new AuditFiles(
+            state,
+            file -> {
+              if (isDiskFull && !file.getFileName().toString().contains("reserve")) {
+                throw new IOException("No space left on device");
+              }
+              return OpenFiles.REAL_DISK.open(file);
+            });
   }
 
   @Test
@@ -108,12 +120,101 @@ class AuditFilesTest {
     assertThat(texts()).containsExactly("old", "new");
   }
 
+  @Test
+  void everyAppendIsSyncedAndSoIsTheNameOfANewFile() throws IOException {
+    files.tidy(KEPT_BYTES);
+    List<Path> synced =
+        Syncs.under(
+            state,
+            () -> {
+              appendOnly("isp", "first");
+              appendOnly("isp", "second");
+            });
+    assertThat(synced).containsExactly(openFile(), files.folder(), openFile());
+  }
+
+  @Test
+  void aClosedHourIsSyncedWithItsName() throws IOException {
+    append("isp", "first");
+    append("college", "second");
+    start();
+    Path closing = files.folder().resolve("closing");
+    assertThat(Syncs.under(state, () -> files.tidy(KEPT_BYTES)))
+        .startsWith(
+            closing.resolve("college.jsonl.gz"),
+            closing.resolve("isp.jsonl.gz"),
+            closing,
+            files.folder());
+  }
+
+  @Test
+  void aCrashBeforeTheOpenFileIsDeletedDoublesNothing() throws IOException {
+    append("isp", "once");
+    Path open = openFile();
+    byte[] lines = Files.readAllBytes(open);
+    start();
+    files.tidy(KEPT_BYTES);
+    Files.write(open, lines);
+    assertThat(texts()).containsExactly("once");
+
+    start();
+    now = now.plusSeconds(1);
+    append("isp", "later");
+    assertThat(texts()).containsExactly("once", "later");
+    assertThat(open).doesNotExist();
+  }
+
+  @Test
+  void onAFullDiskEntriesGoIntoTheReserveUntilItIsUsedUp() throws IOException {
+    List<String> written = new ArrayList<>(List.of("before"));
+    append("isp", "before");
+    long before = bytesOnDisk();
+    isDiskFull = true;
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              for (int entry = 0; entry < 100; entry++) {
+                now = now.plus(Duration.ofMinutes(25));
+                appendOnly("isp", "full " + entry);
+                written.add("full " + entry);
+                if (entry % 4 == 3) {
+                  start();
+                }
+              }
+            });
+    assertThat(written).hasSizeGreaterThan(10);
+    assertThat(bytesOnDisk()).isEqualTo(before);
+    assertThat(texts()).isEqualTo(written);
+    List<AuditEntry> lastHour = new ArrayList<>();
+    files.read(now.minus(Duration.ofHours(1)), lastHour::add);
+    assertThat(lastHour).hasSize(2);
+
+    isDiskFull = false;
+    append("isp", "room again");
+    isDiskFull = true;
+    now = now.plusSeconds(1);
+    appendOnly("isp", "full again");
+    written.addAll(List.of("room again", "full again"));
+    assertThat(texts()).isEqualTo(written);
+  }
+
+  private Path openFile() throws IOException {
+    try (Stream<Path> paths = Files.list(files.folder())) {
+      return paths.filter(path -> path.toString().endsWith(".jsonl")).collect(onlyElement());
+    }
+  }
+
   private void append(String asker, String sql) throws IOException {
+    appendOnly(asker, sql);
+    crowdedOut = files.tidy(KEPT_BYTES);
+  }
+
+  private void appendOnly(String asker, String sql) throws IOException {
     var asked = new AuditEntry.Asked(asker, "alice", "00", 0, 0, sql);
     var entry =
         new AuditEntry(
             now.toString(), asked, AuditEntry.Outcome.RELEASED, null, null, null, null, null);
-    crowdedOut = files.append(List.of(entry), KEPT_BYTES);
+    files.append(List.of(entry));
   }
 
   /** A text that compresses badly. */

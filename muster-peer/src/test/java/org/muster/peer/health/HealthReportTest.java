@@ -97,7 +97,7 @@ class HealthReportTest {
             50 * GIGABYTE,
             100 * GIGABYTE,
             List.of(),
-            new SizeLimits(0.79, true));
+            new SizeLimits(0.79, true, false));
     assertThat(problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.LOGS_NEARLY_FULL, Kind.AUDIT_NEARLY_FULL);
@@ -125,6 +125,6 @@ class HealthReportTest {
         freeGigabytes * GIGABYTE,
         100 * GIGABYTE,
         List.of(),
-        new SizeLimits(0.5, false));
+        new SizeLimits(0.5, false, false));
   }
 }

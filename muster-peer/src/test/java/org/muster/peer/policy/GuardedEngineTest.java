@@ -6,15 +6,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,7 +31,9 @@ import org.muster.core.query.Decline;
 import org.muster.core.query.Decline.Rule;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
+import org.muster.core.query.Receipt;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
 import org.muster.peer.audit.AuditEntry;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditFiles;
@@ -51,10 +56,16 @@ class GuardedEngineTest {
   private long lastKey;
   private int scans;
 
+  /** Kills the process if it is running, and starts it. */
   @BeforeEach
   void start() throws IOException {
+    if (ledger != null) {
+      host.crash();
+      host.restart();
+    }
     ledger =
-        new PolicyLedger(host.loop(), host.disk(), AuditFiles.under(state), AUDIT_BYTES, policy);
+        new PolicyLedger(
+            host.loop(), diskTasks(), host.disk(), AuditFiles.under(state), AUDIT_BYTES, policy);
   }
 
   @Test
@@ -142,7 +153,7 @@ class GuardedEngineTest {
     start();
     scanned = rows(1, 990);
     Query query = question("isp");
-    contribute(query, _ -> sendCopy(query, "aggregator"));
+    contribute(query, _ -> sendCopy(query, "aggregator", _ -> {}));
     world.runFor(100);
     assertThat(sendCopy(query, "successor")).isTrue();
     assertThat(sendCopy(query, "one too many")).isFalse();
@@ -261,24 +272,102 @@ class GuardedEngineTest {
   }
 
   @Test
-  void aSiteThatCannotRecordStopsReleasing() throws IOException {
-    policy = Policy.UNLIMITED;
-    start();
-    Files.writeString(state.resolve("audit"), "a file in the folder's place");
-    int released = 0;
-    while (released <= 10_000 && ask(question("isp")).hasRows()) {
-      released++;
+  void aSiteThatCannotRecordDeclinesUntilItCan() throws IOException {
+    Path blocked = Files.writeString(state.resolve("audit"), "a file in the folder's place");
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(ask(question("isp")).getAbsent()).isEqualTo(Reason.DECLINED);
     }
-    assertThat(released).isEqualTo(10_000);
+    assertThat(scans).isZero();
 
-    Files.delete(state.resolve("audit"));
-    assertThat(audit()).hasSize(10_000);
-    assertThat(ask(question("isp")).hasRows()).isTrue();
+    Files.delete(blocked);
+    world.runFor(2_000);
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
+  }
+
+  @Test
+  void rowsAreOnTheDiskWithTheirRecipientBeforeTheyMayLeave() {
+    Query query = question("isp");
+    List<AuditEntry> first =
+        world.await(
+            1_000,
+            done -> contribute(query, _ -> sendCopy(query, "first", _ -> done.accept(onDisk()))));
+    List<AuditEntry> second =
+        world.await(1_000, done -> sendCopy(query, "second", _ -> done.accept(onDisk())));
+
+    assertThat(first).flatExtracting(AuditEntry::recipients).containsExactly("first");
+    assertThat(second).flatExtracting(AuditEntry::recipients).containsExactly("first", "second");
+  }
+
+  @Test
+  void rowsStayIfTheLogFailsWhileTheyAreComputed() throws IOException {
+    Query query = question("isp");
+    List<Boolean> allowed = new ArrayList<>();
+    scanMillis = 1_000;
+    contribute(query, _ -> sendCopy(query, "aggregator", allowed::add));
+    world.runFor(500);
+    Files.move(state.resolve("audit"), state.resolve("elsewhere"));
+    Files.writeString(state.resolve("audit"), "a file in the folder's place");
+    world.runFor(1_000);
+
+    assertThat(allowed).containsExactly(false);
+  }
+
+  @Test
+  void aCrashJustAfterEachReleaseGivesNoBudgetBack() throws IOException {
+    int released = 0;
+    for (int attempt = 0; attempt < 8; attempt++) {
+      Query query = question("isp");
+      released += ask(query).hasRows() && sendCopy(query, "aggregator") ? 1 : 0;
+      start();
+    }
+    assertThat(released).isEqualTo(5);
+  }
+
+  @Test
+  void aQuestionThatKillsTheProcessIsInTheLog() throws IOException {
+    world.<Boolean>await(
+        1_000,
+        running ->
+            new Examination(host.loop(), ledger, question("isp"), _ -> {})
+                .begin(
+                    (_, _, _) -> {
+                      running.accept(true);
+                      return Cancellable.NOTHING;
+                    }));
+    start();
+
+    assertThat(audit())
+        .extracting("outcome", "asked.site", "asked.analyst", "asked.sql")
+        .containsExactly(tuple(Outcome.STARTED, "isp", "alice", "SELECT 1 -- or so she says"));
+  }
+
+  @Test
+  void anAggregatorIsToldWhetherItsReceiptsAreOnTheDisk() throws IOException {
+    policy = policy.with(Resource.AUDIT_BYTES, new Allowance(Long.MAX_VALUE, 15_000));
+    start();
+    List<Receipt> receipts = Collections.nCopies(47, Receipt.getDefaultInstance());
+    List<Boolean> kept = new ArrayList<>();
+    for (int seal = 0; seal < 3; seal++) {
+      kept.add(world.await(1_000, done -> ledger.sealed(question("isp"), receipts, done)));
+    }
+
+    assertThat(kept).containsExactly(true, true, false);
+    assertThat(onDisk()).hasSize(2);
+  }
+
+  /** The disk takes a millisecond, and does nothing more for a process that has crashed. */
+  private Executor diskTasks() {
+    Loop loop = host.loop();
+    return task -> loop.schedule(1, task);
   }
 
   private boolean sendCopy(Query query, String recipient) {
+    return world.<Boolean>await(1_000, done -> sendCopy(query, recipient, done));
+  }
+
+  private void sendCopy(Query query, String recipient, Consumer<Boolean> done) {
     boolean toAsker = recipient.equals(query.getAskingSite());
-    return ledger.recordCopy(query, scanned.getRows().getBundle(), recipient, toAsker);
+    ledger.recordCopy(query, scanned.getRows().getBundle(), recipient, toAsker, done);
   }
 
   /** How many of a hundred aggregators are given the rows. */
@@ -304,15 +393,21 @@ class GuardedEngineTest {
 
   private void restart() throws IOException {
     world.runFor(2_000);
-    host.crash();
-    host.restart();
     start();
   }
 
-  private List<AuditEntry> audit() throws IOException {
+  private List<AuditEntry> audit() {
     world.runFor(3_000);
+    return onDisk();
+  }
+
+  private List<AuditEntry> onDisk() {
     List<AuditEntry> entries = new ArrayList<>();
-    AuditFiles.under(state).read(Instant.EPOCH, entries::add);
+    try {
+      AuditFiles.under(state).read(Instant.EPOCH, entries::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return entries;
   }
 

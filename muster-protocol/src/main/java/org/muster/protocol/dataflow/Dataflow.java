@@ -1,15 +1,11 @@
 package org.muster.protocol.dataflow;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.muster.core.query.Outcome;
-import org.muster.core.query.Query;
-import org.muster.core.query.Receipt;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.admission.Admission;
@@ -35,6 +31,7 @@ import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.trust.Attestations;
 import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.trust.QuerySignatures;
+import org.muster.protocol.dataflow.trust.ReceiptLog;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
@@ -105,7 +102,7 @@ public final class Dataflow {
   }
 
   /** The log is given the sites' signatures behind each seal that this peer makes. */
-  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> log) {
+  public void keepReceiptsWith(ReceiptLog log) {
     context.attestations().keepReceiptsWith(log);
   }
 

@@ -36,6 +36,8 @@ final class NameEngine implements Engine {
   private final List<Runnable> held = new ArrayList<>();
   private boolean isHolding;
   private int padding;
+  private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
+  private boolean isLogSlow;
 
   NameEngine(String site, Loop loop) {
     this.site = site;
@@ -68,6 +70,32 @@ final class NameEngine implements Engine {
         .sorted()
         .mapToObj(Character::toString)
         .collect(Collectors.joining());
+  }
+
+  /** From now on, whatever is to be logged waits for {@link #finishLogging}. */
+  void holdLog() {
+    isLogSlow = true;
+  }
+
+  void finishLogging(boolean isOnDisk) {
+    isLogSlow = false;
+    unlogged.forEach(done -> loop.execute(() -> done.accept(isOnDisk)));
+    unlogged.clear();
+  }
+
+  /** Stands in for the site's audit log. */
+  void log(Consumer<Boolean> done) {
+    if (isLogSlow) {
+      unlogged.add(done);
+    } else {
+      done.accept(true);
+    }
+  }
+
+  @Override
+  public void release(
+      Query query, Contribution.Rows rows, String recipient, Consumer<Boolean> done) {
+    log(done);
   }
 
   /** Takes work from now on, but finishes none until it is released. */

@@ -135,6 +135,9 @@ class RoleScriptsTest {
       case "pause" -> peer.host().pause();
       case "hold-engine" -> peer.engine().hold();
       case "release-engine" -> peer.engine().release();
+      case "hold-log" -> peer.engine().holdLog();
+      case "sync-log" -> peer.engine().finishLogging(true);
+      case "fail-log" -> peer.engine().finishLogging(false);
       case "send-more" -> peer.engine().pad(2_500);
       default -> throw new IllegalArgumentException("Unknown event: " + event);
     }
@@ -171,7 +174,7 @@ class RoleScriptsTest {
         new Overlay(
             site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
     NameEngine engine = new NameEngine(site, host.loop());
-    var _ =
+    Dataflow dataflow =
         new Dataflow(
             overlay,
             engine,
@@ -180,6 +183,7 @@ class RoleScriptsTest {
             (_, _, _, _, problems) -> problems.accept(List.of()),
             (_, done) -> done.accept(true),
             () -> true);
+    dataflow.keepReceiptsWith((_, _, done) -> engine.log(done));
     return new Peer(host, overlay, engine);
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.attestation.Claim;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
@@ -28,6 +29,9 @@ final class SealedRows {
   private @Nullable Layout wanted;
   private @Nullable Output output;
 
+  /** Whether the sites' signatures are kept. Until then, the seal is neither shown nor signed. */
+  private boolean hasReceipts;
+
   /** Whether the root has been told of it, or is about to be. It is never taken back. */
   private boolean published;
 
@@ -35,11 +39,21 @@ final class SealedRows {
     this.job = job;
     this.root = root;
     this.store = store;
-    this.evidence = job.context().attestations().keep(job.query(), receipts);
+    this.evidence = Claim.evidenceOf(receipts);
     Seal.Builder made = Seal.newBuilder().setId(job.context().loop().random().nextLong());
     receipts.forEach(receipt -> made.addCovered(receipt.getSnapshot()));
     this.seal = made.setSizes(sizesOf(merged)).build();
     store.add(job.context().self(), seal.getId(), merged);
+    job.context().attestations().keep(job.query(), receipts, this::receiptsKept);
+  }
+
+  private void receiptsKept(boolean areKept) {
+    hasReceipts = areKept;
+    if (areKept) {
+      job.reviewSoon();
+    } else {
+      job.resign("It cannot log the signatures behind its seal.");
+    }
   }
 
   Seal seal() {
@@ -52,6 +66,9 @@ final class SealedRows {
 
   /** Partitions the rows and pushes them, as far as the assignment allows and that is not done. */
   void advance(Assignment assignment) {
+    if (!hasReceipts) {
+      return;
+    }
     Layout layout = assignment.getLayout();
     if (!assignment.hasLayout()) {
       // The root needs the sizes in order to choose the layout.

@@ -2,6 +2,8 @@ package org.muster.protocol.dataflow.contributor;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite;
@@ -52,12 +54,16 @@ final class Delivery implements Cancellable {
 
   void start(DeltaQueue queue) {
     responder.onAbandoned(this::cancel);
-    int bytes = rows().getSerializedSize();
-    if (!reply.getContribution().hasRows()) {
+    if (reply.getContribution().hasRows()) {
+      whenReleasedTo(() -> Optional.of(aggregator()), () -> offerOrQueue(queue));
+    } else {
       responder.reply(reply);
-    } else if (!mayGoTo(Optional.of(aggregator()))) {
-      decline();
-    } else if (bytes > context.transfers().limits().chunkBytes()) {
+    }
+  }
+
+  private void offerOrQueue(DeltaQueue queue) {
+    int bytes = rows().getSerializedSize();
+    if (bytes > context.transfers().limits().chunkBytes()) {
       responder.onUpdate(this::pushOnCredit);
       responder.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
     } else {
@@ -100,11 +106,7 @@ final class Delivery implements Cancellable {
     if (isCancelled()) {
       return;
     }
-    if (mayGoTo(responder.relay())) {
-      responder.reply(reply);
-    } else {
-      decline();
-    }
+    whenReleasedTo(responder::relay, () -> responder.reply(reply));
   }
 
   /** Replies without the rows, which the aggregator has stored under that name. */
@@ -132,10 +134,10 @@ final class Delivery implements Cancellable {
       return;
     }
     responder.onUpdate(_ -> {});
-    if (!mayGoTo(context.overlay().calls().relayTo(aggregator()))) {
-      decline();
-      return;
-    }
+    whenReleasedTo(() -> context.overlay().calls().relayTo(aggregator()), this::push);
+  }
+
+  private void push() {
     long block = context.loop().random().nextLong();
     Destination to = Destination.newBuilder().setSite(aggregator()).setStore(store).build();
     scope.add(
@@ -144,10 +146,30 @@ final class Delivery implements Cancellable {
             .push(query, aggregator(), to, block, rows(), 1, () -> replyWithBlock(block)));
   }
 
-  /** Whether the site's policy lets that peer, if there is one, read the rows. A relay can. */
-  private boolean mayGoTo(Optional<String> peer) {
-    return peer.isEmpty()
-        || context.engine().release(query, reply.getContribution().getRows(), peer.get());
+  /**
+   * Sends once the site's policy lets that peer, if there is one, read the rows. A relay can, and
+   * the way to the aggregator may change while the site logs the copy.
+   */
+  private void whenReleasedTo(Supplier<Optional<String>> reader, Runnable send) {
+    Optional<String> peer = reader.get();
+    if (peer.isEmpty()) {
+      send.run();
+      return;
+    }
+    Consumer<Boolean> decided =
+        isAllowed -> {
+          if (isCancelled()) {
+            return;
+          }
+          if (!isAllowed) {
+            decline();
+          } else if (reader.get().equals(peer)) {
+            send.run();
+          } else {
+            whenReleasedTo(reader, send);
+          }
+        };
+    context.engine().release(query, reply.getContribution().getRows(), peer.get(), decided);
   }
 
   private void decline() {

@@ -21,8 +21,9 @@ public abstract class ContributionFilter implements Engine {
   }
 
   @Override
-  public boolean release(Query query, Contribution.Rows rows, String recipient) {
-    return engine.release(query, rows, recipient);
+  public void release(
+      Query query, Contribution.Rows rows, String recipient, Consumer<Boolean> done) {
+    engine.release(query, rows, recipient, done);
   }
 
   @Override

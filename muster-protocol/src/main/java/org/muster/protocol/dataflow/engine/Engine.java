@@ -38,10 +38,12 @@ public interface Engine {
   /**
    * Asked each time that a copy of this site's rows is about to go to a peer, whether they have
    * just been computed or were kept. The recipient is an aggregator, which may be this site, or a
-   * relay on the way to one. They are sent only if the answer is true.
+   * relay on the way to one. They are sent only once {@code done} is told true, which may be at
+   * once, or when the site has logged the copy.
    */
-  default boolean release(Query query, Contribution.Rows rows, String recipient) {
-    return true;
+  default void release(
+      Query query, Contribution.Rows rows, String recipient, Consumer<Boolean> done) {
+    done.accept(true);
   }
 
   /**

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.muster.core.attestation.Claim;
 import org.muster.core.attestation.Digests;
 import org.muster.core.attestation.Subject;
@@ -25,14 +25,14 @@ import org.muster.protocol.overlay.Overlay;
 public final class Attestations {
   private final Overlay overlay;
   private final Notary notary;
-  private BiConsumer<Query, List<Receipt>> receiptLog = (_, _) -> {};
+  private ReceiptLog receiptLog = (_, _, done) -> done.accept(true);
 
   public Attestations(Overlay overlay, Notary notary) {
     this.overlay = overlay;
     this.notary = notary;
   }
 
-  public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> log) {
+  public void keepReceiptsWith(ReceiptLog log) {
     receiptLog = log;
   }
 
@@ -60,10 +60,9 @@ public final class Attestations {
             .build());
   }
 
-  /** Keeps the sites' signatures behind a new seal, and gives the evidence that names them. */
-  public ByteString keep(Query query, List<Receipt> receipts) {
-    receiptLog.accept(query, List.copyOf(receipts));
-    return Claim.evidenceOf(receipts);
+  /** Keeps the sites' signatures behind a new seal, and tells {@code done} whether that worked. */
+  public void keep(Query query, List<Receipt> receipts, Consumer<Boolean> done) {
+    receiptLog.keep(query, List.copyOf(receipts), done);
   }
 
   /**

@@ -1,0 +1,19 @@
+# An honest aggregator could lose the signatures that would clear it
+
+**Fixed.** Security. It was K17 in the review of f9e5d496.
+
+**How it showed.** It was found by reading. An aggregator that cannot show the sites' signatures behind its seal
+counts as having lied, yet it signed seals whose signatures it had not kept.
+
+**Cause.** `PolicyLedger.sealed` dropped the receipts without a word if the asker's `audit_bytes` were used up or
+the log had no room. Otherwise it wrote them a second after the seal was shown.
+
+**Fix.** A seal is neither shown nor signed until its receipts are synced. If they cannot be logged, the aggregator
+resigns, and the next one collects its sites. An asker's last seal may overdraw its budget. So a peer that could
+contribute can nearly always aggregate too. [security.md](../../docs/security.md#the-audit-log) says how long receipts are kept.
+
+**Test.** `GuardedEngineTest.anAggregatorIsToldWhetherItsReceiptsAreOnTheDisk`, and the role script
+`seal-waits-for-its-receipts.txt`.
+
+**Cost.** Each seal waits for one sync. An aggregator resigns only after it has collected, so its sites then
+send their rows again, and charge the asker for that copy. Both are reasoned.

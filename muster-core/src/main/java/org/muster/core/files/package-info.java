@@ -1,0 +1,2 @@
+/** Changes to files that outlast a loss of power. */
+package org.muster.core.files;
