@@ -31,6 +31,10 @@ queries; the last found nothing. Then, with inets that have a prefix added to th
 generator, seeds 0 to 19,999 gave **no difference and no rejection; 12,541 returned rows**. That took
 six minutes on four threads of a shared machine. The test suite runs the first 500.
 
+Those queries missed several [wrong answers](bugs/exists-with-not-equal-as-a-value.md). They seldom used a subquery with `<>` as a value, never compared
+a sum of doubles with itself, and spelt every text in one way. So the class now also draws those three kinds, and runs its
+statements once more with all of DuckDB's optimizers off.
+
 Each cause is kept in `src/test/resources/org/muster/data/sql/regressions.test`.
 
 | first seen in | cause | whose |

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -17,7 +18,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Table;
 import org.muster.engine.SiteProfile;
+import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.Explanation;
+import org.muster.sql.passes.Margins;
+import org.muster.sql.passes.Pass;
+import org.muster.sql.passes.PassPlanner;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.SampleLogs;
 
@@ -30,6 +35,10 @@ final class SharedSubtreesTest {
   private static final int SITES = 4;
   private static final int SOURCES = 40;
   private static final int FLOWS_PER_SITE = 600;
+
+  /** Takes every hint that it can. */
+  private static final PassPlanner EAGER =
+      new PassPlanner(Margins.STANDARD, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY);
 
   private static LoadedPact pact;
 
@@ -96,7 +105,7 @@ final class SharedSubtreesTest {
         SITES * SOURCES,
         """
         SELECT sum((
-          WITH t AS (SELECT avg(sqrt(bytes::float8)) AS score, count(DISTINCT dst_ip) AS other
+          WITH t AS (SELECT avg(sqrt(bytes::float8)) AS score, mode() WITHIN GROUP (ORDER BY packets) AS other
                      FROM flows f WHERE f.site <> s.site GROUP BY src_ip)
           SELECT count(other) FROM t WHERE score IN (SELECT score FROM t)))
         FROM sites s""");
@@ -108,7 +117,7 @@ final class SharedSubtreesTest {
         SOURCES,
         """
         SELECT count(other) FROM (
-          SELECT count(DISTINCT dst_ip) AS other FROM flows GROUP BY src_ip
+          SELECT mode() WITHIN GROUP (ORDER BY packets) AS other FROM flows GROUP BY src_ip
           HAVING avg(sqrt(bytes::float8)) IN (SELECT avg(sqrt(bytes::float8)) FROM flows GROUP BY src_ip)) t""");
   }
 
@@ -131,6 +140,58 @@ final class SharedSubtreesTest {
             .formatted(window));
   }
 
+  /** Such a join is split into one for each alternative, and each reads the window. */
+  @Test
+  void aJoinWithAListOnEitherOfTwoColumnsReadsAWindowOnce() {
+    String list =
+        IntStream.range(0, 40).mapToObj("(%d)"::formatted).collect(Collectors.joining(", "));
+
+    assertCount(
+        SITES * FLOWS_PER_SITE,
+        """
+        SELECT count(dst_ip) FROM (
+          SELECT dst_ip, last_value(bytes %% 80) OVER (PARTITION BY src_ip ORDER BY ts) AS v FROM flows) t
+        LEFT JOIN (VALUES %s) l(n) ON v = n OR v - 1000 = n"""
+            .formatted(list));
+  }
+
+  @Test
+  void aSumOverConstantsIsSharedToo() {
+    assertCount(
+        3,
+        """
+        WITH t AS (SELECT sum(sqrt(n)) AS v FROM generate_series(1, 500) n GROUP BY n % 3)
+        SELECT count(*) FROM t WHERE v IN (SELECT v FROM t)""");
+  }
+
+  @Test
+  void aHintAndItsProofReadTheSameSharedRows() {
+    Pass.Scout scout =
+        (Pass.Scout)
+            firstPass(
+                """
+                WITH t AS (SELECT src_ip, avg(sqrt(bytes)) AS score FROM flows GROUP BY 1)
+                SELECT count(DISTINCT dst_ip) FROM flows
+                WHERE src_ip IN (SELECT src_ip FROM t WHERE score = (SELECT max(score) FROM t))""");
+    List<Integer> findings =
+        pact.run(scout.plan(), 2).rows().stream().map(row -> row.getFirst().asInt()).toList();
+    Pass.Hinted hinted = (Pass.Hinted) scout.next().apply(findings);
+
+    assertThat(pact.run(hinted.plan(), 3).lines().getLast())
+        .isEqualTo("[" + SITES * FLOWS_PER_SITE / SOURCES + "]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT dst_ip FROM flows WHERE bytes > (SELECT avg(bytes%s) FROM flows)",
+        "SELECT src_ip FROM flows GROUP BY 1 HAVING sum(bytes%s) < 9 ORDER BY count(*) DESC LIMIT 3"
+      })
+  void noProofRestsOnASecondSumOfDoubles(String template) {
+    assertThat(firstPass(template.formatted(""))).isInstanceOf(Pass.Scout.class);
+    assertThat(firstPass(template.formatted("::float8"))).isInstanceOf(Pass.Plain.class);
+  }
+
   @Test
   void aConditionOfEveryReaderStillRunsAtTheSites() {
     Plan plan =
@@ -143,6 +204,10 @@ final class SharedSubtreesTest {
                 SampleLogs.AS_OF);
 
     assertThat(Explanation.of(plan).getFirst()).contains("198.51.100.7");
+  }
+
+  private static Pass firstPass(String sql) {
+    return new Planner().firstPass(sql, SampleLogs.AS_OF, CostEstimator.TYPICAL, EAGER);
   }
 
   private static void assertCount(int expected, String sql) {
