@@ -50,6 +50,7 @@ final class CounterMetrics {
           .put("frames_sent", "Frames sent to other peers.")
           .put(
               "groups_split", "Groups that this peer divided among several aggregators, as a root.")
+          .put("liars_dismissed", "Peers that this peer dismissed for their reports, as a root.")
           .put("partitions_reduced", "Partitions that this peer ran, as a reducer.")
           .put("process_cpu_ms", "The processor time of this process.")
           .put("process_garbage_collection_ms", "The time spent collecting garbage.")

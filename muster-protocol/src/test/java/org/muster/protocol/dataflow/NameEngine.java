@@ -14,6 +14,7 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
@@ -35,6 +36,7 @@ final class NameEngine implements Engine {
   private final Loop loop;
   private final List<Runnable> held = new ArrayList<>();
   private boolean isHolding;
+  private boolean isStarting;
   private int padding;
 
   NameEngine(String site, Loop loop) {
@@ -81,6 +83,11 @@ final class NameEngine implements Engine {
     held.clear();
   }
 
+  /** While it is starting, a site says that it is recovering. */
+  void setStarting(boolean starting) {
+    isStarting = starting;
+  }
+
   /** Makes this site's contribution so many bytes larger. */
   void pad(int bytes) {
     padding = bytes;
@@ -94,6 +101,9 @@ final class NameEngine implements Engine {
         .setBundle(bundle(0, ROWS, site + " ".repeat(padding)))
         .getSnapshotBuilder()
         .setSite(site);
+    if (isStarting) {
+      contribution.setAbsent(MissingSite.Reason.RECOVERING);
+    }
     return run(() -> done.accept(contribution.build()));
   }
 

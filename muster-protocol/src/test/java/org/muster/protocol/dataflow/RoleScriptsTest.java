@@ -119,6 +119,8 @@ class RoleScriptsTest {
   private void play(String event, List<String> words) {
     switch (event) {
       case "ask" -> ask(words.get(0), words.get(1), Double.parseDouble(words.get(2)));
+      case "probe" ->
+          requireNonNull(peers.get(words.get(0))).overlay().detector().check(words.get(1), 0);
       case "wait" -> world.runFor(Long.parseLong(words.getFirst()));
       case "skip" -> {
         isShown = false;
@@ -133,9 +135,13 @@ class RoleScriptsTest {
     switch (event) {
       case "crash" -> peer.host().crash();
       case "pause" -> peer.host().pause();
+      case "resume" -> peer.host().resume();
+      case "begin-starting" -> peer.engine().setStarting(true);
+      case "finish-starting" -> peer.engine().setStarting(false);
       case "hold-engine" -> peer.engine().hold();
       case "release-engine" -> peer.engine().release();
       case "send-more" -> peer.engine().pad(2_500);
+      case "send-nearly-a-chunk" -> peer.engine().pad(900);
       default -> throw new IllegalArgumentException("Unknown event: " + event);
     }
   }

@@ -27,6 +27,7 @@ final class Dial implements Cancellable {
   private static final int CONNECT_MILLIS = 2_000;
 
   private final NettyLoop loop;
+  private final HostNames names;
   private final Handshaker handshaker;
   private final LinkSettings settings;
   private final @Nullable String site;
@@ -38,11 +39,13 @@ final class Dial implements Cancellable {
   /** Prepares a dial. If the site is null, any member may answer. */
   Dial(
       NettyLoop loop,
+      HostNames names,
       Handshaker handshaker,
       LinkSettings settings,
       @Nullable String site,
       Consumer<Optional<AuthenticatedSocket>> done) {
     this.loop = loop;
+    this.names = names;
     this.handshaker = handshaker;
     this.settings = settings;
     this.site = site;
@@ -85,7 +88,11 @@ final class Dial implements Cancellable {
     if (InetAddresses.isInetAddress(target.getHost())) {
       connect(new InetSocketAddress(target.getHost(), target.getPort()));
     } else {
-      loop.offload(() -> new InetSocketAddress(target.getHost(), target.getPort()), this::connect);
+      names.resolve(
+          target.getHost(),
+          found ->
+              found.ifPresentOrElse(
+                  host -> connect(new InetSocketAddress(host, target.getPort())), this::failSoon));
     }
   }
 

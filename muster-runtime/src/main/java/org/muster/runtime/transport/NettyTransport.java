@@ -3,6 +3,7 @@ package org.muster.runtime.transport;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final NettyLoop loop;
   private final Credentials credentials;
   private final LinkSettings settings;
+  private final HostNames names;
   private final Handshaker handshaker;
   private final Uplink uplink;
   private final Reassembler.Budget reassembly =
@@ -46,6 +48,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.loop = loop;
     this.credentials = credentials;
     this.settings = settings;
+    names = new HostNames(loop, InetAddress::getByName);
     handshaker = new Handshaker(loop, tls, credentials, settings.handshakeMillis());
     uplink = new Uplink(loop, settings.uplinkMegabits());
     listener = new Listener(loop, handshaker, settings, this::accept);
@@ -120,7 +123,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
           adopt(authenticated);
           loop.execute(() -> answered.accept(authenticated.member().site()));
         };
-    new Dial(loop, handshaker, settings, null, result -> result.ifPresent(done)).start(address);
+    new Dial(loop, names, handshaker, settings, null, result -> result.ifPresent(done))
+        .start(address);
   }
 
   public List<LinkReport> links() {
@@ -183,7 +187,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                   adopt(authenticated);
                 },
                 link::dialFailed);
-    Dial dial = new Dial(loop, handshaker, settings, link.site(), done);
+    Dial dial = new Dial(loop, names, handshaker, settings, link.site(), done);
     link.dialling(dial);
     credentials
         .roster()

@@ -48,6 +48,8 @@ public final class Site {
   private final SiteHealth running;
   private @Nullable Running process;
   private Set<Misconduct> misconduct = Set.of();
+  private boolean wasEverHostile;
+  private long dismissedByEarlierProcesses;
   private Cancellable downtime;
   private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
@@ -133,6 +135,16 @@ public final class Site {
     return name();
   }
 
+  public boolean wasEverHostile() {
+    return wasEverHostile;
+  }
+
+  /** How many peers it has dismissed for their reports, in all its processes. */
+  public long liarsDismissed() {
+    return dismissedByEarlierProcesses
+        + (process == null ? 0 : requireNonNull(stack().counters().get("liars_dismissed")));
+  }
+
   ProtocolStack stack() {
     return process().stack();
   }
@@ -167,6 +179,7 @@ public final class Site {
       return;
     }
     host.restart();
+    dismissedByEarlierProcesses = liarsDismissed();
     Directory directory = new Directory(name(), known);
     directory.learn(admission);
     host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
@@ -279,6 +292,7 @@ public final class Site {
   private void restartWith(Set<Misconduct> kinds) {
     stop(false);
     misconduct = kinds;
+    wasEverHostile |= !kinds.isEmpty();
     start();
   }
 

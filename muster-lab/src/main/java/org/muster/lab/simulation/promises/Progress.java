@@ -55,6 +55,7 @@ public final class Progress {
     }
     demandEveryAnswer();
     demandForgetting();
+    demandNoFalseBlame();
   }
 
   private void demandAnswer(Shape shape) {
@@ -93,6 +94,16 @@ public final class Progress {
     }
     world.runUntil(FETCH_WITHIN_MILLIS, unfetched::isEmpty);
     BrokenPromise.unless(unfetched.isEmpty(), NAME, "fetches never ended: %s", unfetched);
+  }
+
+  /** A dismissal costs only time, so no other check would notice a wrong one. */
+  private void demandNoFalseBlame() {
+    if (pact.sites().stream().noneMatch(Site::wasEverHostile)) {
+      for (Site site : pact.sites()) {
+        BrokenPromise.unless(
+            site.liarsDismissed() == 0, NAME, "%s has dismissed an honest peer as a liar", site);
+      }
+    }
   }
 
   private void demandForgetting() {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each scenario at a size that suits the test suite. A broken promise throws. */
 class ScenariosTest {
@@ -26,6 +27,13 @@ class ScenariosTest {
     int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
     Sweep sweep = Sweep.run(Scenario.HOSTILE_MEMBER, Setup.of(1), 40, threads, _ -> {});
     assertThat(sweep.failures()).extracting(Throwable::getMessage).isEmpty();
+  }
+
+  /** In these, a lying reducer contradicts an honest aggregator whose cell has no other. */
+  @ParameterizedTest
+  @ValueSource(longs = {7078, 7142, 7441})
+  void aLyingReducerCostsNoHonestSite(long seed) {
+    assertThat(Scenario.HOSTILE_MEMBER.run(Setup.of(seed), _ -> {}).answers()).isPositive();
   }
 
   @Test

@@ -27,7 +27,7 @@ class SlowCellTest {
   void theOtherCellsPushTheirRowsWhileItWaits() {
     trial.awaitReady();
     for (int question = 0; question < QUESTIONS; question++) {
-      // Until the last stalled site counts as warm again.
+      // Until the last stalled site is no longer spared roles.
       trial.world.runFor(25_000);
       askBesideAStall();
     }

@@ -189,7 +189,8 @@ public final class Aggregator implements BlockStore.Listener {
     if (splitBits > 0) {
       // The requests stay open, so the sites go on computing for the new aggregators.
       state = State.SPLITTING;
-      root.report(AggregateReport.newBuilder().setSplitBits(splitBits).build());
+      // A report that took back a seal would be a lie.
+      root.report(lastReport.toBuilder().setSplitBits(splitBits).build());
       return;
     }
     List<String> awaited = sites.awaited();
@@ -219,7 +220,7 @@ public final class Aggregator implements BlockStore.Listener {
     if (sites.lacksOnlyAbsentSites()) {
       return true;
     }
-    if (awaited.isEmpty() || !stragglers.areAll(awaited, sites::members, allowedMillis)) {
+    if (awaited.isEmpty() || !stragglers.areAll(awaited, allowedMillis)) {
       graceEndsAt = Long.MAX_VALUE;
       return false;
     }

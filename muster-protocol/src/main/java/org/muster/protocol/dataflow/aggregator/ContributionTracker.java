@@ -124,7 +124,7 @@ final class ContributionTracker implements Cancellable {
     sites.values().forEach(Site::hangUp);
   }
 
-  List<String> members() {
+  private List<String> members() {
     return Groups.members(group, job.context().overlay().roster());
   }
 
@@ -300,6 +300,8 @@ final class ContributionTracker implements Cancellable {
     @Override
     public void reported(ContributeReply offer) {
       job.context().stragglers().replied(name);
+      // It may have been starting, or out of reach, when it was last asked.
+      state = State.AWAITED;
       hasOffered = true;
       bytes = Math.clamp(offer.getOfferedBytes(), 1, Integer.MAX_VALUE);
       job.reviewSoon();

@@ -19,6 +19,8 @@ public final class Counters {
     REDUCER_FAILOVERS,
     /** Speculative attempts that this peer started as a root. They also count as failovers. */
     BACKUPS,
+    /** Aggregators and reducers that this peer, as a root, dismissed for what they reported. */
+    LIARS_DISMISSED,
     BROKEN_INVARIANTS,
     ROUNDS,
     /** Summed over the rounds that this peer started. */

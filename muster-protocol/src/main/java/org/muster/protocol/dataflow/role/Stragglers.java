@@ -3,7 +3,6 @@ package org.muster.protocol.dataflow.role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Procedures;
@@ -14,13 +13,10 @@ import org.muster.protocol.overlay.Overlay;
  * Remembers which sites of this cell an aggregator should wait for only briefly, since they would
  * otherwise slow every query. They are still asked, and covered if they keep up with the others.
  *
- * <p>A site that has just started runs cold code on a cold cache, and with churn there is always
- * one somewhere. A <em>mute</em> site answers probes, but has sat out whole collections without a
+ * <p>Such a site is <em>mute</em>: it answers probes, but has sat out whole collections without a
  * reply to any query. One reply, however late, makes it an ordinary site again.
  */
 public final class Stragglers {
-  private static final long WARMING_UP_MILLIS = 20_000;
-
   /**
    * A site is mute after this many misses. One miss may only be a heavy question at a large site.
    */
@@ -64,8 +60,8 @@ public final class Stragglers {
   }
 
   /** Whether a collection that could take this long may go on without all of these sites. */
-  public boolean areAll(List<String> sites, Supplier<List<String>> cell, long millis) {
-    return sites.stream().allMatch(site -> isHopeless(site, millis) || isWarmingUp(site, cell));
+  public boolean areAll(List<String> sites, long millis) {
+    return sites.stream().allMatch(site -> isHopeless(site, millis));
   }
 
   /**
@@ -95,21 +91,5 @@ public final class Stragglers {
   private boolean isHopeless(String site, long millis) {
     Misses record = misses.get(site);
     return record != null && isMute(site) && millis < CLEARLY_LONGER * record.longestMillis;
-  }
-
-  /**
-   * Whether the site has just started, and most of its cell has not. If many seem new, it is this
-   * peer or the whole pact that has started. The others are counted over twice the period, so that
-   * the last of them to start does not stand out.
-   */
-  private boolean isWarmingUp(String site, Supplier<List<String>> cell) {
-    var detector = overlay.detector();
-    if (!detector.hasJustArrived(site, WARMING_UP_MILLIS)) {
-      return false;
-    }
-    List<String> mates = cell.get();
-    long arrivals =
-        mates.stream().filter(mate -> detector.hasJustArrived(mate, 2 * WARMING_UP_MILLIS)).count();
-    return 3 * arrivals <= mates.size();
   }
 }

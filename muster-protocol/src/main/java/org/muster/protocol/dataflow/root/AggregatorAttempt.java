@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.Assignment;
@@ -22,6 +24,9 @@ final class AggregatorAttempt {
 
   /** Its progress when it was given a backup; negative if it has had none. */
   int backedUpAt = -1;
+
+  /** The reducers that have signed for other blocks than it has. */
+  final Set<String> contradictedBy = new HashSet<>();
 
   AggregatorAttempt(Holder holder) {
     this.holder = holder;

@@ -136,9 +136,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return splitBits == 0 ? List.of() : Groups.split(group, splitBits);
   }
 
-  void dismiss(Holder holder) {
+  void dismiss(Holder holder, String reason) {
     attempts.remove(holder);
-    put.dismiss(holder);
+    rootContext.dismissLiar(put, holder, reason);
   }
 
   void close() {
@@ -241,7 +241,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (!knowsAllOf(report)) {
       put.decline(attempt.holder);
     } else if (!isSound(attempt, report)) {
-      dismiss(attempt.holder);
+      dismiss(attempt.holder, "it reported seals or sites that it may not");
     } else {
       attempt.report = report;
       int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());

@@ -84,9 +84,9 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
     return reports.getOrDefault(holder, ReduceReport.getDefaultInstance());
   }
 
-  void dismiss(Holder holder) {
+  void dismiss(Holder holder, String reason) {
     reports.remove(holder);
-    put.dismiss(holder);
+    rootContext.dismissLiar(put, holder, reason);
   }
 
   void close() {
@@ -148,7 +148,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
       reports.put(holder, report);
       job.reviewSoon();
     } else {
-      dismiss(holder);
+      dismiss(holder, "it reported a step that it has not signed");
     }
   }
 

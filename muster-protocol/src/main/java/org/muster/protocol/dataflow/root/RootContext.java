@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.wire.AggregateReport;
@@ -21,6 +22,7 @@ import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
 import org.muster.protocol.overlay.Procedure;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a root's trackers share. It builds the common part of the requests to aggregators and
@@ -95,6 +97,18 @@ final class RootContext {
     if (ending.hasFailure() || ending.hasOutdated()) {
       put.dismiss(holder);
     }
+  }
+
+  /** Takes the role from a holder whose report cannot be true, for the rest of the query. */
+  void dismissLiar(Put<?, ?> put, Holder holder, String reason) {
+    LoggerFactory.getLogger(RootContext.class)
+        .warn(
+            "event=dismissed site={} holder={} reason=\"{}\"",
+            job.context().self(),
+            holder.site(),
+            reason);
+    job.context().counters().add(Counter.LIARS_DISMISSED, 1);
+    put.dismiss(holder);
   }
 
   /** Weighs the failures that an aggregator has heard from its sites. */

@@ -4,10 +4,10 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.muster.core.attestation.Digests;
 import org.muster.core.plan.Plan;
 import org.muster.protocol.dataflow.wire.Assignment;
@@ -26,8 +26,16 @@ final class RoundTracker {
   /** The rows of a finished round, with the signed seals and steps that lead to them. */
   record Result(Choice choice, List<Seal> seals, List<Step> steps, ByteString rows) {}
 
-  /** The blocks that one peer has signed for, and how to get rid of that peer. */
-  private record Producer(List<ByteString> outputs, Runnable dismissal) {}
+  /**
+   * The blocks that one peer has signed for.
+   *
+   * @param dismissal gets rid of that peer, for the given reason
+   * @param contradiction hears of a reducer that has signed for another block
+   */
+  private record Producer(
+      List<ByteString> outputs, Consumer<String> dismissal, Consumer<String> contradiction) {}
+
+  private static final String OTHER_BLOCK = "a block was not read as it was written";
 
   private final Topology topology;
   private final Choice choice;
@@ -77,7 +85,8 @@ final class RoundTracker {
 
   /**
    * Empty until the rows and every signature are here. If a reducer has signed for another block
-   * than its producer has, both are dismissed, since the root cannot tell which of them is wrong.
+   * than its producer has, the root cannot tell which of them is wrong. It dismisses the reducer,
+   * and the producer too unless that is an aggregator: see {@link #producerOf}.
    */
   Optional<Result> result() {
     ByteString rows =
@@ -95,30 +104,47 @@ final class RoundTracker {
           return Optional.empty();
         }
         seals.add(seal);
-        byStage.put(
-            0,
-            new Producer(
-                seal.getStep().getOutputsList(),
-                () -> offer.group().dismiss(offer.attempt().holder)));
+        byStage.put(0, producerOf(seal, offer));
       }
     }
     List<Step> steps = new ArrayList<>();
     for (int stage = 1; stage <= topology.lastStage(); stage++) {
       for (int partition = 0; partition < topology.width(stage); partition++) {
         Optional<Step> step = stepOf(stage, partition);
-        Runnable dismissal = dismissalOf(partition);
+        Consumer<String> dismissal = dismissalOf(partition);
         if (step.isEmpty() || !hasReadWhatWasWritten(step.get(), byStage, dismissal)) {
           return Optional.empty();
         }
         steps.add(step.get());
-        byStage.put(stage, new Producer(step.get().getOutputsList(), dismissal));
+        byStage.put(
+            stage,
+            new Producer(
+                step.get().getOutputsList(), dismissal, _ -> dismissal.accept(OTHER_BLOCK)));
       }
     }
     if (!steps.getLast().getOutputsList().equals(List.of(Digests.ofResult(rows)))) {
-      blame(dismissalOf(0));
+      blame(dismissalOf(0), "its rows are not those that it has signed for");
       return Optional.empty();
     }
     return Optional.of(new Result(choice, seals, steps, rows));
+  }
+
+  /**
+   * Any peer can replace a reducer, but an aggregator may be the only one that its cell has. So it
+   * is dismissed only when a second reducer contradicts it, which one liar cannot bring about.
+   */
+  private static Producer producerOf(Seal seal, Choice.Offer offer) {
+    AggregatorAttempt attempt = offer.attempt();
+    Consumer<String> dismissal = reason -> offer.group().dismiss(attempt.holder, reason);
+    return new Producer(
+        seal.getStep().getOutputsList(),
+        dismissal,
+        reducer -> {
+          attempt.contradictedBy.add(reducer);
+          if (attempt.contradictedBy.size() > 1) {
+            dismissal.accept(OTHER_BLOCK);
+          }
+        });
   }
 
   private Optional<Step> stepOf(int stage, int partition) {
@@ -130,32 +156,33 @@ final class RoundTracker {
   }
 
   private boolean hasReadWhatWasWritten(
-      Step step, ListMultimap<Integer, Producer> byStage, Runnable dismissal) {
+      Step step, ListMultimap<Integer, Producer> byStage, Consumer<String> dismissal) {
     int partition = step.getAttestation().getPartition();
     Iterator<ByteString> read = step.getInputsList().iterator();
     for (int stage : topology.newProducers(step.getAttestation().getStage(), partition)) {
       for (Producer producer : byStage.get(stage)) {
         if (producer.outputs().size() != topology.receivers(stage)) {
-          return blame(producer.dismissal());
+          return blame(producer.dismissal(), "it has signed for the wrong number of blocks");
         }
         if (!read.hasNext() || !read.next().equals(producer.outputs().get(partition))) {
-          return blame(producer.dismissal(), dismissal);
+          producer.contradiction().accept(reducers.get(partition).site());
+          return blame(dismissal, OTHER_BLOCK);
         }
       }
     }
-    return !read.hasNext() || blame(dismissal);
+    return !read.hasNext() || blame(dismissal, "it has read a block that nobody wrote");
   }
 
-  private Runnable dismissalOf(int partition) {
-    return () -> partitions.get(partition).dismiss(reducers.get(partition));
+  private Consumer<String> dismissalOf(int partition) {
+    return reason -> partitions.get(partition).dismiss(reducers.get(partition), reason);
   }
 
   /** Gives the round up. Always false, which is what the failed check then returns. */
-  private boolean blame(Runnable... dismissals) {
+  private boolean blame(Consumer<String> dismissal, String reason) {
     broken = true;
     LoggerFactory.getLogger(RoundTracker.class)
-        .warn("event=digests_differ round={} dismissed={}", round.getNumber(), dismissals.length);
-    Arrays.stream(dismissals).forEach(Runnable::run);
+        .warn("event=digests_differ round={}", round.getNumber());
+    dismissal.accept(reason);
     return false;
   }
 }
