@@ -1,6 +1,7 @@
 package org.muster.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.engine.ForgedRows.firstText;
 import static org.muster.engine.ForgedRows.lastField;
 import static org.muster.engine.ForgedRows.repeatedRow;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
+import org.muster.core.plan.checks.InvalidPlanException;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.core.plan.checks.Queries;
 import org.muster.core.query.Batch;
@@ -122,15 +124,8 @@ class ScreeningTest {
   @Test
   void aRepeatedKeyIsFoundWhereverItStands() {
     Query query = Queries.of(SPREAD);
-    UnaryOperator<Bundle> twice =
-        honest -> {
-          Batch once = honest.getBatches(0);
-          Batch.Builder batch =
-              once.toBuilder().setData(once.getData().concat(once.getData())).setRows(2 * SOURCES);
-          return honest.toBuilder().setBatches(0, batch).build();
-        };
-    rejects(query, twice);
-    rejects(query, honest -> withBatch(twice.apply(honest), batch -> batch.setSorted(false)));
+    rejects(query, ScreeningTest::twice);
+    rejects(query, honest -> withBatch(twice(honest), batch -> batch.setSorted(false)));
     rejects(query, honest -> honest.toBuilder().addBatches(honest.getBatches(0)).build());
   }
 
@@ -187,6 +182,24 @@ class ScreeningTest {
     acceptsAll(
         "SELECT length(host(src_ip)) * 0.01, count(*) FROM flows GROUP BY 1",
         type -> type.setScale(0));
+  }
+
+  /** Otherwise one member could count as ten of the sites that have seen an address. */
+  @Test
+  void noClaimAboutAnAddressExcusesARepeatOfIt() {
+    Query.Builder forged = Queries.of(SPREAD).toBuilder();
+    forged.getPlanBuilder().getExchangesBuilder(0).getTypesBuilder(0).setScale(1);
+
+    assertThatThrownBy(() -> PlanChecker.check(forged.getPlan()))
+        .isInstanceOf(InvalidPlanException.class);
+    rejects(forged.build(), ScreeningTest::twice);
+  }
+
+  private static Bundle twice(Bundle honest) {
+    Batch once = honest.getBatches(0);
+    Batch.Builder batch =
+        once.toBuilder().setData(once.getData().concat(once.getData())).setRows(2 * SOURCES);
+    return honest.toBuilder().setBatches(0, batch).build();
   }
 
   /** The asker misdeclares the types that the sites send, in a way that passes the plan's check. */

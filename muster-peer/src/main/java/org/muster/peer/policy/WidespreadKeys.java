@@ -1,10 +1,12 @@
 package org.muster.peer.policy;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Call;
@@ -17,6 +19,8 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
+import org.muster.core.plan.checks.ContributionBounds;
+import org.muster.core.plan.checks.RelationBounds;
 
 /**
  * Decides whether a plan's result is made only from totals for addresses that at least ten sites
@@ -76,18 +80,21 @@ final class WidespreadKeys {
     }
   }
 
+  private final ContributionBounds screened;
   private final Map<Integer, Rows> received = new HashMap<>();
   private final List<Rows> shared = new ArrayList<>();
 
   /** Whether the relation being followed is computed from one site's logs. */
   private boolean isAtSite;
 
-  private WidespreadKeys() {}
+  private WidespreadKeys(Plan plan) {
+    screened = new ContributionBounds(plan);
+  }
 
   /** The plan must have passed {@link PlanBounds}, which limits its size. */
   static boolean areAllThatShow(Plan plan) {
     try {
-      return new WidespreadKeys().result(plan).kind() == Kind.WIDESPREAD;
+      return new WidespreadKeys(plan).result(plan).kind() == Kind.WIDESPREAD;
     } catch (OtherForm other) {
       return false;
     }
@@ -116,7 +123,9 @@ final class WidespreadKeys {
     require(!exchange.hasSpreadAgainst());
     if (sent.kind() == Kind.PER_ADDRESS) {
       require(exchange.getDistribution() != Exchange.Distribution.BROADCAST);
-      require(!isAtSite || sent.isUnique());
+      if (isAtSite) {
+        requireEnforced(sent, screened.of(exchange));
+      }
     }
     Rows all = new Rows(sent.kind(), sent.roles(), false);
     received.put(number, all);
@@ -124,6 +133,20 @@ final class WidespreadKeys {
     if (exchange.hasMerge()) {
       Rows merged = follow(exchange.getMerge());
       require(merged.kind() == all.kind() && merged.roles().equals(all.roles()));
+    }
+  }
+
+  /**
+   * The asker is a site too, and need not compute its rows by the plan. So it counts as one site
+   * only if aggregators hold it to that: to one row for each address, in which it counts once.
+   */
+  private static void requireEnforced(Rows sent, RelationBounds enforced) throws OtherForm {
+    require(sent.isUnique() && Collections.frequency(sent.roles(), Role.ADDRESS) == 1);
+    require(Set.of(sent.roles().indexOf(Role.ADDRESS)).equals(enforced.key()));
+    for (int column = 0; column < sent.roles().size(); column++) {
+      require(
+          sent.role(column) != Role.SITE_COUNT
+              || enforced.columns().get(column).greatest().compareTo(BigInteger.ONE) <= 0);
     }
   }
 

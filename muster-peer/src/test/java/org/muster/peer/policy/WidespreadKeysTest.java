@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Project;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Union;
 import org.muster.testkit.synthetic.SyntheticQuestion;
@@ -90,7 +91,13 @@ class WidespreadKeysTest {
               Aggregate.Builder merge = sent.getMergeBuilder().getAggregateBuilder();
               merge.setInput(twice(merge.getInput()));
             },
-            sent -> sent.setDistribution(Exchange.Distribution.BROADCAST));
+            sent -> sent.setDistribution(Exchange.Distribution.BROADCAST),
+            // Aggregators hold only the first of the two columns to be unique.
+            sent -> {
+              sent.addTypes(sent.getTypes(0)).clearMerge();
+              Project.Builder columns = sent.getSourceBuilder().getProjectBuilder();
+              columns.addExpressions(columns.getExpressions(0));
+            });
     for (Consumer<Exchange.Builder> trick : tricks) {
       Plan.Builder plan = plan(WIDESPREAD).toBuilder();
       trick.accept(plan.getExchangesBuilder(0));

@@ -28,6 +28,9 @@ record ExpressionChecker(List<Kind> input, boolean atSite) {
   static Kind kindOf(Type type) {
     unless(type.getKind() != Kind.UNRECOGNIZED, "an unknown type");
     unless(type.getScale() >= 0 && type.getScale() <= MOST_DIGITS, "a scale out of range");
+    unless(
+        type.getScale() == 0 || type.getKind() == Kind.DECIMAL,
+        "a scale on another type than DECIMAL");
     return type.getKind();
   }
 

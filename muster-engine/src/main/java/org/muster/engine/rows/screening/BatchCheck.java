@@ -72,10 +72,14 @@ final class BatchCheck {
      * Whether a site casts a column of the key to another type as it sends it. That can make
      * different keys equal, so equal keys then prove nothing. It is slow, since it renders the
      * relation.
+     *
+     * <p>No cast changes an address, and the sites' policies rely on a key of addresses being
+     * enforced without exception.
      */
     private boolean keyIsCast() {
       List<Type> computed = Statements.typesOf(exchange.getSource(), shared, List.of());
       return requireNonNull(bounds.key()).stream()
+          .filter(column -> exchange.getTypes(column).getKind() != Type.Kind.INET)
           .anyMatch(
               column -> {
                 Type sent = exchange.getTypes(column);
