@@ -8,7 +8,8 @@ never split. Under load, some answers lacked the large site as `late`. Nothing w
 **Cause.** The aggregator asked for the split in a fresh report, which had no seals. The root took that for seals that had been withdrawn.
 
 **Fix.** The request is added to the aggregator's last report. Every dismissal for a false report is now logged with its reason, and counted in `liars_dismissed`.
-At the end of each simulated run without a hostile member, that count must be zero at every site.
+At the end of each simulated run without a hostile member, that count must be zero at every site. That check found at once that the reports
+of a site which has just been expelled fail too. It loses its role, and is not counted as a liar.
 
 **Test.** The script `split-after-a-seal.txt` of `RoleScriptsTest`, which fails without the fix.
 

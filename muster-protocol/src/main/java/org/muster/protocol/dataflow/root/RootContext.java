@@ -101,13 +101,16 @@ final class RootContext {
 
   /** Takes the role from a holder whose report cannot be true, for the rest of the query. */
   void dismissLiar(Put<?, ?> put, Holder holder, String reason) {
-    LoggerFactory.getLogger(RootContext.class)
-        .warn(
-            "event=dismissed site={} holder={} reason=\"{}\"",
-            job.context().self(),
-            holder.site(),
-            reason);
-    job.context().counters().add(Counter.LIARS_DISMISSED, 1);
+    // A site that has just left the pact has no key here, so even its true reports fail.
+    if (!job.context().overlay().roster().hasDeparted(holder.site())) {
+      LoggerFactory.getLogger(RootContext.class)
+          .warn(
+              "event=dismissed site={} holder={} reason=\"{}\"",
+              job.context().self(),
+              holder.site(),
+              reason);
+      job.context().counters().add(Counter.LIARS_DISMISSED, 1);
+    }
     put.dismiss(holder);
   }
 
