@@ -140,9 +140,10 @@ public final class Attestations {
   }
 
   private Attestation.Builder sign(Attestation.Builder attestation, Claim claim) {
+    // A site that has just heard of its own expulsion still names the key that it signs with.
     return attestation
         .setSite(overlay.self())
-        .setPublicKey(overlay.keyOf(overlay.self()))
+        .setPublicKey(overlay.roster().lastKeyOf(overlay.self()).orElse(ByteString.EMPTY))
         .setSignature(claim.sign(notary));
   }
 }
