@@ -39,12 +39,12 @@ class AdmissionTest {
   void questionsThatPileUpBehindACutAreRefusedRatherThanTurnedAway() {
     trial.faults.cutOff(trial.pact.sites().subList(0, 6), true, true);
     List<Reply> replies = new ArrayList<>();
-    for (int question = 0; question < 300; question++) {
+    for (int question = 0; question < 600; question++) {
       trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, Trial.TERMS, replies::add);
       trial.world.runFor(100);
     }
     trial.awaitReplies();
 
-    assertThat(replies).hasSize(300).allMatch(Reply.Refused.class::isInstance);
+    assertThat(replies).hasSize(600).allMatch(Reply.Refused.class::isInstance);
   }
 }
