@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.store.DuckDbErrors;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.Connection;
@@ -56,8 +57,15 @@ final class Contributions {
   }
 
   Contribution ofNewest(Query query, Computation computation) throws SQLException, IOException {
+    if (store.hasLostLogs()) {
+      return absent(MissingSite.Reason.RECOVERING);
+    }
     try (Snapshot snapshot = store.pin()) {
-      if (Snapshots.isStale(snapshot.covered(), query)) {
+      // Pinning may have opened the store anew.
+      if (store.hasLostLogs()) {
+        return absent(MissingSite.Reason.RECOVERING);
+      }
+      if (Snapshots.isStale(snapshot.head().newestTimelyRecord(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
       return Contribution.newBuilder()
@@ -109,12 +117,17 @@ final class Contributions {
   }
 
   private synchronized void equip(Connection connection) throws SQLException {
-    if (equipped.add(connection)) {
+    if (!equipped.contains(connection)) {
       try (Statement statement = connection.createStatement()) {
         statement.execute("SELECT finite(NULL)");
       } catch (SQLException missing) {
+        // The statement can also lack memory, which says nothing of the functions.
+        if (!DuckDbErrors.reason(missing).startsWith("Catalog Error")) {
+          throw missing;
+        }
         AddedFunctions.register(connection);
       }
+      equipped.add(connection);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.sql.Connection;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
@@ -11,7 +12,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 
@@ -34,7 +34,9 @@ public record BulkBatch(
   Head commit(Database database, Ledger ledger, Head before) throws SQLException {
     long sequence = before.sequence() + 1;
     Segments segments = new Segments(database.writer());
+    database.execute("BEGIN");
     segments.createSummaries(table);
+    database.commit(database.writer());
     writeSegments(database, segments.nextNumber(), sequence);
     database.execute("BEGIN");
     String name = Schema.name(table);
@@ -47,7 +49,7 @@ public record BulkBatch(
         newestMillis = Math.max(newestMillis, Math.floorDiv(segment.lastMicros(), 1000));
       }
     }
-    Head after = before.after(table, content, newestMillis);
+    Head after = before.after(table, content, newestMillis, newestMillis);
     ledger.recordBulk(after, rows, System.currentTimeMillis());
     database.commit(database.writer());
     database.checkpoint();
@@ -76,11 +78,11 @@ public record BulkBatch(
   }
 
   private int writeSegment(Database database, int number, String query) throws SQLException {
-    DuckDBConnection connection = database.borrow();
+    Connection connection = database.readers().borrow();
     Database.execute(connection, "BEGIN");
     new Segments(connection).write(table, number, query);
     database.commit(connection);
-    database.giveBack(connection);
+    database.readers().giveBack(connection);
     return number;
   }
 

@@ -1,5 +1,10 @@
 package org.muster.store;
 
+import org.muster.store.ConnectionPool.SqlWork;
+import org.jspecify.annotations.Nullable;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.function.Consumer;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,19 +29,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One open, sandboxed DuckDB instance: the connection that writes, and a pool that reads. */
-final class Database implements AutoCloseable {
+final class Database {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final long CACHED_BYTES_KEPT = 16 << 20;
+  private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
+  private static final Duration CANCEL_EVERY = Duration.ofMillis(2);
 
+  /** With less room than this beyond the reserve, the write-ahead log is kept short. */
+  private static final long ROOM_FOR_A_LONG_LOG = 64 << 20;
+
+  private final StoreFolder folder;
   private final StoreLimits limits;
-  private final DuckDBConnection writer;
-
-  /** Never runs a statement, so making a reader from it never waits for one. */
+  private final Consumer<SQLException> whenReadingFails;
   private final DuckDBConnection origin;
-
-  private final List<DuckDBConnection> readers = new ArrayList<>();
-  private final Deque<DuckDBConnection> idleReaders = new ArrayDeque<>();
+  private final DuckDBConnection writer;
+  private final ConnectionPool readers;
 
   /**
    * Keeps a reading from beginning while a commit or a checkpoint runs. A checkpoint that finds no
@@ -48,9 +56,18 @@ final class Database implements AutoCloseable {
   private final AtomicInteger readings = new AtomicInteger();
   private long createdAtMillis;
   private boolean checkpointsAllowed = true;
+  private String checkpointThreshold = "";
+  private volatile boolean failed;
 
-  private Database(Path file, StoreLimits limits) throws SQLException {
+  /** Null until the database is fully open. */
+  private @Nullable OpenFiles files;
+
+  private Database(
+      StoreFolder folder, Path file, StoreLimits limits, Consumer<SQLException> whenReadingFails)
+      throws SQLException {
+    this.folder = folder;
     this.limits = limits;
+    this.whenReadingFails = whenReadingFails;
     Properties settings = DuckDbSettings.of(limits.threads(), limits.memoryMegabytes() + "MiB");
     // A quarter of the usual: a small store takes less than half the room, and a large one no more.
     settings.setProperty("default_block_size", "65536");
@@ -60,9 +77,11 @@ final class Database implements AutoCloseable {
     settings.setProperty(DuckDBDriver.JDBC_INSTANCE_CACHE, "false");
     origin = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:" + file, settings);
     writer = origin.duplicate();
+    readers = new ConnectionPool(origin);
   }
 
-  static Database open(StoreFolder folder, String site, StoreLimits limits)
+  static Database open(
+      StoreFolder folder, String site, StoreLimits limits, Consumer<SQLException> whenReadingFails)
       throws IOException, SQLException {
     if (!Files.exists(folder.database())) {
       create(folder, site, limits);
@@ -71,18 +90,31 @@ final class Database implements AutoCloseable {
       // A killed process may have written a batch and not synced it. It is about to be served.
       StoreFolder.sync(folder.writeAheadLog());
     }
-    Database database = new Database(folder.database(), limits);
+    Database database;
     try {
-      int format = database.checkOwner(folder, site);
+      database = new Database(folder, folder.database(), limits, whenReadingFails);
+    } catch (SQLException e) {
+      if (!TornLog.cut(folder.writeAheadLog(), e)) {
+        throw e;
+      }
+      database = new Database(folder, folder.database(), limits, whenReadingFails);
+    }
+    try {
+      // After a failed commit, DuckDB's memory can hold half of the transaction.
+      database.execute("PRAGMA disable_checkpoint_on_shutdown");
+      int format = database.checkOwner(site);
       if (format < FORMAT_VERSION) {
         database.upgrade(format);
       }
       database.execute(
           "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold'];"
               + " SET lock_configuration = true");
+      database.files = new OpenFiles(folder);
+      database.files.cutAfter(database.blockBytes("total_blocks"));
       return database;
-    } catch (SQLException | StoreException e) {
-      database.close();
+    } catch (SQLException | IOException | RuntimeException e) {
+      database.fail();
+      database.tryToClose();
       throw e;
     }
   }
@@ -94,7 +126,8 @@ final class Database implements AutoCloseable {
     Files.deleteIfExists(draft);
     Files.deleteIfExists(draft.resolveSibling("draft.duckdb.wal"));
     Files.deleteIfExists(folder.writeAheadLog());
-    try (Database database = new Database(draft, limits)) {
+    Database database = new Database(folder, draft, limits, _ -> {});
+    try {
       database.execute("BEGIN");
       for (Table table : StoredTables.STORED) {
         database.execute(StoredTables.definition(table));
@@ -105,13 +138,15 @@ final class Database implements AutoCloseable {
           "CREATE TABLE owner AS SELECT %d AS version, '%s' AS site, %d AS created_at"
               .formatted(FORMAT_VERSION, site.replace("'", "''"), System.currentTimeMillis()));
       database.execute("COMMIT; CHECKPOINT");
+    } finally {
+      database.tryToClose();
     }
     Files.move(draft, folder.database(), StandardCopyOption.ATOMIC_MOVE);
     folder.syncNames();
   }
 
   /** Returns the store's format. */
-  private int checkOwner(StoreFolder folder, String site) throws SQLException, StoreException {
+  private int checkOwner(String site) throws SQLException, StoreException {
     try (Statement statement = writer.createStatement();
         ResultSet owner = statement.executeQuery("SELECT * FROM owner")) {
       owner.next();
@@ -132,7 +167,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Changes no value and no line of the ledger, so every snapshot keeps its ID. */
+  /** Changes no value, in a row or in the ledger, so every snapshot keeps its ID. */
   private void upgrade(int format) throws SQLException {
     LOG.info("Upgrading the logs to format {}", FORMAT_VERSION);
     execute("BEGIN");
@@ -143,7 +178,10 @@ final class Database implements AutoCloseable {
         }
       }
     }
-    execute(Segments.DEFINITION);
+    if (format < 3) {
+      execute(Segments.DEFINITION);
+    }
+    execute(Ledger.UPGRADE_TO_FORMAT_4);
     execute("UPDATE owner SET version = " + FORMAT_VERSION);
     execute("COMMIT; CHECKPOINT");
   }
@@ -152,14 +190,48 @@ final class Database implements AutoCloseable {
     return createdAtMillis;
   }
 
+  /** False after a failure, and once the closing has begun. */
+  boolean isUsable() {
+    return !readers.isStopped();
+  }
+
+  /** No reading begins or ends well from now on, and the database is never checkpointed. */
+  void fail() {
+    failed = true;
+    readers.stop();
+  }
+
   /**
-   * Turns checkpoints off or on again, both DuckDB's automatic ones and those that are asked for.
+   * Checks that the folder still names the open files.
+   *
+   * @param checkpoints whether to make any: DuckDB's automatic ones, and those that are asked for
    */
-  void allowCheckpoints(boolean allowed) throws SQLException {
-    if (allowed != checkpointsAllowed) {
-      execute(allowed ? "RESET checkpoint_threshold" : "SET checkpoint_threshold = '1000TB'");
-      checkpointsAllowed = allowed;
+  void prepareToWrite(boolean checkpoints) throws SQLException, IOException {
+    if (files != null) {
+      files.checkDatabase();
+      if (!files.isLogUntouched()) {
+        // Memory still has the batches that the log had, and closing writes them to the database.
+        tryToClose();
+        throw new IOException("its write-ahead log was changed while it was open");
+      }
     }
+    boolean cramped = folder.freeBytes() - ROOM_FOR_A_LONG_LOG < limits.reservedDiskBytes();
+    String threshold = !checkpoints ? "1000TB" : cramped ? "1MiB" : "16MiB";
+    if (!threshold.equals(checkpointThreshold)) {
+      execute("SET checkpoint_threshold = '" + threshold + "'");
+      checkpointThreshold = threshold;
+    }
+    checkpointsAllowed = checkpoints;
+  }
+
+  /** The room inside the file that deleted rows have left. DuckDB fills it before it adds more. */
+  long reusableBytes() throws SQLException {
+    return blockBytes("free_blocks");
+  }
+
+  private long blockBytes(String blocks) throws SQLException {
+    return number(writer, "SELECT " + blocks + " * block_size FROM pragma_database_size()")
+        .orElseThrow();
   }
 
   DuckDBConnection writer() {
@@ -178,28 +250,92 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Begins a transaction that reads. {@link #endReading} must follow once it is over. */
-  void beginReading(Connection connection) throws SQLException {
+  /**
+   * Begins a transaction on a borrowed connection, and runs statements in it. After a failure the
+   * transaction is over, and otherwise the caller must commit it or call {@link #rollBack}.
+   */
+  void beginAndRun(Connection connection, SqlWork statements) throws SQLException {
+    begin(connection);
+    try {
+      statements.run();
+    } catch (SQLException | RuntimeException | Error e) {
+      if (e instanceof SQLException failure) {
+        noteFailedReading(failure);
+      }
+      try {
+        rollBack(connection);
+      } catch (SQLException second) {
+        // This goes first, as a statement that the closing cut short can fail in any way.
+        second.addSuppressed(e);
+        throw second;
+      }
+      throw e;
+    } finally {
+      readings.decrementAndGet();
+    }
+  }
+
+  private void begin(Connection connection) throws SQLException {
     gate.readLock().lock();
     try {
-      execute(connection, "BEGIN");
+      executeOrDiscard(connection, "BEGIN");
       readings.incrementAndGet();
     } finally {
       gate.readLock().unlock();
     }
   }
 
-  void endReading() {
-    readings.decrementAndGet();
+  /** Throws if the database has failed meanwhile, so that nobody uses what was read from it. */
+  void rollBack(Connection connection) throws SQLException {
+    executeOrDiscard(connection, "ROLLBACK");
+  }
+
+  /** Even these can lack memory, and the connection is then stuck in an aborted transaction. */
+  private void executeOrDiscard(Connection connection, String sql) throws SQLException {
+    try {
+      execute(connection, sql);
+    } catch (SQLException e) {
+      noteFailedReading(e);
+      readers.discard(connection);
+      throw e;
+    }
+  }
+
+  private void noteFailedReading(SQLException failure) {
+    whenReadingFails.accept(failure);
+    if (DuckDbErrors.isFatal(failure)) {
+      fail();
+    }
   }
 
   /** Every commit must go through here, since any may set off a checkpoint. */
   void commit(Connection connection) throws SQLException {
     gate.writeLock().lock();
     try {
+      checkSound();
       execute(connection, "COMMIT");
+      confirmWrite();
+    } catch (SQLException | RuntimeException | Error e) {
+      fail();
+      throw e;
     } finally {
       gate.writeLock().unlock();
+    }
+  }
+
+  private void checkSound() throws SQLException {
+    if (failed) {
+      throw new SQLException("The database of the logs has failed.");
+    }
+  }
+
+  private void confirmWrite() throws SQLException {
+    try {
+      if (files != null) {
+        files.confirmWrite();
+      }
+    } catch (IOException e) {
+      throw new SQLException(e.getMessage(), e);
     }
   }
 
@@ -223,7 +359,9 @@ final class Database implements AutoCloseable {
       if (!checkpointsAllowed || readings.get() > 0) {
         return false;
       }
+      checkSound();
       execute("CHECKPOINT");
+      confirmWrite();
       return true;
     } catch (SQLException e) {
       // A statement outside any reading can be older than a table that was made or dropped.
@@ -245,18 +383,8 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** The pool grows to the number of threads that read at once. */
-  synchronized DuckDBConnection borrow() throws SQLException {
-    if (!idleReaders.isEmpty()) {
-      return idleReaders.pop();
-    }
-    DuckDBConnection reader = origin.duplicate();
-    readers.add(reader);
-    return reader;
-  }
-
-  synchronized void giveBack(DuckDBConnection reader) {
-    idleReaders.push(reader);
+  ConnectionPool readers() {
+    return readers;
   }
 
   /**
@@ -270,20 +398,19 @@ final class Database implements AutoCloseable {
   long releaseCachedBlocks() throws SQLException {
     long cached = memoryBytes("tag = 'BASE_TABLE'");
     if (cached > 2 * CACHED_BYTES_KEPT) {
-      squeezeIfIdle(memoryBytes("true") - cached + CACHED_BYTES_KEPT);
+      long needed = memoryBytes("true") - cached + CACHED_BYTES_KEPT;
+      readers.ifIdle(() -> squeeze(needed));
     }
     return memoryBytes("true");
   }
 
-  private synchronized void squeezeIfIdle(long bytes) throws SQLException {
-    if (idleReaders.size() == readers.size()) {
-      try {
-        execute("SET memory_limit = '" + bytes + "B'");
-      } catch (SQLException stillNeeded) {
-        LOG.debug("The cached blocks stay for now: {}", stillNeeded.getMessage());
-      }
-      execute("SET memory_limit = '" + limits.memoryMegabytes() + "MiB'");
+  private void squeeze(long bytes) throws SQLException {
+    try {
+      execute("SET memory_limit = '" + bytes + "B'");
+    } catch (SQLException stillNeeded) {
+      LOG.debug("The cached blocks stay for now: {}", stillNeeded.getMessage());
     }
+    execute("SET memory_limit = '" + limits.memoryMegabytes() + "MiB'");
   }
 
   private long memoryBytes(String condition) throws SQLException {
@@ -291,19 +418,34 @@ final class Database implements AutoCloseable {
         .orElse(0);
   }
 
-  /** Statements that are still running fail. */
-  @Override
-  public synchronized void close() {
-    readers.add(writer);
-    readers.add(origin);
-    for (DuckDBConnection connection : readers) {
-      try {
-        connection.close();
-      } catch (SQLException e) {
-        LOG.warn("Could not close a connection to the logs: {}", e.getMessage());
+  /**
+   * Cancels the readers' statements, waits for them, and closes the database. It makes a checkpoint
+   * first, unless the database has failed. The caller must keep writers away.
+   *
+   * @return false if a statement has not ended in time, so that this must be called again
+   */
+  boolean tryToClose() {
+    long startNanos = System.nanoTime();
+    while (!readers.tryToClose()) {
+      if (System.nanoTime() - startNanos > LONGEST_CLOSING.toNanos()) {
+        return false;
       }
+      Uninterruptibles.sleepUninterruptibly(CANCEL_EVERY);
     }
-    readers.clear();
-    idleReaders.clear();
+    try (OpenFiles open = files) {
+      try {
+        if (open != null && !failed) {
+          open.checkDatabase();
+          execute("CHECKPOINT");
+        }
+      } finally {
+        files = null;
+        ConnectionPool.close(writer);
+        ConnectionPool.close(origin);
+      }
+    } catch (SQLException | IOException e) {
+      LOG.warn("The logs were closed without a checkpoint: {}", DuckDbErrors.reason(e));
+    }
+    return true;
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -17,6 +18,7 @@ import org.muster.core.query.CoveredSite;
  *     meaning
  * @param blocklistSequence the batch that holds the blocklist; 0 if none does
  * @param newestRecordMillis {@link #NEVER} if no log record has come
+ * @param newestTimelyMillis the same, without records that were dated far ahead when they came
  * @param retainedFromMillis older log records are gone; {@link #NEVER} if none is
  */
 public record Head(
@@ -24,15 +26,19 @@ public record Head(
     ByteString chain,
     long blocklistSequence,
     long newestRecordMillis,
+    long newestTimelyMillis,
     long retainedFromMillis) {
 
   static final long NEVER = Long.MIN_VALUE;
+
+  /** A record that is further ahead of the site's clock says nothing of how current its feed is. */
+  static final Duration FAR_AHEAD = Duration.ofMinutes(10);
 
   /** Every manifest lists one ID for each site, and random bytes do not compress. */
   private static final int ID_BYTES = 12;
 
   static Head empty(String site) {
-    return new Head(0, shorten(Hashing.sha256().hashString(site, UTF_8)), 0, NEVER, NEVER);
+    return new Head(0, shorten(Hashing.sha256().hashString(site, UTF_8)), 0, NEVER, NEVER, NEVER);
   }
 
   /** The chain itself, until retention drops something. */
@@ -50,11 +56,19 @@ public record Head(
 
   /** The time of the newest flow or firewall record. */
   public Optional<Long> newestRecord() {
-    boolean present = newestRecordMillis != NEVER && newestRecordMillis >= retainedFromMillis;
-    return present ? Optional.of(newestRecordMillis) : Optional.empty();
+    return ifRetained(newestRecordMillis);
   }
 
-  Head after(Table table, HashCode content, long newestMillis) {
+  /** The same, of the records that were not dated far ahead when they were stored. */
+  public Optional<Long> newestTimelyRecord() {
+    return ifRetained(newestTimelyMillis);
+  }
+
+  private Optional<Long> ifRetained(long millis) {
+    return millis != NEVER && millis >= retainedFromMillis ? Optional.of(millis) : Optional.empty();
+  }
+
+  Head after(Table table, HashCode content, long newestMillis, long timelyMillis) {
     HashCode link =
         Hashing.sha256()
             .newHasher()
@@ -67,11 +81,12 @@ public record Head(
         shorten(link),
         table == Table.BLOCKLIST ? sequence + 1 : blocklistSequence,
         Math.max(newestRecordMillis, newestMillis),
+        Math.max(newestTimelyMillis, timelyMillis),
         retainedFromMillis);
   }
 
   Head retainingFrom(long millis) {
-    return new Head(sequence, chain, blocklistSequence, newestRecordMillis, millis);
+    return new Head(sequence, chain, blocklistSequence, newestRecordMillis, newestTimelyMillis, millis);
   }
 
   CoveredSite describe(String site) {

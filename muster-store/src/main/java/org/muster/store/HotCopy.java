@@ -19,9 +19,6 @@ import java.util.Arrays;
  * first and the database second. The lock ends with the copier's process, however that ends.
  */
 public final class HotCopy {
-  /** Every checkpoint changes one of DuckDB's three headers, of 4 kB each. */
-  private static final int HEADER_BYTES = 3 << 12;
-
   /** Receives the files. */
   public interface Target {
     void add(String name, InputStream content) throws IOException;
@@ -57,7 +54,7 @@ public final class HotCopy {
 
   private static byte[] headersOf(Path database) throws IOException {
     try (InputStream content = Files.newInputStream(database)) {
-      return content.readNBytes(HEADER_BYTES);
+      return content.readNBytes(OpenFiles.HEADER_BYTES);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.core.plan.Table;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -35,11 +36,21 @@ final class Ledger {
       CREATE TABLE ledger (
         sequence BIGINT, chain BLOB, blocklist_sequence BIGINT, newest_record BIGINT,
         retained_from BIGINT, committed_at BIGINT, row_count BIGINT, key_hash UUID,
-        source TEXT, position TEXT)""";
+        source TEXT, position TEXT, newest_timely BIGINT, expired_rows BIGINT)""";
 
+  /** Older lines get NULLs. */
+  static final String UPGRADE_TO_FORMAT_4 =
+      "ALTER TABLE ledger ADD COLUMN newest_timely BIGINT;"
+          + " ALTER TABLE ledger ADD COLUMN expired_rows BIGINT";
+
+  /** A line from before format 4 has a timely record only if its newest was not far ahead. */
   private static final String SELECT_HEAD =
-      "SELECT sequence, chain, blocklist_sequence, newest_record, retained_from, row_count"
-          + " FROM ledger ";
+      """
+      SELECT sequence, chain, blocklist_sequence, newest_record,
+        coalesce(newest_timely, if(newest_record <= committed_at + %d, newest_record, %d)),
+        retained_from, row_count, expired_rows
+      FROM ledger\s"""
+          .formatted(Head.FAR_AHEAD.toMillis(), Head.NEVER);
 
   private final Database database;
   private final DuckDBConnection connection;
@@ -53,12 +64,52 @@ final class Ledger {
 
   Optional<Receipt> receiptFor(String key) throws SQLException {
     findKey.setObject(1, hash(key));
-    try (ResultSet line = findKey.executeQuery()) {
+    return receipt(findKey);
+  }
+
+  Optional<Receipt> receiptAt(long sequence) throws SQLException {
+    String sql = SELECT_HEAD + "WHERE row_count IS NOT NULL AND sequence = " + sequence;
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return receipt(statement);
+    }
+  }
+
+  private static Optional<Receipt> receipt(PreparedStatement query) throws SQLException {
+    try (ResultSet line = query.executeQuery()) {
       if (!line.next()) {
         return Optional.empty();
       }
       Head head = head(line);
-      return Optional.of(new Receipt(line.getLong(6), head.sequence(), head.snapshot()));
+      return Optional.of(
+          new Receipt(line.getLong(7), line.getLong(8), head.sequence(), head.snapshot()));
+    }
+  }
+
+  /** Whether the batches up to a recent head are the ones that it names. */
+  boolean holds(Head head) throws SQLException {
+    return head.sequence() == 0
+        || headAt(head.sequence()).filter(own -> own.chain().equals(head.chain())).isPresent();
+  }
+
+  /** Rows without a line were never acknowledged, and the next batch must not adopt them. */
+  void deleteRowsAfter(Head head) throws SQLException {
+    database.execute("BEGIN");
+    new Segments(connection).dropAfter(head.sequence());
+    for (Table table : StoredTables.STORED) {
+      database.execute("DELETE FROM " + Schema.name(table) + " WHERE batch > " + head.sequence());
+    }
+    database.commit(connection);
+  }
+
+  /** Sets the numbers of rows of batches. One that has none left can be sent again. */
+  void correct(Map<Long, Long> rowsBySequence) throws SQLException {
+    for (Map.Entry<Long, Long> batch : rowsBySequence.entrySet()) {
+      database.change(
+          """
+          UPDATE ledger SET row_count = %1$d, expired_rows = NULL,
+            key_hash = if(%1$d = 0, NULL, key_hash)
+          WHERE sequence = %2$d AND row_count IS NOT NULL"""
+              .formatted(batch.getValue(), batch.getKey()));
     }
   }
 
@@ -90,7 +141,11 @@ final class Ledger {
   }
 
   /** What one commit did. */
-  record Commit(Head head, long rows, HeldBatch held) {}
+  record Commit(Head head, long rows, long expiredRows, long newestMillis, HeldBatch held) {
+    Receipt receipt() {
+      return new Receipt(rows, expiredRows, head.sequence(), head.snapshot());
+    }
+  }
 
   /**
    * Commits batches in one transaction. After a {@link SQLException} their fate is unknown until
@@ -113,26 +168,26 @@ final class Ledger {
     Commit commit;
     try (DuckDBAppender appender = connection.createAppender(Schema.name(batch.table()))) {
       HeldBatch held = new HeldBatch(batch.table(), before.sequence() + 1);
-      RowWriter writer = new RowWriter(appender, held, networks);
+      RowWriter writer = new RowWriter(appender, held, networks, before.retainedFromMillis(), nowMillis);
       for (Row row : batch.rows()) {
         checkArgument(row.table() == batch.table(), "a row of another table");
         writer.write(row);
       }
       // Closing flushes too, but would hide a failure.
       appender.flush();
-      Head after = before.after(batch.table(), writer.contentHash(), writer.newestMillis());
-      commit = new Commit(after, writer.rows(), held);
+      Head after = before.after(batch.table(), writer.contentHash(), writer.newestMillis(), writer.newestTimelyMillis());
+      commit = new Commit(after, writer.rows(), writer.expiredRows(), writer.newestMillis(), held);
     } catch (RuntimeException | Error e) {
       database.execute("ROLLBACK");
       throw e;
     }
-    addLine(commit.head(), nowMillis, commit.rows(), batch);
+    addLine(commit.head(), nowMillis, commit.rows(), commit.expiredRows(), batch);
     return commit;
   }
 
   /** Its line counts only the rows that are in no segment, as {@link #rowsByHour} needs. */
   void recordBulk(Head head, long rows, long nowMillis) throws SQLException {
-    addLine(head, nowMillis, rows, null);
+    addLine(head, nowMillis, rows, null, null);
   }
 
   /**
@@ -157,7 +212,7 @@ final class Ledger {
 
   void recordRetention(Head head, long nowMillis) throws SQLException {
     database.execute("BEGIN");
-    addLine(head, nowMillis, null, null);
+    addLine(head, nowMillis, null, null, null);
     database.commit(connection);
   }
 
@@ -177,7 +232,7 @@ final class Ledger {
     }
   }
 
-  private void addLine(Head head, long nowMillis, @Nullable Long rows, @Nullable LogBatch batch)
+  private void addLine(Head head, long nowMillis, @Nullable Long rows, @Nullable Long expiredRows, @Nullable LogBatch batch)
       throws SQLException {
     String key = batch == null ? null : batch.key();
     Bookmark bookmark = batch == null ? null : batch.bookmark();
@@ -193,6 +248,8 @@ final class Ledger {
           .append(key == null ? null : hash(key))
           .append(bookmark == null ? null : bookmark.source())
           .append(bookmark == null ? null : bookmark.position())
+          .append(head.newestTimelyMillis())
+          .append(expiredRows)
           .endRow()
           .flush();
     }
@@ -204,7 +261,8 @@ final class Ledger {
         ByteString.copyFrom(line.getBytes(2)),
         line.getLong(3),
         line.getLong(4),
-        line.getLong(5));
+        line.getLong(5),
+        line.getLong(6));
   }
 
   /** A client chooses how long its keys are; their hashes are small, and quick to scan. */

@@ -1,15 +1,24 @@
 package org.muster.store;
 
+import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileLock;
+import java.nio.file.Files;
 import java.sql.SQLException;
-import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a store's database open through failures of its disk, and has writers take turns. */
+/**
+ * Keeps a store's database open through failures, and has writers take turns.
+ *
+ * <p>What a failed database holds in memory is never believed again: it may be half a transaction.
+ * It is closed without a checkpoint, and opened anew from its files. Each opening checks that those
+ * hold the head that was last published, and the rows that the ledger lists.
+ */
 final class ReopeningDatabase implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ReopeningDatabase.class);
 
@@ -23,41 +32,71 @@ final class ReopeningDatabase implements Closeable {
   private final StoreFolder folder;
   private final String site;
   private final StoreLimits limits;
-  private final Consumer<Head> whenOpened;
+  private final Pins pins;
 
   /** Null once closed, and while a failed disk keeps the database from opening again. */
   private volatile @Nullable Open open;
 
+  /** Must be closed before another is opened, as nothing else keeps two from one file. */
+  private @Nullable Database closing;
+
+  /** Whether a piece of work has the database, and all its memory, to itself. */
+  private volatile boolean reserved;
+
+  private volatile @Nullable String cannotOpen;
+  private volatile @Nullable String damage;
+  private volatile boolean wentBack;
+  private volatile boolean lacksRows;
+  private boolean hasBeenOpen;
   private boolean closed;
 
-  /** Each opening tells {@code whenOpened} of the newest head that is on disk. */
-  ReopeningDatabase(
-      StoreFolder folder, String site, StoreLimits limits, Consumer<Head> whenOpened) {
+  /** Each opening publishes the newest head that is on disk. */
+  ReopeningDatabase(StoreFolder folder, String site, StoreLimits limits, Pins pins) {
     this.folder = folder;
     this.site = site;
     this.limits = limits;
-    this.whenOpened = whenOpened;
+    this.pins = pins;
   }
 
   /** Waits for no writer, unless the database has to be opened. */
   Open current() throws StoreException {
     Open known = open;
-    return known != null ? known : ensureOpen();
+    return known != null && !reserved && known.database().isUsable() ? known : ensureOpen();
   }
 
-  /** One piece of work at a time. After a failure the database is opened anew. */
+  /**
+   * Runs one piece of work at a time. If it fails, the database is opened anew, which ends every
+   * reading, and the work runs once more before any reader is let in. So readers cannot fail it by
+   * taking the memory. The work must be safe to repeat, even if its first commit counted.
+   */
   synchronized <T> T exclusively(Work<T> work) throws StoreException {
     Open current = ensureOpen();
-    try (FileLock lock = folder.tryLockForCheckpoints()) {
-      current.database().allowCheckpoints(lock != null);
-      return work.run(current);
+    try {
+      return attempt(current, work);
     } catch (StoreException e) {
       throw e;
     } catch (SQLException | IOException e) {
-      // DuckDB may now refuse everything, and only the files know whether a failed commit counts.
-      closeDatabase();
+      LOG.info("Opening the logs of {} anew, after: {}", site, DuckDbErrors.reason(e));
+    }
+    reserved = true;
+    try {
+      return exclusivelyOnce(work);
+    } finally {
+      reserved = false;
+    }
+  }
+
+  /** The same, for work that cannot be repeated. */
+  synchronized <T> T exclusivelyOnce(Work<T> work) throws StoreException {
+    Open current = ensureOpen();
+    try {
+      return attempt(current, work);
+    } catch (StoreException e) {
+      throw e;
+    } catch (SQLException | IOException e) {
       StoreException failure = failure(e);
       try {
+        // Only the files know whether a failed commit counts, and the head must say so.
         ensureOpen();
       } catch (StoreException stillFailing) {
         failure.addSuppressed(stillFailing);
@@ -66,30 +105,120 @@ final class ReopeningDatabase implements Closeable {
     }
   }
 
+  private <T> T attempt(Open current, Work<T> work) throws SQLException, IOException {
+    Database database = current.database();
+    try (FileLock lock = folder.tryLockForCheckpoints()) {
+      database.prepareToWrite(lock != null);
+      return work.run(current);
+    } catch (StoreException | BadRowException refused) {
+      throw refused;
+    } catch (SQLException | IOException | RuntimeException | Error e) {
+      database.fail();
+      throw e;
+    }
+  }
+
   private synchronized Open ensureOpen() throws StoreException {
     if (closed) {
       throw new StoreException("The site is shutting down: try again when it is back.", null);
     }
-    if (open != null) {
-      return open;
+    Open known = open;
+    if (known != null && known.database().isUsable()) {
+      return known;
     }
-    Database database = null;
+    if (wentBack) {
+      throw wentBackFailure();
+    }
+    if (!closeDatabase()) {
+      throw new StoreException("A question still holds " + folder.database() + ": try again.", null);
+    }
     try {
-      database = Database.open(folder, site, limits);
-      Ledger ledger = new Ledger(database);
-      Head head = ledger.lastHead().orElse(Head.empty(site));
-      database.execute("BEGIN");
-      new Segments(database.writer()).dropAfter(head.sequence());
-      database.execute("COMMIT");
-      whenOpened.accept(head);
-      Open opened = new Open(database, ledger, new LatestBatches());
-      open = opened;
-      return opened;
-    } catch (SQLException | IOException e) {
-      if (database != null) {
-        database.close();
+      known = load();
+      open = known;
+      cannotOpen = null;
+      hasBeenOpen = true;
+      return known;
+    } catch (SQLException | IOException | RuntimeException | Error e) {
+      if (closing != null) {
+        closing.fail();
       }
-      throw e instanceof StoreException clear ? clear : failure(e);
+      closeDatabase();
+      Throwables.throwIfUnchecked(e);
+      StoreException failure = e instanceof StoreException clear ? clear : failure(e);
+      cannotOpen = failure.getMessage();
+      throw failure;
+    }
+  }
+
+  private Open load() throws SQLException, IOException {
+    if (hasBeenOpen) {
+      if (Files.notExists(folder.database())) {
+        throw new IOException("the file is gone");
+      }
+      folder.lockAgain();
+    }
+    Database database = Database.open(folder, site, limits, this::noteDamage);
+    closing = database;
+    Ledger ledger = new Ledger(database);
+    Head head = ledger.lastHead().orElse(Head.empty(site));
+    Head published = pins.newest();
+    if (!ledger.holds(published) || head.retainedFromMillis() < published.retainedFromMillis()) {
+      wentBack = true;
+      throw wentBackFailure();
+    }
+    ledger.deleteRowsAfter(head);
+    SortedMap<Long, Long> wrong = new LedgerCheck(database.writer(), head).wrongBatches();
+    if (!wrong.isEmpty()) {
+      LOG.error("These batches of {} have other numbers of rows than they had: {}", site, wrong);
+      folder.markLoss();
+    }
+    lacksRows = folder.isLossMarked();
+    pins.publish(head);
+    closing = null;
+    return new Open(database, ledger, new LatestBatches());
+  }
+
+  private StoreException wentBackFailure() {
+    return new StoreException(
+        ("%s was replaced while the peer ran, and lacks batches that it had confirmed. Stop the"
+                + " peer, put back the newest state folder that you have, and start it.")
+            .formatted(folder.database()),
+        null);
+  }
+
+  boolean hasLostLogs() {
+    return wentBack || lacksRows;
+  }
+
+  /** Makes the ledger agree with the rows that are left. */
+  void acceptLoss() throws StoreException {
+    exclusively(
+        current -> {
+          current
+              .ledger()
+              .correct(new LedgerCheck(current.database().writer(), pins.newest()).wrongBatches());
+          folder.unmarkLoss();
+          lacksRows = false;
+          return true;
+        });
+  }
+
+  Optional<String> trouble() {
+    String wrongRows =
+        ("Some batches in %s do not have the rows that were confirmed. Restore the state folder,"
+                + " or accept the loss with `muster site accept-loss`.")
+            .formatted(folder.database());
+    return Optional.ofNullable(cannotOpen)
+        .or(() -> Optional.ofNullable(damage))
+        .or(() -> lacksRows ? Optional.of(wrongRows) : Optional.empty());
+  }
+
+  private void noteDamage(Throwable failure) {
+    if (damage == null && DuckDbErrors.showsDamage(failure)) {
+      damage =
+          "%s is damaged (%s). Check its disk, and restore the state folder from a backup."
+              .formatted(folder.database(), DuckDbErrors.reason(failure));
+      LOG.error("{}", damage);
     }
   }
 
@@ -99,7 +228,10 @@ final class ReopeningDatabase implements Closeable {
       return;
     }
     closed = true;
-    closeDatabase();
+    if (!closeDatabase()) {
+      LOG.warn("A question still holds the logs of {}, so they stay locked.", site);
+      return;
+    }
     try {
       folder.close();
     } catch (IOException e) {
@@ -107,17 +239,27 @@ final class ReopeningDatabase implements Closeable {
     }
   }
 
-  private void closeDatabase() {
+  /** False if a statement has not ended in time. */
+  private boolean closeDatabase() {
     Open current = open;
     open = null;
     if (current != null) {
-      current.database.close();
+      closing = current.database();
     }
+    if (closing != null && closing.tryToClose()) {
+      closing = null;
+    }
+    return closing == null;
   }
 
-  StoreException failure(Exception cause) {
-    String reason = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+  StoreException failure(Throwable cause) {
+    noteDamage(cause);
+    String reason = DuckDbErrors.reason(cause);
+    String advice =
+        DuckDbErrors.lacksMemory(cause)
+            ? "send smaller batches, or raise memory_megabytes"
+            : "check its disk";
     return new StoreException(
-        "Cannot use " + folder.database() + " (" + reason + "): check its disk.", cause);
+        "Cannot use " + folder.database() + " (" + reason + "): " + advice + ".", cause);
   }
 }

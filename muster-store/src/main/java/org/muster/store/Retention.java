@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
-import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 
@@ -148,7 +148,7 @@ public final class Retention {
   }
 
   /** The file itself seldom shrinks: freed blocks are used again. */
-  static long usedBytes(DuckDBConnection connection) throws SQLException {
+  static long usedBytes(Connection connection) throws SQLException {
     return Database.number(
             connection, "SELECT used_blocks * block_size FROM pragma_database_size()")
         .orElse(0);

@@ -31,11 +31,17 @@ final class RowWriter {
   private final SiteNetworks networks;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private final ByteBuffer unhashed = ByteBuffer.allocate(1024);
+  private final long retainedFromMillis;
+  private final long farAheadMillis;
   private boolean hashingNulls;
   private long rows;
   private long newestMillis = Head.NEVER;
+  private long newestTimelyMillis = Head.NEVER;
+  private long expiredRows;
 
-  RowWriter(DuckDBAppender appender, HeldBatch held, SiteNetworks networks) {
+  RowWriter(DuckDBAppender appender, HeldBatch held, SiteNetworks networks, long retainedFromMillis, long nowMillis) {
+    this.retainedFromMillis = retainedFromMillis;
+    this.farAheadMillis = nowMillis + Head.FAR_AHEAD.toMillis();
     this.appender = appender;
     this.sequence = held.sequence();
     this.held = held;
@@ -103,6 +109,15 @@ final class RowWriter {
     return newestMillis;
   }
 
+  long newestTimelyMillis() {
+    return newestTimelyMillis;
+  }
+
+  /** How many of the rows retention hides already. */
+  long expiredRows() {
+    return expiredRows;
+  }
+
   /** Ends the writer's work. */
   HashCode contentHash() {
     drain();
@@ -138,6 +153,12 @@ final class RowWriter {
 
   private void recordTime(long millis) throws SQLException {
     newestMillis = Math.max(newestMillis, millis);
+    if (millis <= farAheadMillis) {
+      newestTimelyMillis = Math.max(newestTimelyMillis, millis);
+    }
+    if (millis < retainedFromMillis) {
+      expiredRows++;
+    }
     time(millis);
   }
 

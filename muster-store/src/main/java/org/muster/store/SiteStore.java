@@ -1,5 +1,12 @@
 package org.muster.store;
 
+import java.time.Duration;
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import com.google.common.io.ByteSource;
+import java.sql.Connection;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.InputStream;
@@ -9,7 +16,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
@@ -30,6 +36,9 @@ public final class SiteStore implements Closeable {
   /** In bytes, for the sort's temporary files and for the new copy. */
   private static final long ROOM_TO_MOVE_A_ROW = 200;
 
+  /** The write-ahead log cannot use the room inside the database's file. */
+  private static final long ROOM_FOR_A_SHORT_LOG = 2 << 20;
+
   private final StoreFolder folder;
   private final String site;
   private final StoreLimits limits;
@@ -37,7 +46,11 @@ public final class SiteStore implements Closeable {
   private final Pins pins;
   private final ReopeningDatabase storage;
 
+  /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
+  private record DatedAhead(Duration by, long storedNanos) {}
+
   private volatile long memoryBytes;
+  private volatile @Nullable DatedAhead datedAhead;
 
   private long blocklistsDeletedBefore;
   private long recordsDeletedBefore = Head.NEVER;
@@ -49,7 +62,7 @@ public final class SiteStore implements Closeable {
     this.limits = limits;
     this.networks = networks;
     pins = new Pins(Head.empty(site));
-    storage = new ReopeningDatabase(folder, site, limits, pins::publish);
+    storage = new ReopeningDatabase(folder, site, limits, pins);
   }
 
   public static SiteStore open(Path folder, String site) throws StoreException {
@@ -89,48 +102,67 @@ public final class SiteStore implements Closeable {
    * receipt stand for them all.
    */
   public Receipt appendTogether(List<LogBatch> batches) throws StoreException {
-    LogBatch batch = batches.getLast();
+    String key = batches.getLast().key();
+    AtomicLong attempted = new AtomicLong(Long.MAX_VALUE);
     return storage.exclusively(
         open -> {
+          if (head().sequence() >= attempted.get()) {
+            // The first attempt failed only after its commit had reached the disk.
+            return open.ledger().receiptAt(attempted.get()).orElseThrow();
+          }
           Optional<Receipt> earlier =
-              batch.key() == null ? Optional.empty() : open.ledger().receiptFor(batch.key());
+              key == null ? Optional.empty() : open.ledger().receiptFor(key);
           if (earlier.isPresent()) {
             return earlier.get();
           }
-          checkRoom(0);
-          boolean logIsNew = !Files.exists(folder.writeAheadLog());
+          checkRoom(open, 0);
           deleteReplacedBlocklists(open);
-          List<Ledger.Commit> commits =
-              open.ledger().commit(head(), batches, networks, System.currentTimeMillis());
-          if (logIsNew) {
-            folder.syncNames();
+          attempted.set(head().sequence() + batches.size());
+          long now = System.currentTimeMillis();
+          List<Ledger.Commit> commits = open.ledger().commit(head(), batches, networks, now);
+          for (Ledger.Commit commit : commits) {
+            open.latest().add(commit.held());
+            if (commit.newestMillis() > now + Head.FAR_AHEAD.toMillis()) {
+              Duration ahead = Duration.ofMillis(commit.newestMillis() - now);
+              datedAhead = new DatedAhead(ahead, System.nanoTime());
+            }
           }
-          commits.forEach(each -> open.latest().add(each.held()));
-          Ledger.Commit commit = commits.getLast();
-          pins.publish(commit.head());
-          return new Receipt(commit.rows(), commit.head().sequence(), commit.head().snapshot());
+          pins.publish(commits.getLast().head());
+          return commits.getLast().receipt();
         });
   }
 
   /**
-   * Appends RFC 4180 text with a header line. Other batches wait while the stream is read, so it
-   * must not depend on a client.
+   * Appends RFC 4180 text with a header line. Other batches wait while it is read, so that must not
+   * depend on a client. It may be opened twice, and its streams may be left unclosed.
    *
    * @throws BadRowException naming the first bad line; nothing has been stored
    */
-  public Receipt appendCsv(Table table, InputStream csv, @Nullable String key)
+  public Receipt appendCsv(Table table, ByteSource csv, @Nullable String key)
       throws StoreException {
-    Iterable<Row> rows = () -> CsvRows.strict(table, csv);
+    Iterable<Row> rows =
+        () -> {
+          try {
+            return CsvRows.strict(table, csv.openStream());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
     return append(LogBatch.of(table, rows).withKey(key));
+  }
+
+  /** The same, for text that is in memory. */
+  public Receipt appendCsv(Table table, ByteArrayInputStream csv, @Nullable String key)
+      throws StoreException {
+    return appendCsv(table, ByteSource.wrap(csv.readAllBytes()), key);
   }
 
   /** Appends a batch that is too large to pass row by row. It is stored whole or not at all. */
   public synchronized void appendInBulk(BulkBatch batch) throws StoreException {
-    storage.exclusively(
+    storage.exclusivelyOnce(
         open -> {
-          checkRoom(0);
+          checkRoom(open, 0);
           Head after = batch.commit(open.database(), open.ledger(), head());
-          folder.syncNames();
           pins.publish(after);
           return after;
         });
@@ -169,10 +201,13 @@ public final class SiteStore implements Closeable {
   private Snapshot snapshot(Supplier<Head> pin) throws StoreException {
     Open current = storage.current();
     Database database = current.database();
-    DuckDBConnection connection;
+    Connection connection;
     try {
-      connection = database.borrow();
+      connection = database.readers().borrow();
     } catch (SQLException e) {
+      if (!database.isUsable()) {
+        return snapshot(pin);
+      }
       throw storage.failure(e);
     }
     Head head = pin.get();
@@ -184,13 +219,40 @@ public final class SiteStore implements Closeable {
         current.latest(),
         () -> snapshot(() -> pins.pin(head)),
         () -> {
-          database.giveBack(connection);
+          database.readers().giveBack(connection);
           pins.release(head);
         });
   }
 
   public Head head() {
     return pins.newest();
+  }
+
+  /**
+   * Whether the store is known to lack rows that it had confirmed. The site must then stay out of
+   * answers. Returns at once.
+   */
+  public boolean hasLostLogs() {
+    return storage.hasLostLogs();
+  }
+
+  /** Goes on with the rows that are left. A store that was replaced must be opened anew instead. */
+  public void acceptLoss() throws StoreException {
+    if (hasLostLogs()) {
+      storage.acceptLoss();
+    }
+  }
+
+  /** How far the last record from the future was ahead, if one came in this run's last day. */
+  public Optional<Duration> recentlyDatedAhead() {
+    return Optional.ofNullable(datedAhead)
+        .filter(last -> System.nanoTime() - last.storedNanos() < Duration.ofDays(1).toNanos())
+        .map(DatedAhead::by);
+  }
+
+  /** What is wrong with the store's files, and what the operator can do. Returns at once. */
+  public Optional<String> trouble() {
+    return storage.trouble();
   }
 
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
@@ -243,7 +305,6 @@ public final class SiteStore implements Closeable {
                           + StoredTables.timestamp(mark));
             }
             open.database().commit(open.database().writer());
-            folder.syncNames();
             recordsDeletedBefore = mark;
             roomIsFreed = false;
           }
@@ -254,7 +315,7 @@ public final class SiteStore implements Closeable {
 
   /** Statements that move rows without changing any snapshot. */
   interface Reorganisation {
-    void run(DuckDBConnection connection) throws SQLException;
+    void run(Connection connection) throws SQLException;
   }
 
   /**
@@ -262,31 +323,33 @@ public final class SiteStore implements Closeable {
    * turn among the batches. The store's monitor keeps other reorganisations and deletions away.
    */
   synchronized void reorganise(long rows, Reorganisation reorganisation) throws StoreException {
-    checkRoom(rows * ROOM_TO_MOVE_A_ROW);
-    Database database = storage.current().database();
+    Database database =
+        storage.exclusively(
+            open -> {
+              checkRoom(open, rows * ROOM_TO_MOVE_A_ROW);
+              return open.database();
+            });
     try {
-      DuckDBConnection connection = database.borrow();
-      database.beginReading(connection);
+      Connection connection = database.readers().borrow();
       try {
-        reorganisation.run(connection);
-      } catch (SQLException | RuntimeException e) {
-        Database.execute(connection, "ROLLBACK");
-        database.giveBack(connection);
-        throw e;
+        database.beginAndRun(connection, () -> reorganisation.run(connection));
+        storage.exclusivelyOnce(open -> commit(open, database, connection));
       } finally {
-        database.endReading();
+        database.readers().discard(connection);
       }
-      storage.exclusively(
-          _ -> {
-            database.commit(connection);
-            database.giveBack(connection);
-            folder.syncNames();
-            roomIsFreed = database.checkpoint();
-            return roomIsFreed;
-          });
     } catch (SQLException e) {
       throw storage.failure(e);
     }
+  }
+
+  private boolean commit(Open current, Database begunIn, Connection connection)
+      throws SQLException, StoreException {
+    if (!current.database().equals(begunIn)) {
+      throw new StoreException("The logs were opened anew meanwhile.", null);
+    }
+    begunIn.commit(connection);
+    roomIsFreed = begunIn.checkpoint();
+    return roomIsFreed;
   }
 
   StoreLimits limits() {
@@ -307,9 +370,16 @@ public final class SiteStore implements Closeable {
     storage.close();
   }
 
-  private void checkRoom(long neededBytes) throws StoreException {
+  /** The file seldom shrinks, so the room that retention has freed inside it counts too. */
+  private void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
     long free = folder.freeBytes();
-    if (free - neededBytes < limits.reservedDiskBytes()) {
+    long spare = free - neededBytes;
+    if (spare >= limits.reservedDiskBytes()) {
+      return;
+    }
+    // Half of what a reorganisation needs is for temporary files.
+    if (free - neededBytes / 2 < ROOM_FOR_A_SHORT_LOG
+        || spare + current.database().reusableBytes() < limits.reservedDiskBytes()) {
       throw new StoreException(
           "The disk of %s is full (%d MB free): make room, or keep fewer logs."
               .formatted(folder.database(), free >> 20),

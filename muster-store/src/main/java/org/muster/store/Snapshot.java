@@ -1,9 +1,9 @@
 package org.muster.store;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 
@@ -24,7 +24,7 @@ public final class Snapshot implements AutoCloseable {
 
   private final String site;
   private final Head head;
-  private final DuckDBConnection connection;
+  private final Connection connection;
   private final LatestBatches latest;
   private final Database database;
   private final Twin twin;
@@ -35,7 +35,7 @@ public final class Snapshot implements AutoCloseable {
       String site,
       Head head,
       Database database,
-      DuckDBConnection connection,
+      Connection connection,
       LatestBatches latest,
       Twin twin,
       Runnable release) {
@@ -66,20 +66,15 @@ public final class Snapshot implements AutoCloseable {
    * the rows lie.
    */
   public void read(Reading reading) throws SQLException {
-    database.beginReading(connection);
-    try {
-      reading.run(new TableReader(connection, head));
-    } finally {
-      database.endReading();
-      Database.execute(connection, "ROLLBACK");
-    }
+    database.beginAndRun(connection, () -> reading.run(new TableReader(connection, head)));
+    database.rollBack(connection);
   }
 
   /**
    * For what need not be exact: see {@link #read}. Lent from a pool: do not close it, and leave no
    * transaction or temporary table behind.
    */
-  public DuckDBConnection connection() {
+  public Connection connection() {
     return connection;
   }
 

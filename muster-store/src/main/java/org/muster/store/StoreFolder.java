@@ -1,5 +1,9 @@
 package org.muster.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Objects;
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -17,49 +21,111 @@ import org.jspecify.annotations.Nullable;
 
 /** The store's folder, locked against every other store for as long as this is open. */
 final class StoreFolder implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
+
   static final String DATABASE = "logs.duckdb";
   static final String WRITE_AHEAD_LOG = "logs.duckdb.wal";
 
   /** The store makes a checkpoint only while it holds this file's lock. See {@link HotCopy}. */
   static final String CHECKPOINT_LOCK = "checkpoint.lock";
 
+  private static final String LOCK = "lock";
+
+  /** Exists from when rows are found to be missing until the operator accepts that. */
+  private static final String LOSS_MARK = "rows-lost";
+
   /** Closing any channel to a file drops the process's lock on it, so never open a second. */
   private static final Set<Path> OPEN_IN_THIS_PROCESS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
-  private final FileChannel lock;
-  private final FileChannel checkpointLock;
+  private Locks locks;
 
-  private StoreFolder(Path path, FileChannel lock) throws IOException {
+  /** The folder's lock, held through the file with that key, and the file for checkpoints. */
+  private record Locks(FileChannel folder, Object key, FileChannel checkpoints) {
+    static Locks take(Path path) throws IOException {
+      FileChannel folder = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
+      try {
+        if (folder.tryLock() == null) {
+          throw inUse(path);
+        }
+        return new Locks(
+            folder,
+            keyOf(path.resolve(LOCK)),
+            FileChannel.open(path.resolve(CHECKPOINT_LOCK), CREATE, WRITE));
+      } catch (IOException e) {
+        folder.close();
+        throw e;
+      }
+    }
+
+    void release() throws IOException {
+      try (folder) {
+        checkpoints.close();
+      }
+    }
+  }
+
+  private StoreFolder(Path path) throws IOException {
     this.path = path;
-    this.lock = lock;
-    checkpointLock = FileChannel.open(path.resolve(CHECKPOINT_LOCK), CREATE, WRITE);
+    locks = Locks.take(path);
   }
 
   static StoreFolder lock(Path wanted) throws StoreException {
     try {
       Path path = Files.createDirectories(wanted).toRealPath();
-      if (OPEN_IN_THIS_PROCESS.add(path)) {
-        FileChannel channel = null;
-        try {
-          channel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
-          if (channel.tryLock() != null) {
-            return new StoreFolder(path, channel);
-          }
-          channel.close();
-        } finally {
-          if (channel == null || !channel.isOpen()) {
-            OPEN_IN_THIS_PROCESS.remove(path);
-          }
-        }
+      if (!OPEN_IN_THIS_PROCESS.add(path)) {
+        throw inUse(wanted);
       }
+      try {
+        return new StoreFolder(path);
+      } catch (IOException e) {
+        OPEN_IN_THIS_PROCESS.remove(path);
+        throw e;
+      }
+    } catch (StoreException e) {
+      throw e;
     } catch (IOException e) {
       throw new StoreException(
           "Cannot write in " + wanted + " (" + e + "): check its owner and its disk.", e);
     }
-    throw new StoreException(
-        "Another peer is using " + wanted + ": stop it, or give this one its own state folder.",
+  }
+
+  private static StoreException inUse(Path path) {
+    return new StoreException(
+        "Another peer is using " + path + ": stop it, or give this one its own state folder.",
         null);
+  }
+
+  /** Takes the locks anew if the path now leads to another folder, as on a new disk. */
+  void lockAgain() throws IOException {
+    Path file = path.resolve(LOCK);
+    if (Files.notExists(file) || !keyOf(file).equals(locks.key()) || !locks.checkpoints().isOpen()) {
+      try {
+        locks.release();
+      } catch (IOException diskIsGone) {
+        LOG.debug("Could not release the old locks: {}", diskIsGone.getMessage());
+      }
+      locks = Locks.take(path);
+    }
+  }
+
+  /** Tells one file from another that later has its name. */
+  static Object keyOf(Path file) throws IOException {
+    return Objects.requireNonNull(Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+  }
+
+  boolean isLossMarked() {
+    return Files.exists(path.resolve(LOSS_MARK));
+  }
+
+  void markLoss() throws IOException {
+    Files.write(path.resolve(LOSS_MARK), new byte[0]);
+    syncNames();
+  }
+
+  void unmarkLoss() throws IOException {
+    Files.deleteIfExists(path.resolve(LOSS_MARK));
+    syncNames();
   }
 
   Path database() {
@@ -73,7 +139,7 @@ final class StoreFolder implements Closeable {
   /** Returns null while a backup is copying the files. */
   @Nullable FileLock tryLockForCheckpoints() throws IOException {
     try {
-      return checkpointLock.tryLock();
+      return locks.checkpoints().tryLock();
     } catch (OverlappingFileLockException heldInThisProcess) {
       return null;
     }
@@ -96,8 +162,8 @@ final class StoreFolder implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (lock) {
-      checkpointLock.close();
+    try {
+      locks.release();
     } finally {
       OPEN_IN_THIS_PROCESS.remove(path);
     }

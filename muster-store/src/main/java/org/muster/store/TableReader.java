@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.sql.Connection;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -14,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -36,16 +36,16 @@ public final class TableReader {
     List<String> of(@Nullable Side side) throws SQLException;
   }
 
-  private final DuckDBConnection connection;
+  private final Connection connection;
   private final Head head;
   private final Map<Table, List<Segment>> segments = new EnumMap<>(Table.class);
 
-  TableReader(DuckDBConnection connection, Head head) {
+  TableReader(Connection connection, Head head) {
     this.connection = connection;
     this.head = head;
   }
 
-  public DuckDBConnection connection() {
+  public Connection connection() {
     return connection;
   }
 
@@ -224,7 +224,7 @@ public final class TableReader {
   }
 
   /** DuckDB limits the depth of a statement, and a chain of unions is as deep as it is long. */
-  private static String balancedUnion(List<String> parts) {
+  static String balancedUnion(List<String> parts) {
     int half = parts.size() / 2;
     return half == 0
         ? parts.getFirst()

@@ -1,5 +1,8 @@
 package org.muster.store;
 
+import java.nio.file.Path;
+import java.io.RandomAccessFile;
+import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -43,6 +46,26 @@ public final class SampleRows {
     Compaction compaction = new Compaction(store, leastRows);
     for (boolean more = true; more; ) {
       more = compaction.step(Long.MAX_VALUE);
+    }
+  }
+
+  /** Flips one bit among the flows of the closed store of "site", which must have many. */
+  public static void damageSourceAddresses(Path folder) throws IOException, SQLException {
+    long block;
+    try (SiteStore store = SiteStore.open(folder, "site");
+        Snapshot snapshot = store.pin()) {
+      String sql =
+          "SELECT min(block_id) FROM pragma_storage_info('flows')"
+              + " WHERE column_name = 'src_ip_low' AND block_id >= 0";
+      block = Database.number(snapshot.connection(), sql).orElseThrow();
+    }
+    try (RandomAccessFile file =
+        new RandomAccessFile(folder.resolve(StoreFolder.DATABASE).toFile(), "rw")) {
+      long position = OpenFiles.HEADER_BYTES + (block << 16) + 100;
+      file.seek(position);
+      int sound = file.read();
+      file.seek(position);
+      file.write(sound ^ 1);
     }
   }
 

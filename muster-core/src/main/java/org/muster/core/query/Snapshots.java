@@ -1,5 +1,6 @@
 package org.muster.core.query;
 
+import java.util.Optional;
 import org.muster.core.schema.Timestamps;
 
 /** What a snapshot must satisfy to be listed in a manifest. Every role applies the same rules. */
@@ -9,14 +10,14 @@ public final class Snapshots {
   private Snapshots() {}
 
   /**
-   * Returns whether the snapshot is older than the query's limit on lag allows. A snapshot with no
-   * record counts as stale, because it cannot show that it is current.
+   * Returns whether a snapshot whose newest record has this time is older than the query's limit on
+   * lag allows. One with no record counts as stale, because it cannot show that it is current. A
+   * site leaves out its records that were dated far ahead, which other members cannot do.
    */
-  public static boolean isStale(CoveredSite snapshot, Query query) {
+  public static boolean isStale(Optional<Long> newestMillis, Query query) {
     return query.getTerms().hasMaxLagMillis()
-        && (!snapshot.hasNewestRecordMillis()
-            || query.getAsOfMillis() - snapshot.getNewestRecordMillis()
-                > query.getTerms().getMaxLagMillis());
+        && (newestMillis.isEmpty()
+            || query.getAsOfMillis() - newestMillis.get() > query.getTerms().getMaxLagMillis());
   }
 
   /**
@@ -24,10 +25,14 @@ public final class Snapshots {
    * read back.
    */
   public static boolean isAcceptable(CoveredSite snapshot, Query query) {
+    Optional<Long> newest =
+        snapshot.hasNewestRecordMillis()
+            ? Optional.of(snapshot.getNewestRecordMillis())
+            : Optional.empty();
     return snapshot.getSnapshot().size() <= LONGEST_ID_BYTES
         && isTimestamp(snapshot.getNewestRecordMillis())
         && isTimestamp(snapshot.getRetainedFromMillis())
-        && !isStale(snapshot, query);
+        && !isStale(newest, query);
   }
 
   private static boolean isTimestamp(long millis) {

@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb;
 
+import org.muster.store.DuckDbErrors;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -133,7 +134,7 @@ public final class Execution {
       if (thrownInFunction != null) {
         throw thrownInFunction;
       }
-      String message = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      String message = DuckDbErrors.reason(e);
       for (String kind : QUERY_ERRORS) {
         if (message.startsWith(kind + " Error: ")) {
           throw new QueryException(message.substring((kind + " Error: ").length()));

@@ -1,5 +1,7 @@
 package org.muster.peer.api;
 
+import java.io.FilterInputStream;
+import com.google.common.io.ByteSource;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
@@ -36,7 +38,7 @@ public final class TableCalls {
   /** Stores batches. Its method never blocks. */
   public interface Intake {
     /** Completes when the batch may be acknowledged, or with a {@link BadRowException}. */
-    CompletableFuture<Outcome> append(Table table, InputStream csv, Optional<String> key);
+    CompletableFuture<Outcome> append(Table table, ByteSource csv, Optional<String> key);
   }
 
   private TableCalls() {}
@@ -57,7 +59,7 @@ public final class TableCalls {
   }
 
   private static void append(Call call, Table table, Intake intake)
-      throws HttpException, IOException {
+      throws HttpException {
     Exchange exchange = call.exchange();
     Optional<String> key = exchange.header("Idempotency-Key").filter(text -> !text.isEmpty());
     if (key.orElse("").length() > MAX_KEY_LENGTH) {
@@ -66,8 +68,21 @@ public final class TableCalls {
     }
     whenDone(
         exchange,
-        intake.append(table, exchange.body(), key),
+        intake.append(table, bodyOf(exchange), key),
         outcome -> acknowledge(exchange, outcome));
+  }
+
+  /** The store may read the body twice, so only the exchange closes it. */
+  private static ByteSource bodyOf(Exchange exchange) {
+    return new ByteSource() {
+      @Override
+      public InputStream openStream() throws IOException {
+        return new FilterInputStream(exchange.body()) {
+          @Override
+          public void close() {}
+        };
+      }
+    };
   }
 
   /**
@@ -76,12 +91,15 @@ public final class TableCalls {
    */
   private static void acknowledge(Exchange exchange, Outcome outcome) {
     Receipt receipt = outcome.receipt();
-    exchange.reply(
+    ObjectNode reply =
         JSON.createObjectNode()
             .put("rows", receipt.rows())
             .put("snapshot", receipt.snapshotText())
-            .put("sequence", receipt.sequence()),
-        Map.of("Idempotent-Replayed", Boolean.toString(outcome.replayed())));
+            .put("sequence", receipt.sequence());
+    if (receipt.expiredRows() > 0) {
+      reply.put("expired_rows", receipt.expiredRows());
+    }
+    exchange.reply(reply, Map.of("Idempotent-Replayed", Boolean.toString(outcome.replayed())));
   }
 
   private static ObjectNode describeTables() {

@@ -130,7 +130,9 @@ public final class HealthMonitor {
 
   private HealthReport.Storage storage() {
     return new HealthReport.Storage(
-        store.head().newestRecord().map(time -> Duration.ofMillis(loop.wallClock() - time)),
+        store.head().newestTimelyRecord().map(time -> Duration.ofMillis(loop.wallClock() - time)),
+        store.recentlyDatedAhead(),
+        store.trouble(),
         stateFolder.getUsableSpace(),
         stateFolder.getTotalSpace(),
         sources.stream()

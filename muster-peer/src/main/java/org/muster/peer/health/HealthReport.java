@@ -74,12 +74,17 @@ record HealthReport(
   /**
    * The logs, and the disk that holds them.
    *
-   * @param newestRecordAge empty if the site holds no log record
+   * @param newestRecordAge empty if the site holds no log record. It leaves out those that were
+   *     dated far ahead when they came
+   * @param datedAhead by how much the latest such record was ahead, if one came in the last day
+   * @param trouble what is wrong with the store's files
    * @param failingSources the name and the trouble of each log source that is held up, or that
    *     stores little or nothing
    */
   public record Storage(
       Optional<Duration> newestRecordAge,
+      Optional<Duration> datedAhead,
+      Optional<String> trouble,
       long freeBytes,
       long totalBytes,
       List<String> failingSources,
@@ -174,6 +179,7 @@ record HealthReport(
   }
 
   private void addStorageProblems(List<Problem> problems) {
+    storage.trouble().ifPresent(why -> problems.add(new Problem(Kind.STORE_DAMAGED, why)));
     Optional<Duration> age = storage.newestRecordAge();
     if (age.isEmpty()) {
       problems.add(
@@ -184,12 +190,13 @@ record HealthReport(
               Kind.NO_LOGS,
               "The newest log record is %s old, so this site looks clean. Check its log sources."
                   .formatted(roughly(age.get()))));
-    } else if (age.get().negated().compareTo(LONGEST_QUIET) > 0) {
+    }
+    if (storage.datedAhead().isPresent()) {
       problems.add(
           new Problem(
               Kind.LOGS_FROM_THE_FUTURE,
-              "A log record is dated %s ahead. Check the clocks and time zones of the log sources."
-                  .formatted(roughly(age.get().abs()))));
+              "A log record was dated %s ahead. Check the clocks and time zones of the log sources."
+                  .formatted(roughly(storage.datedAhead().get()))));
     }
     if (!storage.failingSources().isEmpty()) {
       problems.add(

@@ -12,6 +12,7 @@ record Problem(Kind kind, String message) {
     STARTING,
     CONTACTS_OUTDATED,
     RECOVERING,
+    STORE_DAMAGED,
     CLOCK_OFF,
     NO_LOGS,
     LOGS_FROM_THE_FUTURE,

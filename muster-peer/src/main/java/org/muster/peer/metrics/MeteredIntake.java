@@ -1,12 +1,12 @@
 package org.muster.peer.metrics;
 
+import com.google.common.io.ByteSource;
 import static io.prometheus.metrics.model.snapshots.Unit.nanosToSeconds;
 
 import com.google.common.base.Throwables;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +50,7 @@ final class MeteredIntake implements TableCalls.Intake {
 
   @Override
   public CompletableFuture<TableCalls.Outcome> append(
-      Table table, InputStream csv, Optional<String> key) {
+      Table table, ByteSource csv, Optional<String> key) {
     long startNanos = System.nanoTime();
     return intake
         .append(table, csv, key)

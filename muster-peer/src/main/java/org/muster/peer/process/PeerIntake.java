@@ -1,6 +1,6 @@
 package org.muster.peer.process;
 
-import java.io.InputStream;
+import com.google.common.io.ByteSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,7 +28,7 @@ final class PeerIntake implements TableCalls.Intake {
   }
 
   @Override
-  public CompletableFuture<Outcome> append(Table table, InputStream csv, Optional<String> key) {
+  public CompletableFuture<Outcome> append(Table table, ByteSource csv, Optional<String> key) {
     return CompletableFuture.completedFuture(csv)
         .thenApplyAsync(text -> write(table, text, key), resources.ingestThreads)
         .thenCompose(this::whenNoted);
@@ -40,7 +40,7 @@ final class PeerIntake implements TableCalls.Intake {
     return noted;
   }
 
-  private Outcome write(Table table, InputStream csv, Optional<String> key) {
+  private Outcome write(Table table, ByteSource csv, Optional<String> key) {
     try {
       long before = store.head().sequence();
       Receipt receipt = store.appendCsv(table, csv, key.orElse(null));

@@ -1,5 +1,7 @@
 package org.muster.peer.process;
 
+import org.muster.store.StoreException;
+import java.util.concurrent.CompletionException;
 import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,13 +41,27 @@ final class PeerSite implements SiteView {
             new Status(
                 stack.overlay().self(),
                 stack.isReady() && !questions.isLeaving(),
-                stack.recovery().standing() == Standing.RECOVERING,
+                stack.recovery().standing() == Standing.RECOVERING || store.hasLostLogs(),
                 stack.overlay().roster()),
         loop::execute);
   }
 
   @Override
   public CompletableFuture<Void> acceptLoss() {
+    return CompletableFuture.runAsync(
+            this::acceptLostRows, Thread.ofPlatform().name("accept-loss").daemon()::start)
+        .thenCompose(_ -> acceptLostBatches());
+  }
+
+  private void acceptLostRows() {
+    try {
+      store.acceptLoss();
+    } catch (StoreException failure) {
+      throw new CompletionException(failure);
+    }
+  }
+
+  private CompletableFuture<Void> acceptLostBatches() {
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
     loop.execute(() -> stack.recovery().accept(saved::complete));
     return saved.thenCompose(

@@ -55,8 +55,16 @@ class HealthReportTest {
         .extracting(Problem::kind)
         .containsExactly(Kind.NO_LOGS, Kind.DISK_NEARLY_FULL);
 
-    storage = storage(Duration.ofHours(-2), 50);
+    storage = troubled(Duration.ZERO, Optional.of(Duration.ofHours(2)), Optional.empty());
     assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.LOGS_FROM_THE_FUTURE);
+  }
+
+  @Test
+  void aRecordFromTheFutureHidesNeitherQuietSourcesNorDamage() {
+    storage = troubled(Duration.ofDays(1), Optional.of(Duration.ofDays(9)), Optional.of("Bad."));
+    assertThat(problems())
+        .extracting(Problem::kind)
+        .containsExactly(Kind.STORE_DAMAGED, Kind.NO_LOGS, Kind.LOGS_FROM_THE_FUTURE);
   }
 
   @Test
@@ -94,6 +102,7 @@ class HealthReportTest {
     storage =
         new Storage(
             Optional.of(Duration.ZERO),
+Optional.empty(),Optional.empty(),
             50 * GIGABYTE,
             100 * GIGABYTE,
             List.of(),
@@ -122,9 +131,15 @@ class HealthReportTest {
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {
     return new Storage(
         Optional.of(newestRecordAge),
+Optional.empty(),Optional.empty(),
         freeGigabytes * GIGABYTE,
         100 * GIGABYTE,
         List.of(),
         new SizeLimits(0.5, false));
+  }
+
+  private static Storage troubled(Duration age, Optional<Duration> ahead, Optional<String> trouble) {
+    Storage usual = storage(age, 50);
+    return new Storage(Optional.of(age), ahead, trouble, usual.freeBytes(), usual.totalBytes(), List.of(), usual.limits());
   }
 }

@@ -1,0 +1,109 @@
+package org.muster.store;
+
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices if the files of an open database are deleted, moved or replaced. DuckDB would go on
+ * writing to the old ones, and the next start would not find what it wrote.
+ */
+final class OpenFiles implements Closeable {
+  /** Every checkpoint changes one of DuckDB's three headers, of 4 kB each. */
+  static final int HEADER_BYTES = 3 << 12;
+
+  /** The key is null if there is no write-ahead log. */
+  private record Log(@Nullable Object key, long bytes) {}
+
+  private final StoreFolder folder;
+
+  /** Stays open, since closing it would drop DuckDB's lock on the file. */
+  private final RandomAccessFile database;
+
+  private final Object databaseKey;
+  private ByteString headers;
+  private Log log;
+
+  OpenFiles(StoreFolder folder) throws IOException {
+    this.folder = folder;
+    databaseKey = StoreFolder.keyOf(folder.database());
+    log = readLog();
+    database = new RandomAccessFile(folder.database().toFile(), "rw");
+    try {
+      headers = readHeaders();
+    } catch (IOException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  /** Throws unless the database's file is as the last commit or checkpoint left it. */
+  void checkDatabase() throws IOException {
+    check(databaseKey.equals(StoreFolder.keyOf(folder.database())));
+    check(headers.equals(readHeaders()));
+  }
+
+  /** Whether the same is true of the write-ahead log. */
+  boolean isLogUntouched() throws IOException {
+    return log.equals(readLog());
+  }
+
+  /**
+   * Must follow each commit and checkpoint. It throws unless they went to the files that the folder
+   * names, and it makes the name of a new log durable.
+   */
+  void confirmWrite() throws IOException {
+    check(databaseKey.equals(StoreFolder.keyOf(folder.database())));
+    ByteString headersNow = readHeaders();
+    Log logNow = readLog();
+    boolean checkpointed = !headersNow.equals(headers);
+    boolean sameLog = Objects.equals(logNow.key(), log.key());
+    check(checkpointed || sameLog || log.key() == null);
+    if (checkpointed || !sameLog) {
+      folder.syncNames();
+    }
+    headers = headersNow;
+    log = logNow;
+  }
+
+  /** Gives back the room at the file's end that a failed write took, and no block owns. */
+  void cutAfter(long blockBytes) throws IOException {
+    if (database.length() > HEADER_BYTES + blockBytes) {
+      database.setLength(HEADER_BYTES + blockBytes);
+    }
+  }
+
+  private static void check(boolean unchanged) throws IOException {
+    if (!unchanged) {
+      throw new IOException("its files were replaced while it was open");
+    }
+  }
+
+  private ByteString readHeaders() throws IOException {
+    byte[] bytes = new byte[HEADER_BYTES];
+    database.seek(0);
+    database.readFully(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+
+  private Log readLog() throws IOException {
+    try {
+      BasicFileAttributes file =
+          Files.readAttributes(folder.writeAheadLog(), BasicFileAttributes.class);
+      return new Log(file.fileKey(), file.size());
+    } catch (NoSuchFileException absent) {
+      return new Log(null, 0);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    database.close();
+  }
+}

@@ -1,0 +1,186 @@
+package org.muster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.store.SampleRows.count;
+import static org.muster.store.SampleRows.flows;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Table;
+
+/** Stores whose files are replaced, deleted, torn or damaged. */
+class DamagedStoreTest {
+  @TempDir Path root;
+  private Path folder;
+  private Path copy;
+
+  @BeforeEach
+  void nameFolders() throws IOException {
+    folder = root.resolve("logs");
+    copy = Files.createDirectory(root.resolve("copy"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aStoreThatIsReplacedByOneWithoutItsBatchesIsNotUsed(int otherBatches) throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      takeCopy();
+      Receipt last = store.append(flows(10, 10));
+      try (SiteStore other = SiteStore.open(copy, "site")) {
+        for (int batch = 0; batch < otherBatches; batch++) {
+          other.append(flows(100 + batch, 1));
+        }
+      }
+      MoreFiles.deleteRecursively(folder);
+      Files.move(copy, folder);
+
+      assertThatThrownBy(() -> store.append(flows(20, 10))).hasMessageContaining("was replaced");
+      assertThatThrownBy(store::pin).hasMessageContaining("was replaced");
+      assertThatThrownBy(store::acceptLoss).hasMessageContaining("Stop the peer");
+      assertThat(store.hasLostLogs()).isTrue();
+      assertThat(store.trouble()).isPresent();
+      assertThat(store.head().snapshot()).isEqualTo(last.snapshot());
+    }
+  }
+
+  @Test
+  void aStoreWhoseFolderIsAwayTakesNoBatchUntilItIsBack() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      takeCopy();
+      MoreFiles.deleteRecursively(folder);
+      Files.createDirectory(folder);
+
+      assertThatThrownBy(() -> store.append(flows(10, 10))).hasMessageContaining("is gone");
+      assertThat(folder).isEmptyDirectory();
+
+      Files.delete(folder);
+      Files.move(copy, folder);
+      assertThat(store.append(flows(10, 10)).sequence()).isEqualTo(2);
+      assertThat(store.trouble()).isEmpty();
+      assertThat(folder.resolve("lock")).exists();
+    }
+  }
+
+  @Test
+  void aLogThatIsDeletedUnderTheStoreCostsNoBatch() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      Files.delete(folder.resolve(StoreFolder.WRITE_AHEAD_LOG));
+      store.append(flows(10, 10));
+      takeCopy();
+    }
+    try (SiteStore afterCrash = SiteStore.open(copy, "site")) {
+      assertThat(count(afterCrash, Table.FLOWS)).isEqualTo(20);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchWithoutItsRowsIsALossUntilThatIsAccepted(boolean underRetention) throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      if (underRetention) {
+        store.retainFrom(5);
+        store.deleteHiddenRecords();
+      }
+      store.append(flows(10, 10).withKey("torn"));
+      store.append(flows(0, 10));
+      change(store, "DELETE FROM flows WHERE batch = 2");
+    }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      assertThat(store.hasLostLogs()).isTrue();
+      assertThat(store.trouble()).isPresent();
+      store.acceptLoss();
+      assertThat(store.append(flows(10, 10).withKey("torn")).sequence()).isEqualTo(4);
+      store.deleteHiddenRecords();
+    }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      assertThat(store.hasLostLogs()).isFalse();
+    }
+  }
+
+  @Test
+  void rowsWithoutALineAreNotAdoptedByTheNextBatch() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      change(store, "DELETE FROM ledger");
+    }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+      assertThat(count(store, Table.FLOWS)).isEqualTo(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4096, 1 << 20})
+  void aTornLastBatchIsDropped(int zeros) throws Exception {
+    long synced;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 200));
+      synced = Files.size(folder.resolve(StoreFolder.WRITE_AHEAD_LOG));
+      store.append(flows(200, 2000));
+      takeCopy();
+    }
+    overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 8192, new byte[zeros]);
+
+    try (SiteStore store = SiteStore.open(copy, "site")) {
+      assertThat(store.append(flows(200, 1)).sequence()).isEqualTo(2);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(201);
+    }
+  }
+
+  @Test
+  void aLogThatIsDamagedBeforeItsLastBatchIsNotCut() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 2000));
+      store.append(flows(2000, 1));
+      takeCopy();
+    }
+    overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), 8192, new byte[4096]);
+
+    assertThatThrownBy(() -> SiteStore.open(copy, "site")).hasMessageContaining("Corrupt WAL");
+  }
+
+  @Test
+  void aDamagedBlockIsReportedWhenItIsFirstRead() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 100_000));
+    }
+    SampleRows.damageSourceAddresses(folder);
+
+    try (SiteStore store = SiteStore.open(folder, "site");
+        Snapshot snapshot = store.pin()) {
+      assertThatThrownBy(() -> SampleRows.select(snapshot, "sum(src_ip_low)", Table.FLOWS))
+          .isInstanceOf(SQLException.class);
+      assertThat(store.trouble()).get().asString().contains("is damaged");
+    }
+  }
+
+  private void takeCopy() throws IOException {
+    HotCopy.take(folder, (name, content) -> Files.copy(content, copy.resolve(name)));
+  }
+
+  private static void change(SiteStore store, String sql) throws StoreException {
+    store.reorganise(0, connection -> Database.execute(connection, sql));
+  }
+
+  private static void overwrite(Path file, long position, byte[] bytes) throws IOException {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.seek(position);
+      content.write(bytes);
+    }
+  }
+}

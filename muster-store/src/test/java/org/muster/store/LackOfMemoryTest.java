@@ -1,0 +1,162 @@
+package org.muster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.store.SampleRows.count;
+import static org.muster.store.SampleRows.flows;
+
+import com.google.common.collect.Iterables;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Row;
+
+/**
+ * A lowered limit stands for questions that hold the memory. Like theirs, its effect ends when the
+ * database is opened anew.
+ */
+@Timeout(120)
+class LackOfMemoryTest {
+  @TempDir Path folder;
+
+  /**
+   * A commit first adds a table's rows, and then allocates the record by which it could take them
+   * back. So this looks for the limit at which only that last allocation fails.
+   */
+  @Test
+  void aCommitThatFailsHalfwayLeavesNothingOfItself() throws Exception {
+    String lastFailure = "";
+    int tooLittle = 0;
+    int enough = 4 << 20;
+    while (enough - tooLittle > 1024) {
+      int limit = (tooLittle + enough) / 2;
+      try (SiteStore store = SiteStore.open(folder.resolve("limit " + limit), "site")) {
+ store.append(flows(0, 1));
+        try {
+          store.reorganise(
+              0,
+              connection -> {
+                Database.execute(connection, "INSERT INTO flows (batch) VALUES (0)");
+                Database.execute(connection, "SET memory_limit = '" + limit + "B'");
+              });
+          enough = limit;
+        } catch (StoreException e) {
+          tooLittle = limit;
+          lastFailure = String.valueOf(e.getMessage());
+          try (Snapshot snapshot = store.pin()) {
+            assertThat(Database.number(snapshot.connection(), "SELECT count(batch) FROM flows"))
+                .hasValue(1);
+          }
+        }
+      }
+    }
+    assertThat(lastFailure).contains("Failed to commit: could not allocate block of size 4.0 KiB");
+  }
+
+  @Test
+  void aBatchThatLacksMemoryIsStoredOnceAllTheSame() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      int batches = 0;
+      for (int spare = 0; spare <= 1536 << 10; spare += 128 << 10) {
+        Receipt receipt = store.append(squeezed(store, flows(batches, 3), spare));
+        assertThat(receipt.sequence()).isEqualTo(++batches);
+        try (Snapshot snapshot = store.pin()) {
+          Database.execute(snapshot.connection(), "SET memory_limit = '512MiB'");
+          assertThat(count(snapshot, Table.FLOWS)).isEqualTo(3L * batches);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aFailureCancelsRunningStatementsAndClosesNoConnectionUnderThem() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site");
+        Snapshot snapshot = store.pin()) {
+      CountDownLatch begun = new CountDownLatch(1);
+      AtomicBoolean closedUnderIt = new AtomicBoolean();
+      Snapshot.Reading endless =
+          reader -> {
+            try (PreparedStatement first = reader.connection().prepareStatement("SELECT 7");
+                ResultSet held = first.executeQuery()) {
+              begun.countDown();
+              try {
+                Database.number(reader.connection(), "SELECT max(hash(range)) FROM range(1e15::BIGINT)");
+              } catch (SQLException cancelled) {
+                closedUnderIt.set(first.isClosed() || !held.next() || held.getInt(1) != 7);
+              }
+            }
+          };
+      FutureTask<Boolean> question =
+          new FutureTask<>(
+              () -> {
+                snapshot.read(endless);
+                return true;
+              });
+      Thread.ofPlatform().daemon().start(question);
+      begun.await();
+
+      store.append(squeezed(store, flows(0, 3), 0));
+
+      assertThatThrownBy(question::get).hasCauseInstanceOf(SQLException.class);
+      assertThat(closedUnderIt).isFalse();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aConnectionThatIsStuckInATransactionIsNotLentAgain() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      try (Snapshot snapshot = store.pin()) {
+        // What a ROLLBACK that lacked memory leaves behind.
+        Database.execute(snapshot.connection(), "BEGIN");
+        assertThatThrownBy(() -> count(snapshot, Table.FLOWS)).isInstanceOf(SQLException.class);
+      }
+      assertThat(count(store, Table.FLOWS)).isZero();
+    }
+  }
+
+  @Test
+  void theDriversWrapperIsNotTakenForTheError() {
+    String wrapped =
+        """
+        Invalid Input Error: Attempting to execute an unsuccessful or closed pending query result
+        Error: Out of Memory Error: could not allocate block""";
+    assertThat(DuckDbErrors.reason(new SQLException(wrapped))).startsWith("Out of Memory Error");
+  }
+
+  /** The memory goes when the batch's last row has first been read. */
+  private static LogBatch squeezed(SiteStore store, LogBatch batch, long spareBytes) {
+    AtomicBoolean done = new AtomicBoolean();
+    Iterable<Row> squeeze =
+        () -> {
+          if (!done.getAndSet(true)) {
+            try (Snapshot other = store.pin()) {
+              leaveMemory(other.connection(), spareBytes);
+            } catch (SQLException | StoreException e) {
+              throw new AssertionError(e);
+            }
+          }
+          return Collections.emptyIterator();
+        };
+    return LogBatch.of(batch.table(), Iterables.concat(batch.rows(), squeeze));
+  }
+
+  /** Sets the limit to the least that DuckDB can meet, and so many bytes more. */
+  private static void leaveMemory(Connection connection, long spareBytes) throws SQLException {
+    String used = "SELECT sum(memory_usage_bytes) FROM duckdb_memory()";
+    long bytes = Database.number(connection, used).orElseThrow() + spareBytes;
+    Database.execute(connection, "SET memory_limit = '" + bytes + "B'");
+  }
+}
