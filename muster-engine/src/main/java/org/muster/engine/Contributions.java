@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.store.DuckDbErrors;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.Connection;
@@ -107,10 +106,6 @@ final class Contributions {
       try (Statement statement = connection.createStatement()) {
         statement.execute("SELECT finite(NULL)");
       } catch (SQLException missing) {
-        // The statement can also lack memory, which says nothing of the functions.
-        if (!DuckDbErrors.reason(missing).startsWith("Catalog Error")) {
-          throw missing;
-        }
         AddedFunctions.register(connection);
       }
       equipped.add(connection);

@@ -29,40 +29,35 @@ import org.muster.core.schema.Row;
  */
 @Timeout(120)
 class LackOfMemoryTest {
+  private static final int MANY_TABLES = 130;
+
   @TempDir Path folder;
 
   /**
-   * A commit first adds a table's rows, and then allocates the record by which it could take them
-   * back. So this looks for the limit at which only that last allocation fails.
+   * A commit first adds a table's rows, and then notes them in its undo buffer. If that buffer cannot
+   * grow, the rows stay. Its first block has room for 128 tables, and the next is large.
    */
   @Test
   void aCommitThatFailsHalfwayLeavesNothingOfItself() throws Exception {
-    String lastFailure = "";
-    int tooLittle = 0;
-    int enough = 4 << 20;
-    while (enough - tooLittle > 1024) {
-      int limit = (tooLittle + enough) / 2;
-      try (SiteStore store = SiteStore.open(folder.resolve("limit " + limit), "site")) {
- store.append(flows(0, 1));
-        try {
-          store.reorganise(
-              0,
-              connection -> {
-                Database.execute(connection, "INSERT INTO flows (batch) VALUES (0)");
-                Database.execute(connection, "SET memory_limit = '" + limit + "B'");
-              });
-          enough = limit;
-        } catch (StoreException e) {
-          tooLittle = limit;
-          lastFailure = String.valueOf(e.getMessage());
-          try (Snapshot snapshot = store.pin()) {
-            assertThat(Database.number(snapshot.connection(), "SELECT count(batch) FROM flows"))
-                .hasValue(1);
-          }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.reorganise(0, connection -> forManyTables(connection, "CREATE TABLE t%d (n INTEGER)"));
+      // Something must be in the log, or a checkpoint would do nothing.
+      store.append(flows(0, 1));
+      SiteStore.Reorganisation starved =
+          connection -> {
+            forManyTables(connection, "INSERT INTO t%d VALUES (1)");
+            leaveLeastMemory(store);
+          };
+
+      assertThatThrownBy(() -> store.reorganise(0, starved))
+          .hasMessageContaining("Failed to commit: could not allocate");
+
+      try (Snapshot snapshot = store.pin()) {
+        for (int table = 0; table < MANY_TABLES; table++) {
+          assertThat(Database.number(snapshot.connection(), "FROM t" + table)).isEmpty();
         }
       }
     }
-    assertThat(lastFailure).contains("Failed to commit: could not allocate block of size 4.0 KiB");
   }
 
   @Test
@@ -136,6 +131,12 @@ class LackOfMemoryTest {
     assertThat(DuckDbErrors.reason(new SQLException(wrapped))).startsWith("Out of Memory Error");
   }
 
+  private static void forManyTables(Connection connection, String sql) throws SQLException {
+    for (int table = 0; table < MANY_TABLES; table++) {
+      Database.execute(connection, sql.replace("%d", Integer.toString(table)));
+    }
+  }
+
   /** The memory goes when the batch's last row has first been read. */
   private static LogBatch squeezed(SiteStore store, LogBatch batch, long spareBytes) {
     AtomicBoolean done = new AtomicBoolean();
@@ -153,7 +154,27 @@ class LackOfMemoryTest {
     return LogBatch.of(batch.table(), Iterables.concat(batch.rows(), squeeze));
   }
 
-  /** Sets the limit to the least that DuckDB can meet, and so many bytes more. */
+  private static void leaveLeastMemory(SiteStore store) {
+    try (Snapshot other = store.pin()) {
+      int kibibytes = 16;
+      while (!canLimitMemory(other.connection(), kibibytes)) {
+        kibibytes += 16;
+      }
+    } catch (StoreException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static boolean canLimitMemory(Connection connection, int kibibytes) {
+    try {
+      Database.execute(connection, "SET memory_limit = '" + kibibytes + "KiB'");
+      return true;
+    } catch (SQLException stillNeeded) {
+      return false;
+    }
+  }
+
+  /** Sets the limit to what DuckDB uses, and so many bytes more. */
   private static void leaveMemory(Connection connection, long spareBytes) throws SQLException {
     String used = "SELECT sum(memory_usage_bytes) FROM duckdb_memory()";
     long bytes = Database.number(connection, used).orElseThrow() + spareBytes;
