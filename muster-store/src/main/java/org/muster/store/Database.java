@@ -1,10 +1,6 @@
 package org.muster.store;
 
-import org.muster.store.ConnectionPool.SqlWork;
-import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.function.Consumer;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,18 +9,18 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.store.ConnectionPool.SqlWork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,11 +1,11 @@
 package org.muster.store;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.Optional;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
@@ -86,7 +86,8 @@ public record Head(
   }
 
   Head retainingFrom(long millis) {
-    return new Head(sequence, chain, blocklistSequence, newestRecordMillis, newestTimelyMillis, millis);
+    return new Head(
+        sequence, chain, blocklistSequence, newestRecordMillis, newestTimelyMillis, millis);
   }
 
   CoveredSite describe(String site) {

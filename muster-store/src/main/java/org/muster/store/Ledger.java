@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.plan.Table;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,6 +20,7 @@ import java.util.UUID;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.SiteNetworks;
@@ -168,14 +168,20 @@ final class Ledger {
     Commit commit;
     try (DuckDBAppender appender = connection.createAppender(Schema.name(batch.table()))) {
       HeldBatch held = new HeldBatch(batch.table(), before.sequence() + 1);
-      RowWriter writer = new RowWriter(appender, held, networks, before.retainedFromMillis(), nowMillis);
+      RowWriter writer =
+          new RowWriter(appender, held, networks, before.retainedFromMillis(), nowMillis);
       for (Row row : batch.rows()) {
         checkArgument(row.table() == batch.table(), "a row of another table");
         writer.write(row);
       }
       // Closing flushes too, but would hide a failure.
       appender.flush();
-      Head after = before.after(batch.table(), writer.contentHash(), writer.newestMillis(), writer.newestTimelyMillis());
+      Head after =
+          before.after(
+              batch.table(),
+              writer.contentHash(),
+              writer.newestMillis(),
+              writer.newestTimelyMillis());
       commit = new Commit(after, writer.rows(), writer.expiredRows(), writer.newestMillis(), held);
     } catch (RuntimeException | Error e) {
       database.execute("ROLLBACK");
@@ -232,7 +238,12 @@ final class Ledger {
     }
   }
 
-  private void addLine(Head head, long nowMillis, @Nullable Long rows, @Nullable Long expiredRows, @Nullable LogBatch batch)
+  private void addLine(
+      Head head,
+      long nowMillis,
+      @Nullable Long rows,
+      @Nullable Long expiredRows,
+      @Nullable LogBatch batch)
       throws SQLException {
     String key = batch == null ? null : batch.key();
     Bookmark bookmark = batch == null ? null : batch.bookmark();

@@ -9,8 +9,8 @@ import org.muster.core.schema.Row;
 /**
  * Rows of one table that are stored together or not at all.
  *
- * @param rows read inside the transaction, so they need not all be in memory. They are read
- *     again if the first attempt to store them fails
+ * @param rows read inside the transaction, so they need not all be in memory. They are read again
+ *     if the first attempt to store them fails
  * @param key a batch whose key has been seen is not stored again
  */
 public record LogBatch(

@@ -130,7 +130,8 @@ final class ReopeningDatabase implements Closeable {
       throw wentBackFailure();
     }
     if (!closeDatabase()) {
-      throw new StoreException("A question still holds " + folder.database() + ": try again.", null);
+      throw new StoreException(
+          "A question still holds " + folder.database() + ": try again.", null);
     }
     try {
       known = load();

@@ -39,7 +39,12 @@ final class RowWriter {
   private long newestTimelyMillis = Head.NEVER;
   private long expiredRows;
 
-  RowWriter(DuckDBAppender appender, HeldBatch held, SiteNetworks networks, long retainedFromMillis, long nowMillis) {
+  RowWriter(
+      DuckDBAppender appender,
+      HeldBatch held,
+      SiteNetworks networks,
+      long retainedFromMillis,
+      long nowMillis) {
     this.retainedFromMillis = retainedFromMillis;
     this.farAheadMillis = nowMillis + Head.FAR_AHEAD.toMillis();
     this.appender = appender;

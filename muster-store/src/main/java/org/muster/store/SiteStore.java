@@ -1,20 +1,18 @@
 package org.muster.store;
 
-import java.time.Duration;
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import com.google.common.io.ByteSource;
-import java.sql.Connection;
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
-import java.io.InputStream;
-import java.nio.file.Files;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;

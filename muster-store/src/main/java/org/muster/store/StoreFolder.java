@@ -1,9 +1,5 @@
 package org.muster.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Objects;
-import java.nio.file.attribute.BasicFileAttributes;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -15,9 +11,13 @@ import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The store's folder, locked against every other store for as long as this is open. */
 final class StoreFolder implements Closeable {
@@ -99,7 +99,9 @@ final class StoreFolder implements Closeable {
   /** Takes the locks anew if the path now leads to another folder, as on a new disk. */
   void lockAgain() throws IOException {
     Path file = path.resolve(LOCK);
-    if (Files.notExists(file) || !keyOf(file).equals(locks.key()) || !locks.checkpoints().isOpen()) {
+    if (Files.notExists(file)
+        || !keyOf(file).equals(locks.key())
+        || !locks.checkpoints().isOpen()) {
       try {
         locks.release();
       } catch (IOException diskIsGone) {

@@ -11,9 +11,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,8 +32,8 @@ class LackOfMemoryTest {
   @TempDir Path folder;
 
   /**
-   * A commit first adds a table's rows, and then notes them in its undo buffer. If that buffer cannot
-   * grow, the rows stay. Its first block has room for 128 tables, and the next is large.
+   * A commit first adds a table's rows, and then notes them in its undo buffer. If that buffer
+   * cannot grow, the rows stay. Its first block has room for 128 tables, and the next is large.
    */
   @Test
   void aCommitThatFailsHalfwayLeavesNothingOfItself() throws Exception {
@@ -87,7 +85,8 @@ class LackOfMemoryTest {
                 ResultSet held = first.executeQuery()) {
               begun.countDown();
               try {
-                Database.number(reader.connection(), "SELECT max(hash(range)) FROM range(1e15::BIGINT)");
+                Database.number(
+                    reader.connection(), "SELECT max(hash(range)) FROM range(1e15::BIGINT)");
               } catch (SQLException cancelled) {
                 closedUnderIt.set(first.isClosed() || !held.next() || held.getInt(1) != 7);
               }

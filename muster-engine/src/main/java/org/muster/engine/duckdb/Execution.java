@@ -1,6 +1,5 @@
 package org.muster.engine.duckdb;
 
-import org.muster.store.DuckDbErrors;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -21,6 +20,7 @@ import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.operators.NetworkSet;
+import org.muster.store.DuckDbErrors;
 import org.slf4j.LoggerFactory;
 
 /**

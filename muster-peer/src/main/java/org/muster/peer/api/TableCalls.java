@@ -1,12 +1,12 @@
 package org.muster.peer.api;
 
-import java.io.FilterInputStream;
-import com.google.common.io.ByteSource;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.ByteSource;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
@@ -58,8 +58,7 @@ public final class TableCalls {
         call -> append(call, table, intake));
   }
 
-  private static void append(Call call, Table table, Intake intake)
-      throws HttpException {
+  private static void append(Call call, Table table, Intake intake) throws HttpException {
     Exchange exchange = call.exchange();
     Optional<String> key = exchange.header("Idempotency-Key").filter(text -> !text.isEmpty());
     if (key.orElse("").length() > MAX_KEY_LENGTH) {

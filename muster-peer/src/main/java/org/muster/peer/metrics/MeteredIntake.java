@@ -1,9 +1,9 @@
 package org.muster.peer.metrics;
 
-import com.google.common.io.ByteSource;
 import static io.prometheus.metrics.model.snapshots.Unit.nanosToSeconds;
 
 import com.google.common.base.Throwables;
+import com.google.common.io.ByteSource;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -1,10 +1,9 @@
 package org.muster.peer.process;
 
-import org.muster.store.StoreException;
-import java.util.concurrent.CompletionException;
 import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.muster.peer.api.SiteView;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.recovery.Standing;
@@ -12,6 +11,7 @@ import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.runtime.transport.Traffic;
 import org.muster.store.SiteStore;
+import org.muster.store.StoreException;
 
 /** Reads the peer's state, on its loop, for callers on other threads. */
 final class PeerSite implements SiteView {

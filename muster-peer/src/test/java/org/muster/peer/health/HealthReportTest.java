@@ -102,7 +102,8 @@ class HealthReportTest {
     storage =
         new Storage(
             Optional.of(Duration.ZERO),
-Optional.empty(),Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
             50 * GIGABYTE,
             100 * GIGABYTE,
             List.of(),
@@ -131,15 +132,24 @@ Optional.empty(),Optional.empty(),
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {
     return new Storage(
         Optional.of(newestRecordAge),
-Optional.empty(),Optional.empty(),
+        Optional.empty(),
+        Optional.empty(),
         freeGigabytes * GIGABYTE,
         100 * GIGABYTE,
         List.of(),
         new SizeLimits(0.5, false));
   }
 
-  private static Storage troubled(Duration age, Optional<Duration> ahead, Optional<String> trouble) {
+  private static Storage troubled(
+      Duration age, Optional<Duration> ahead, Optional<String> trouble) {
     Storage usual = storage(age, 50);
-    return new Storage(Optional.of(age), ahead, trouble, usual.freeBytes(), usual.totalBytes(), List.of(), usual.limits());
+    return new Storage(
+        Optional.of(age),
+        ahead,
+        trouble,
+        usual.freeBytes(),
+        usual.totalBytes(),
+        List.of(),
+        usual.limits());
   }
 }
