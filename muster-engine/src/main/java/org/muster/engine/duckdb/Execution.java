@@ -20,6 +20,7 @@ import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.operators.NetworkSet;
+import org.muster.store.DuckDbErrors;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -133,7 +134,7 @@ public final class Execution {
       if (thrownInFunction != null) {
         throw thrownInFunction;
       }
-      String message = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      String message = DuckDbErrors.reason(e);
       for (String kind : QUERY_ERRORS) {
         if (message.startsWith(kind + " Error: ")) {
           throw new QueryException(message.substring((kind + " Error: ").length()));
