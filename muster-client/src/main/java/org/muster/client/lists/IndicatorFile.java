@@ -52,6 +52,9 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
     List<Line> all = FileRecords.of(text);
     checkArgument(!all.isEmpty(), "The file has no rows.");
     int width = all.getFirst().fields().size();
+    checkArgument(
+        (long) width * all.size() <= 2L * ListEncoding.MOST_VALUES,
+        "The file has too many lines or columns. A list may have 100,000 rows and 2,000,000 values.");
     int key = addressColumn(all, width);
     boolean hasHeader = isHeader(all.getFirst().fields());
     checkArgument(

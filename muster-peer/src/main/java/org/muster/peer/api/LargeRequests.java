@@ -1,6 +1,5 @@
 package org.muster.peer.api;
 
-import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -20,7 +19,7 @@ public record LargeRequests(Executor threads) {
   /** Serves a short request at once, and a longer one in its turn. */
   public void serve(Routes.Call call, Routes.Endpoint endpoint) throws HttpException, IOException {
     Exchange exchange = call.exchange();
-    if (exchange.header("Content-Length").map(Longs::tryParse).orElse(MAX_BYTES) <= SHORT_BYTES) {
+    if (exchange.bodyLength() <= SHORT_BYTES) {
       endpoint.serve(call);
       return;
     }
@@ -31,7 +30,7 @@ public record LargeRequests(Executor threads) {
               endpoint.serve(call);
             } catch (HttpException error) {
               exchange.reply(error);
-            } catch (IOException | RuntimeException | OutOfMemoryError bug) {
+            } catch (IOException | RuntimeException bug) {
               exchange.fail(bug);
             }
           });

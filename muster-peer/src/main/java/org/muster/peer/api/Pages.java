@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.URL;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.peer.http.Exchange;
@@ -36,14 +37,17 @@ public final class Pages {
   private static final Pattern IMPORT_MAP =
       Pattern.compile("<script type=\"importmap\">(.*?)</script>", Pattern.DOTALL);
 
+  /** Each file is read once, so that the clients who have yet to read it share one copy. */
+  private static final Map<String, ByteString> READ = new ConcurrentHashMap<>();
+
   private Pages() {}
 
   public static void addTo(Routes routes) {
     routes.addOpen(
         "/openapi.yaml",
         exchange ->
-            exchange.reply(
-                200, "application/yaml; charset=utf-8", read(OWN_FILES, "/api/openapi.yaml")));
+            exchange.replyShared(
+                "application/yaml; charset=utf-8", read(OWN_FILES, "/api/openapi.yaml")));
     routes.addOpen("/", Pages::serveConsole);
     routes.addOpenFolder("/console/", exchange -> serveFile(OWN_FILES, exchange));
     routes.addOpenFolder("/webjars/", exchange -> serveFile(LIBRARY_FILES, exchange));
@@ -72,15 +76,21 @@ public final class Pages {
     if (!file.matches()) {
       throw notFound(exchange.path());
     }
-    exchange.reply(200, TYPES.get(file.group(1)) + "; charset=utf-8", read(root, file.group()));
+    exchange.replyShared(TYPES.get(file.group(1)) + "; charset=utf-8", read(root, file.group()));
   }
 
   private static ByteString read(String root, String path) throws HttpException, IOException {
+    ByteString known = READ.get(root + path);
+    if (known != null) {
+      return known;
+    }
     URL resource = Pages.class.getResource(root + path);
     if (resource == null) {
       throw notFound(path);
     }
-    return ByteString.copyFrom(Resources.toByteArray(resource));
+    ByteString content = ByteString.copyFrom(Resources.toByteArray(resource));
+    READ.put(root + path, content);
+    return content;
   }
 
   private static HttpException notFound(String path) {

@@ -104,7 +104,7 @@ public final class Routes implements RequestRouter {
     String folder = path.substring(0, path.indexOf('/', 1) + 1);
     Handler page = open.getOrDefault(path, openFolders.get(folder));
     if (page != null && method.equals("GET")) {
-      return new Action(0, page);
+      return new Action(0, false, page);
     }
     if (!path.startsWith("/v1")) {
       throw notFound(path);
@@ -118,6 +118,7 @@ public final class Routes implements RequestRouter {
     String parameter = path.substring(path.lastIndexOf('/') + 1);
     return new Action(
         route.maxBodyBytes(),
+        true,
         exchange -> route.endpoint().serve(new Call(exchange, caller, parameter)));
   }
 

@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static org.muster.peer.api.Replies.JSON;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.maxmind.db.Metadata;
@@ -24,6 +27,16 @@ import org.muster.peer.http.HttpException;
 public final class ContextCalls {
   private static final long MAX_BYTES = 8 << 20;
 
+  /** It gives up on a body with far too many values, before their tree can fill the heap. */
+  private static final ObjectMapper BOUNDED_JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxTokenCount(2L * ListEncoding.MOST_ROWS)
+                      .build())
+              .build());
+
   private ContextCalls() {}
 
   public static void addTo(Routes routes, NetworkDatabases databases, LargeRequests large) {
@@ -38,7 +51,7 @@ public final class ContextCalls {
       throws HttpException, IOException {
     try {
       call.exchange()
-          .reply(describe(JSON.readTree(call.exchange().body()).path("addresses"), files));
+          .reply(describe(BOUNDED_JSON.readTree(call.exchange().body()).path("addresses"), files));
     } catch (JacksonException malformed) {
       throw new HttpException(
           400, "bad_request", "The body is not JSON: " + malformed.getOriginalMessage());

@@ -1,13 +1,11 @@
 package org.muster.peer.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -25,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.muster.peer.clients.ClientMemory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,25 +33,40 @@ public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final String JSON = "application/json";
 
+  /** A reply is written in pieces, because Netty copies all that it is given off the heap. */
+  private static final int PIECE_BYTES = 32 << 10;
+
   private final Channel channel;
   private final HttpRequest head;
   private final Body body;
   private final boolean isLast;
-  private final Runnable whenReplied;
+  private final ClientMemory.Account memory;
+  private final Runnable whenReplying;
+  private final Runnable whenWritten;
   private boolean replied;
   private final CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
   private volatile boolean streaming;
 
   /**
    * @param isLast whether the reply ends the connection
-   * @param whenReplied runs on the connection's thread, just before the reply's end is sent
+   * @param whenReplying runs on the connection's thread, just before the reply is sent
+   * @param whenWritten runs there once all of the reply has been written
    */
-  Exchange(Channel channel, HttpRequest head, Body body, boolean isLast, Runnable whenReplied) {
+  Exchange(
+      Channel channel,
+      HttpRequest head,
+      Body body,
+      boolean isLast,
+      ClientMemory.Account memory,
+      Runnable whenReplying,
+      Runnable whenWritten) {
     this.channel = channel;
     this.head = head;
     this.body = body;
     this.isLast = isLast;
-    this.whenReplied = whenReplied;
+    this.memory = memory;
+    this.whenReplying = whenReplying;
+    this.whenWritten = whenWritten;
   }
 
   /** Returns the request's path as it was sent, without its query. */
@@ -85,6 +100,10 @@ public final class Exchange {
     return body.read();
   }
 
+  public long bodyLength() {
+    return body.length();
+  }
+
   /** The server's thread for this client. */
   public Executor thread() {
     return channel.eventLoop();
@@ -100,18 +119,19 @@ public final class Exchange {
   }
 
   public void reply(JsonNode json, Map<String, String> headers) {
-    HttpResponse response = response(200, ByteString.copyFromUtf8(json.toString()));
+    ByteString content = ByteString.copyFromUtf8(json.toString());
+    HttpResponse response = response(200, JSON, content);
     headers.forEach(response.headers()::set);
-    end(withHeaders(response, JSON));
+    end(response, content, content.size());
   }
 
   /** Replies with a file that a browser saves under this name. */
   public void replyWithFile(String fileName, String contentType, ByteString content) {
-    HttpResponse response = response(200, content);
+    HttpResponse response = response(200, contentType, content);
     response
         .headers()
         .set(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=\"" + fileName + "\"");
-    end(withHeaders(response, contentType));
+    end(response, content, content.size());
   }
 
   public void replyJson(ByteString json) {
@@ -128,29 +148,31 @@ public final class Exchange {
   }
 
   public void reply(int status, String contentType, ByteString content) {
-    end(withHeaders(response(status, content), contentType));
+    end(response(status, contentType, content), content, content.size());
   }
 
-  /** Replies with HTML, under a content security policy of its own. */
+  /** Replies with bytes that all clients share, and which therefore take no further memory. */
+  public void replyShared(String contentType, ByteString content) {
+    end(response(200, contentType, content), content, 0);
+  }
+
+  /** Replies with shared HTML, under a content security policy of its own. */
   public void replyPage(ByteString html, String securityPolicy) {
-    HttpResponse response = withHeaders(response(200, html), "text/html; charset=utf-8");
+    HttpResponse response = response(200, "text/html; charset=utf-8", html);
     response.headers().set(HttpHeaderNames.CONTENT_SECURITY_POLICY, securityPolicy);
-    end(response);
+    end(response, html, 0);
   }
 
-  private static HttpResponse response(int status, ByteString content) {
+  private HttpResponse response(int status, String contentType, ByteString content) {
     HttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(status),
-            Unpooled.wrappedBuffer(content.asReadOnlyByteBuffer()));
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
     HttpUtil.setContentLength(response, content.size());
     if (status == 401) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     } else if (status == 429) {
       response.headers().set(HttpHeaderNames.RETRY_AFTER, 1);
     }
-    return response;
+    return withHeaders(response, contentType);
   }
 
   /**
@@ -180,7 +202,7 @@ public final class Exchange {
     onConnection(
         () -> {
           if (!replied) {
-            var _ = channel.writeAndFlush(new DefaultHttpContent(encodeEvent(name, json)));
+            var _ = channel.writeAndFlush(new DefaultHttpContent(wrap(encodeEvent(name, json))));
           }
         });
   }
@@ -191,18 +213,21 @@ public final class Exchange {
    * @param json on one line
    */
   public void endEvents(String name, ByteString json) {
-    end(new DefaultLastHttpContent(encodeEvent(name, json)));
+    end(null, encodeEvent(name, json), json.size());
   }
 
   void abandon() {
     abandoned.complete(true);
   }
 
-  private static ByteBuf encodeEvent(String name, ByteString json) {
-    return Unpooled.wrappedBuffer(
-        UTF_8.encode("event: " + name + "\ndata: "),
-        json.asReadOnlyByteBuffer(),
-        UTF_8.encode("\n\n"));
+  private static ByteString encodeEvent(String name, ByteString json) {
+    return ByteString.copyFromUtf8("event: " + name + "\ndata: ")
+        .concat(json)
+        .concat(ByteString.copyFromUtf8("\n\n"));
+  }
+
+  private static ByteBuf wrap(ByteString bytes) {
+    return Unpooled.wrappedBuffer(bytes.asReadOnlyByteBuffer());
   }
 
   private HttpResponse withHeaders(HttpResponse response, String contentType) {
@@ -217,15 +242,54 @@ public final class Exchange {
     return response;
   }
 
-  private void end(Object lastPart) {
+  /**
+   * Sends the reply, or an error if there is no room to hold it until the client has read it.
+   *
+   * @param start the status and the headers, unless they have been sent
+   */
+  private void end(@Nullable HttpResponse start, ByteString content, long heldBytes) {
     onConnection(
         () -> {
-          if (!replied) {
-            replied = true;
-            whenReplied.run();
-            var _ = channel.writeAndFlush(lastPart);
+          if (replied) {
+            return;
           }
+          whenReplying.run();
+          if (!memory.hold(heldBytes)) {
+            reply(new HttpException(429, "overloaded", ClientMemory.FULL));
+            return;
+          }
+          replied = true;
+          if (start != null) {
+            var _ = channel.write(start);
+          }
+          write(content, 0);
         });
+  }
+
+  /** Writes one piece, and the next when the socket has taken that one. */
+  private void write(ByteString content, int from) {
+    int until = Math.min(content.size(), from + PIECE_BYTES);
+    boolean isEnd = until == content.size();
+    ByteBuf piece = wrap(content.substring(from, until));
+    memory.awaitClient();
+    ChannelPromise written = channel.newPromise();
+    var _ =
+        written.addListener(
+            _ -> {
+              if (!written.isSuccess()) {
+                memory.release();
+                HttpConnection.disconnect(channel);
+              } else if (isEnd) {
+                memory.release();
+                whenWritten.run();
+              } else {
+                // Other connections get their turn in between.
+                channel.eventLoop().execute(() -> write(content, until));
+              }
+            });
+    var _ =
+        channel.writeAndFlush(
+            isEnd ? new DefaultLastHttpContent(piece) : new DefaultHttpContent(piece), written);
   }
 
   private void onConnection(Runnable task) {

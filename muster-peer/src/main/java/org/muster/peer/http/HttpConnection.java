@@ -1,6 +1,7 @@
 package org.muster.peer.http;
 
 import com.google.common.base.Stopwatch;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -12,11 +13,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.muster.peer.clients.ClientMemory;
+import org.muster.peer.clients.ConnectionLimit;
 import org.muster.peer.http.RequestRouter.Action;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final long SLOWEST_BYTES_PER_SECOND = 64 << 10;
 
+  /** A receipt or an error is shorter than this, and so is never refused for lack of memory. */
+  private static final long FREE_BYTES = 16 << 10;
+
   /**
    * A request whose body is still arriving. The body of a rejected request is read and dropped
    * before the reply, because many clients do not listen until they have sent it all.
@@ -45,18 +50,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private final RequestRouter router;
-  private final Path spoolFolder;
+  private final HttpServer.Settings settings;
+  private final ConnectionLimit.Place place;
   private final Duration patience;
   private final Stopwatch age = Stopwatch.createStarted();
 
   private @Nullable Arriving arriving;
+
+  /** The request in hand, until the last byte of its reply has been written. */
   private @Nullable Exchange unanswered;
+
   private @Nullable Future<?> timeout;
 
-  HttpConnection(RequestRouter router, Path spoolFolder, Duration patience) {
+  HttpConnection(RequestRouter router, HttpServer.Settings settings, ConnectionLimit.Place place) {
     this.router = router;
-    this.spoolFolder = spoolFolder;
-    this.patience = patience;
+    this.settings = settings;
+    this.place = place;
+    this.patience = settings.patience();
+  }
+
+  /** Closes the socket at once. TLS would first wait for the client to read what is queued. */
+  static void disconnect(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    var _ = first == null ? channel.close() : first.close();
   }
 
   @Override
@@ -66,6 +82,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (!context.channel().isOpen()) {
+      // The decoder still passes on what it had read.
+      return;
+    }
     if (part instanceof HttpRequest head) {
       begin(context, head);
     }
@@ -78,19 +98,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (unanswered != null) {
       // The client is pipelining. No common client does, and supporting it would need a queue of
       // requests.
-      var _ = context.close();
+      disconnect(context.channel());
       return;
     }
-    Body body = new Body(spoolFolder);
+    ClientMemory.Account memory =
+        settings.memory().open(FREE_BYTES, () -> disconnect(context.channel()));
+    Body body = new Body(settings.spoolFolder(), memory);
     boolean isLast = age.elapsed().compareTo(patience.multipliedBy(2)) > 0;
     Exchange exchange =
-        new Exchange(context.channel(), head, body, isLast, () -> replied(context, body));
+        new Exchange(
+            context.channel(),
+            head,
+            body,
+            isLast,
+            memory,
+            () -> replying(context, body),
+            () -> unanswered = null);
     unanswered = exchange;
     try {
       if (head.decoderResult().isFailure()) {
         throw HttpException.badRequest("This is not an HTTP request, or its headers are too long.");
       }
       Action action = router.route(head);
+      if (action.isAuthenticated()) {
+        place.authenticate();
+      }
       checkLength(HttpUtil.getContentLength(head, 0L), action);
       arriving = new Arriving(exchange, body, action, null);
       closeWhenTooSlow(context, body, Stopwatch.createStarted());
@@ -105,7 +137,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         exchange.reply(error);
         closeAfter(context, Duration.ofMillis(100));
       } else {
-        arriving = new Arriving(exchange, body, new Action(0, _ -> {}), error);
+        arriving = new Arriving(exchange, body, new Action(0, false, _ -> {}), error);
       }
     }
   }
@@ -157,9 +189,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void replied(ChannelHandlerContext context, Body body) {
+  private void replying(ChannelHandlerContext context, Body body) {
     arriving = null;
-    unanswered = null;
     release(body);
     if (context.channel().isActive()) {
       closeAfter(context, patience.multipliedBy(4));

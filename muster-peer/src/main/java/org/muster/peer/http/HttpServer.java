@@ -17,6 +17,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import org.muster.peer.clients.ClientMemory;
+import org.muster.peer.clients.ConnectionLimit;
 
 /** Listens on one address, until it is closed. */
 public final class HttpServer implements AutoCloseable {
@@ -30,10 +32,15 @@ public final class HttpServer implements AutoCloseable {
    *     twice as long, and may be idle for four times as long
    */
   public record Settings(
-      InetSocketAddress address, Optional<SslContext> tls, Path spoolFolder, Duration patience) {}
+      InetSocketAddress address,
+      Optional<SslContext> tls,
+      Path spoolFolder,
+      Duration patience,
+      ClientMemory memory) {}
 
   private final Channel listener;
   private final ChannelGroup connections;
+  private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
 
   /** Starts listening. The event loops must be of the NIO kind. */
   public HttpServer(EventLoopGroup threads, Settings settings, RequestRouter router)
@@ -66,10 +73,15 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void accept(Channel channel, Settings settings, RequestRouter router) {
-    if (connections.size() >= MAX_CONNECTIONS) {
+    Optional<ConnectionLimit.Place> place =
+        limit.admit(
+            ((InetSocketAddress) channel.remoteAddress()).getAddress(),
+            () -> HttpConnection.disconnect(channel));
+    if (place.isEmpty()) {
       var _ = channel.close();
       return;
     }
+    var _ = channel.closeFuture().addListener(_ -> place.get().leave());
     connections.add(channel);
     settings.tls().ifPresent(tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
     channel
@@ -77,7 +89,7 @@ public final class HttpServer implements AutoCloseable {
         .addLast(
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
-            new HttpConnection(router, settings.spoolFolder(), settings.patience()));
+            new HttpConnection(router, settings, place.get()));
   }
 
   InetSocketAddress address() {

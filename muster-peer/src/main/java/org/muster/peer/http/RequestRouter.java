@@ -7,8 +7,12 @@ import java.io.IOException;
 public interface RequestRouter {
   Action route(HttpRequest head) throws HttpException;
 
-  /** What to do once the body, if it is no longer than allowed, has arrived. */
-  record Action(long maxBodyBytes, Handler handler) {}
+  /**
+   * What to do once the body, if it is no longer than allowed, has arrived.
+   *
+   * @param isAuthenticated whether the request has shown a token
+   */
+  record Action(long maxBodyBytes, boolean isAuthenticated, Handler handler) {}
 
   /** Handles one request. It must not block, and replies through the exchange, at once or later. */
   interface Handler {

@@ -16,6 +16,8 @@ import java.util.function.LongConsumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.api.Caller;
+import org.muster.peer.clients.ClientMemory;
+import org.muster.peer.clients.ConnectionLimit;
 import org.muster.peer.postgres.PostgresServer.Services;
 import org.muster.peer.postgres.statement.Interpreter;
 import org.muster.peer.postgres.statement.Settings;
@@ -37,10 +39,14 @@ final class PostgresConnection {
   private static final int GSS_REQUEST = 80_877_104;
   private static final int SECONDS_TO_LOG_IN = 10;
 
+  /** A short statement with a short result is never refused for lack of memory. */
+  private static final long FREE_BYTES = 128 << 10;
+
   private final Socket socket;
   private final Services services;
   private final long cancelKey;
   private final LongConsumer cancelOther;
+  private final ClientMemory.Account memory;
   private Socket channel;
   private volatile @Nullable Interpreter interpreter;
 
@@ -50,10 +56,11 @@ final class PostgresConnection {
     this.services = services;
     this.cancelKey = cancelKey;
     this.cancelOther = cancelOther;
+    this.memory = services.memory().open(FREE_BYTES, this::close);
   }
 
   /** Blocks until the client has gone. */
-  void serve() {
+  void serve(ConnectionLimit.Place place) {
     // A read timeout would not be enough, because a stranger could send a byte now and then.
     CompletableFuture.delayedExecutor(SECONDS_TO_LOG_IN, TimeUnit.SECONDS)
         .execute(
@@ -65,7 +72,7 @@ final class PostgresConnection {
     try {
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
-      open();
+      open(place);
     } catch (SqlError refusal) {
       part(refusal);
     } catch (ProtocolException violation) {
@@ -77,6 +84,7 @@ final class PostgresConnection {
       part(new SqlError(State.INTERNAL, "The peer failed: " + bug));
     } finally {
       close();
+      memory.release();
     }
   }
 
@@ -98,7 +106,7 @@ final class PostgresConnection {
     }
   }
 
-  private void open() throws IOException, SqlError {
+  private void open(ConnectionLimit.Place place) throws IOException, SqlError {
     boolean encrypted = false;
     while (true) {
       // The read is unbuffered, so that bytes sent before the TLS handshake cannot pass for
@@ -119,7 +127,7 @@ final class PostgresConnection {
       } else if (services.tls().isPresent() && !encrypted) {
         throw new SqlError(State.NOT_AUTHORIZED, "This peer needs TLS: set sslmode=require.");
       } else {
-        logIn(code, parameters(opening));
+        logIn(code, parameters(opening), place);
         return;
       }
     }
@@ -130,7 +138,8 @@ final class PostgresConnection {
     channel = tls.getSocketFactory().createSocket(socket, null, true);
   }
 
-  private void logIn(int version, Map<String, String> parameters) throws IOException, SqlError {
+  private void logIn(int version, Map<String, String> parameters, ConnectionLimit.Place place)
+      throws IOException, SqlError {
     DataInputStream input = new DataInputStream(new BufferedInputStream(channel.getInputStream()));
     Outgoing output = new Outgoing(channel.getOutputStream());
     List<String> extensions = new ArrayList<>(parameters.keySet());
@@ -141,6 +150,7 @@ final class PostgresConnection {
     output.askForPassword();
     String token = Incoming.readPassword(input).text();
     Caller caller = authorize(token);
+    place.authenticate();
     String database = parameters.getOrDefault("database", "muster");
     Interpreter session =
         new Interpreter(
@@ -151,10 +161,10 @@ final class PostgresConnection {
       output.setting(setting.getKey(), setting.getValue());
     }
     output.ready(false);
-    QueryProtocol conversation = new QueryProtocol(session, output);
-    for (Incoming message = Incoming.read(input);
+    QueryProtocol conversation = new QueryProtocol(session, output, memory);
+    for (Incoming message = Incoming.read(input, conversation::makeRoom);
         message.type() != 'X';
-        message = Incoming.read(input)) {
+        message = Incoming.read(input, conversation::makeRoom)) {
       // The token is checked again, because a pool keeps its connections for weeks, and a revoked
       // token must not last that long.
       authorize(token);

@@ -14,6 +14,8 @@ import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Questions;
+import org.muster.peer.clients.ClientMemory;
+import org.muster.peer.clients.ConnectionLimit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +26,15 @@ public final class PostgresServer implements Closeable {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** What every connection needs. With TLS, no token is taken without it. */
-  public record Services(Questions questions, Caller.Directory callers, Optional<SSLContext> tls) {}
+  public record Services(
+      Questions questions,
+      Caller.Directory callers,
+      Optional<SSLContext> tls,
+      ClientMemory memory) {}
 
   private final ServerSocket listener;
   private final Services services;
+  private final ConnectionLimit limit = new ConnectionLimit(MOST_CONNECTIONS);
 
   /**
    * The connections, by the secret with which a client cancels its question from another
@@ -87,7 +94,8 @@ public final class PostgresServer implements Closeable {
     long cancelKey = RANDOM.nextLong();
     PostgresConnection connection =
         new PostgresConnection(socket, services, cancelKey, this::cancel);
-    if (connections.size() >= MOST_CONNECTIONS) {
+    Optional<ConnectionLimit.Place> place = limit.admit(socket.getInetAddress(), connection::close);
+    if (place.isEmpty()) {
       connection.turnAway();
       return;
     }
@@ -97,9 +105,10 @@ public final class PostgresServer implements Closeable {
         .start(
             () -> {
               try {
-                connection.serve();
+                connection.serve(place.get());
               } finally {
                 connections.remove(cancelKey);
+                place.get().leave();
               }
             });
   }

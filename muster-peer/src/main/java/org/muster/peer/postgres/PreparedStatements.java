@@ -22,14 +22,21 @@ final class PreparedStatements {
 
   void put(String name, Prepared prepared) throws SqlError {
     statements.remove(name);
-    long held =
-        statements.values().stream()
-            .mapToLong(one -> one.sql().length() + one.types().size())
-            .sum();
-    if (statements.size() >= MOST_STATEMENTS || held > MOST_PREPARED_CHARACTERS) {
+    if (statements.size() >= MOST_STATEMENTS || characters() > MOST_PREPARED_CHARACTERS) {
       throw new SqlError(State.OVER_LIMIT, "This connection has too many prepared statements.");
     }
     statements.put(name, prepared);
+  }
+
+  /** The length of the statements and their names. A parameter counts as several characters. */
+  long characters() {
+    long characters = 0;
+    for (Map.Entry<String, Prepared> statement : statements.entrySet()) {
+      Prepared prepared = statement.getValue();
+      characters +=
+          statement.getKey().length() + prepared.sql().length() + 8L * prepared.types().size();
+    }
+    return characters;
   }
 
   Prepared get(String name) throws SqlError {

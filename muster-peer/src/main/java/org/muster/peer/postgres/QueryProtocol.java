@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.postgres.PreparedStatements.Prepared;
 import org.muster.peer.postgres.statement.Interpreter;
 import org.muster.peer.postgres.statement.ParameterLiterals;
@@ -28,8 +29,15 @@ final class QueryProtocol {
   private static final int MOST_PORTALS = 16;
   private static final int MOST_CHARACTERS = 1 << 20;
 
+  /** The most memory that one character of SQL takes while it is cut into tokens. */
+  private static final long BYTES_PER_CHARACTER = 200;
+
+  /** The same for one byte of a parameter, which may be an array of short elements. */
+  private static final long BYTES_PER_PARAMETER_BYTE = 40;
+
   private final Interpreter interpreter;
   private final Outgoing output;
+  private final ClientMemory.Account memory;
   private final PreparedStatements statements = new PreparedStatements();
   private final Map<String, Portal> portals = new HashMap<>();
 
@@ -39,12 +47,32 @@ final class QueryProtocol {
    */
   private boolean skipping;
 
-  QueryProtocol(Interpreter interpreter, Outgoing output) {
+  QueryProtocol(Interpreter interpreter, Outgoing output, ClientMemory.Account memory) {
     this.interpreter = interpreter;
     this.output = output;
+    this.memory = memory;
   }
 
-  void handle(Incoming message) throws IOException {
+  /** Holds so many bytes beside the connection's statements and portals, until the next call. */
+  void makeRoom(long bytes) throws SqlError {
+    long held = 2 * statements.characters();
+    for (Map.Entry<String, Portal> portal : portals.entrySet()) {
+      held += 2L * portal.getKey().length() + portal.getValue().bytes();
+    }
+    if (!memory.hold(held + bytes)) {
+      throw new SqlError(State.OVERLOADED, ClientMemory.FULL);
+    }
+  }
+
+  /** Throws an SqlError only if the connection must end. */
+  void handle(Incoming message) throws IOException, SqlError {
+    memory.awaitClient();
+    obey(message);
+    makeRoom(0);
+    memory.awaitClient();
+  }
+
+  private void obey(Incoming message) throws IOException {
     char type = message.type();
     if (skipping && type != 'S') {
       return;
@@ -62,6 +90,7 @@ final class QueryProtocol {
         default -> throw new ProtocolException("no message of type " + type + " is expected");
       }
     } catch (SqlError error) {
+      memory.awaitClient();
       interpreter.noteError();
       output.error(error);
       output.flush();
@@ -90,8 +119,10 @@ final class QueryProtocol {
     if (parts.isEmpty()) {
       output.signal(Signal.EMPTY_QUERY);
     }
+    long bytes = 2L * sql.length() + parts.stream().mapToLong(SqlText::bytes).sum();
     for (SqlText statement : parts) {
-      Portal portal = new Portal(statement, List.of(), Formats.TEXT);
+      makeRoom(bytes);
+      Portal portal = new Portal(statement, List.of(), Formats.TEXT, bytes);
       try {
         if (!portal.result().fields().isEmpty()) {
           output.fields(portal.result().fields(), Formats.TEXT);
@@ -130,6 +161,8 @@ final class QueryProtocol {
           State.PROTOCOL_VIOLATION,
           "The statement has " + prepared.types().size() + " parameters.");
     }
+    makeRoom(
+        BYTES_PER_CHARACTER * prepared.sql().length() + BYTES_PER_PARAMETER_BYTE * message.size());
     Parameters parameters = new Parameters(prepared.types());
     for (int index = 0; index < prepared.types().size(); index++) {
       parameters.add(message.value(), formats.isBinary(index));
@@ -141,7 +174,8 @@ final class QueryProtocol {
     SqlText statement = parameters.attachLongArrays(new SqlText(prepared.sql()));
     List<String> literals = parameters.literals();
     checkLength(statement.boundLength(literals));
-    portals.put(name, new Portal(statement.bind(literals), parameters.lists(), message.formats()));
+    portals.put(
+        name, new Portal(statement.bind(literals), parameters.lists(), message.formats(), 0));
     output.signal(Signal.BOUND);
   }
 
@@ -153,10 +187,14 @@ final class QueryProtocol {
       return;
     }
     Prepared prepared = statements.get(name);
+    makeRoom(BYTES_PER_CHARACTER * prepared.sql().length());
     SqlText statement =
         new SqlText(prepared.sql())
             .bind(prepared.types().stream().map(ParameterLiterals::nullOf).toList());
+    makeRoom(statement.bytes());
+    memory.awaitPeer();
     List<ResultColumn> fields = statement.isEmpty() ? List.of() : interpreter.describe(statement);
+    memory.awaitClient();
     output.parameterTypes(
         prepared.types().stream().map(type -> type == 0 ? ValueType.TEXT.oid() : type).toList());
     sendFields(fields, Formats.TEXT);
@@ -187,8 +225,9 @@ final class QueryProtocol {
     return portal;
   }
 
-  private static List<SqlText> statementsOf(String sql) throws SqlError {
+  private List<SqlText> statementsOf(String sql) throws SqlError {
     checkLength(sql.length());
+    makeRoom(BYTES_PER_CHARACTER * sql.length());
     return new SqlText(sql).statements();
   }
 
@@ -203,18 +242,36 @@ final class QueryProtocol {
     private final SqlText statement;
     private final List<AttachedList> lists;
     private final Formats formats;
+    private final long bytesOfRequest;
     private @Nullable Result result;
+    private long bytesOfResult;
     private int sent;
 
-    Portal(SqlText statement, List<AttachedList> lists, Formats formats) {
+    /**
+     * @param bytesOfRequest what a simple query holds while this, one of its statements, runs
+     */
+    Portal(SqlText statement, List<AttachedList> lists, Formats formats, long bytesOfRequest) {
+      this.bytesOfRequest = bytesOfRequest;
       this.lists = lists;
       this.statement = statement;
       this.formats = formats;
     }
 
+    long bytes() {
+      return statement.bytes()
+          + lists.stream().mapToLong(list -> list.content().size()).sum()
+          + bytesOfResult;
+    }
+
     Result result() throws IOException, SqlError {
       if (result == null) {
-        result = interpreter.run(statement, lists);
+        memory.awaitPeer();
+        Result computed = interpreter.run(statement, lists);
+        memory.awaitClient();
+        long bytes = computed.bytes();
+        makeRoom(bytesOfRequest + bytes);
+        result = computed;
+        bytesOfResult = bytes;
         statements.removeIf(statement::deallocates);
         if (result.notice().isPresent()) {
           output.notice(result.notice().get());
@@ -235,6 +292,7 @@ final class QueryProtocol {
       Result whole = result();
       int count = Math.min(whole.rows().size() - sent, limit > 0 ? limit : Integer.MAX_VALUE);
       for (int index = 0; index < count; index++) {
+        memory.awaitClient();
         output.row(whole.rows().get(sent++), whole.fields(), formats);
       }
       if (sent < whole.rows().size()) {

@@ -268,7 +268,8 @@ final class Peer implements Closeable {
             SiteConfiguration.socket(configuration.api().listen()),
             ClientTls.forServer(configuration.api().listen(), configuration.api()),
             Files.createDirectories(configuration.stateDir().resolve("uploads")),
-            CLIENT_PATIENCE);
+            CLIENT_PATIENCE,
+            resources.clientMemory);
     closer.register(new HttpServer(resources.httpThreads, settings, routes)::close);
   }
 
@@ -290,7 +291,8 @@ final class Peer implements Closeable {
       Optional<SSLContext> tls = ClientTls.forPlainSockets(listen, configuration.api());
       closer.register(
           PostgresServer.listen(
-              SiteConfiguration.socket(listen), new PostgresServer.Services(logged, callers, tls)));
+              SiteConfiguration.socket(listen),
+              new PostgresServer.Services(logged, callers, tls, resources.clientMemory)));
     }
   }
 

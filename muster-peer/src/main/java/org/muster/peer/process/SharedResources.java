@@ -27,6 +27,7 @@ import org.muster.engine.Workers;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ThreadPriority;
 import org.muster.engine.run.PhysicalPlanner;
+import org.muster.peer.clients.ClientMemory;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;
 import org.muster.sql.Planner;
@@ -53,6 +54,7 @@ final class SharedResources implements Closeable {
   final EventLoopGroup httpThreads;
   final PauseDetector pauseDetector;
   final Workers workers;
+  final ClientMemory clientMemory = ClientMemory.forHeap(Runtime.getRuntime().maxMemory());
 
   /** How many sites share this process. */
   final int sites;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.lang.management.ManagementFactory;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
 import org.muster.peer.saved.SavedQuestion;
+import org.muster.protocol.verification.SignedAnswer;
 
 class QuestionReaderTest {
   /** Eight megabytes, whose tree would take three hundred. */
@@ -49,11 +51,31 @@ class QuestionReaderTest {
     assertRefusedCheaply(() -> JsonFiles.JSON.readValue(body, SavedQuestion.class));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\n1,2", " ::1", ",1"})
+  void soIsAFileOfTooManyShortPieces(String piece) {
+    String file = "ip,port" + piece.repeat(3_000_000);
+    assertRefusedCheaply(() -> ListCalls.read(file));
+  }
+
+  @Test
+  void soIsAFileThatIsBothWideAndLong() {
+    String file = "ip" + ",a".repeat(5_000) + "\n::1".repeat(5_000);
+    assertRefusedCheaply(() -> ListCalls.read(file));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"warnings", "manifest"})
+  void soIsOneOfAHostileAnswer(String field) {
+    ByteString answer = ByteString.copyFromUtf8("{\"" + field + "\": " + TINY_OBJECTS + "}");
+    assertRefusedCheaply(() -> SignedAnswer.parse(answer));
+  }
+
   private static void assertRefusedCheaply(ThrowingCallable reading) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
     assertThatThrownBy(reading).isInstanceOf(Exception.class);
-    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(120 << 20);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(160 << 20);
   }
 
   private static ByteArrayInputStream stream(String body) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -21,27 +22,39 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.http.RequestRouter.Action;
 
 @Timeout(60)
 class HttpServerTest {
   private static final int LIMIT = 1 << 20;
 
+  /** More than a socket's buffers take. */
+  private static final ByteString LARGE =
+      ByteString.copyFromUtf8("0123456789abcde\n".repeat(1 << 20));
+
   private final EventLoopGroup threads =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final CountDownLatch abandoned = new CountDownLatch(1);
+  private final AtomicInteger largeReplies = new AtomicInteger();
   private HttpServer server;
   @TempDir Path spool;
 
   @BeforeEach
   void start() throws IOException {
+    listen(new ClientMemory(LARGE.size(), Duration.ofHours(1)));
+  }
+
+  private void listen(ClientMemory memory) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    var settings = new HttpServer.Settings(address, Optional.empty(), spool, Duration.ofSeconds(2));
+    var settings =
+        new HttpServer.Settings(address, Optional.empty(), spool, Duration.ofSeconds(2), memory);
     server = new HttpServer(threads, settings, this::route);
   }
 
@@ -56,13 +69,23 @@ class HttpServerTest {
       case "/hash" ->
           new Action(
               LIMIT,
+              true,
               exchange ->
                   exchange.reply(
                       200,
                       "text/plain",
                       ByteString.copyFromUtf8(hash(exchange.body().readAllBytes()))));
-      case "/huge" -> new Action(1 << 30, _ -> {});
-      case "/never" -> new Action(0, exchange -> exchange.whenAbandoned(abandoned::countDown));
+      case "/huge" -> new Action(1 << 30, true, _ -> {});
+      case "/never" ->
+          new Action(0, true, exchange -> exchange.whenAbandoned(abandoned::countDown));
+      case "/large" ->
+          new Action(
+              0,
+              false,
+              exchange -> {
+                largeReplies.incrementAndGet();
+                exchange.reply(200, "text/plain", LARGE);
+              });
       default -> throw new HttpException(401, "unauthorized", "No.");
     };
   }
@@ -135,6 +158,54 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void aClientThatReadsNothingIsServedOnlyOnce() throws IOException {
+    try (Socket deaf = connect()) {
+      deaf.getOutputStream().write(post("/large", "", "keep-alive").repeat(20).getBytes(US_ASCII));
+      assertThat(deaf.getInputStream().read()).isEqualTo('H');
+      // The server has one thread, so it has dealt with those requests once it replies to this one.
+      assertThat(send(post("/hash", "", "close"))).startsWith("HTTP/1.1 200");
+    }
+    assertThat(largeReplies).hasValue(1);
+  }
+
+  @Test
+  void unreadRepliesTakeNoMoreThanTheirBudget() throws IOException {
+    try (Socket slow = connect()) {
+      slow.getOutputStream().write(post("/large", "", "close").getBytes(US_ASCII));
+      assertThat(slow.getInputStream().read()).isEqualTo('H');
+
+      assertThat(send(post("/large", "", "close")).lines().findFirst().orElseThrow())
+          .contains("429");
+      assertThat(send(post("/hash", "x".repeat(100_000), "close"))).startsWith("HTTP/1.1 200");
+      assertThat(ByteString.readFrom(slow.getInputStream()).endsWith(LARGE)).isTrue();
+    }
+    assertThat(send(post("/large", "", "close")).length()).isGreaterThan(LARGE.size());
+  }
+
+  @Test
+  void aClientThatHasStoppedReadingMakesWayForAnother() throws IOException {
+    server.close();
+    listen(new ClientMemory(LARGE.size(), Duration.ZERO));
+    try (Socket stalled = connect()) {
+      stalled.getOutputStream().write(post("/large", "", "close").getBytes(US_ASCII));
+      assertThat(stalled.getInputStream().read()).isEqualTo('H');
+
+      assertThat(send(post("/large", "", "close")).length()).isGreaterThan(LARGE.size());
+      assertThat(stalled.getInputStream().readAllBytes().length).isLessThan(LARGE.size());
+    }
+  }
+
+  @Test
+  void strangersCannotTakeEveryConnection() throws IOException {
+    try (Closer strangers = Closer.create()) {
+      for (int count = 0; count < 1_100; count++) {
+        strangers.register(connect());
+      }
+      assertThat(send(post("/hash", "", "close"))).startsWith("HTTP/1.1 200");
+    }
+  }
+
   /** All that comes back until the server closes. */
   private String send(String request) throws IOException {
     try (Socket socket = connect()) {
@@ -145,7 +216,10 @@ class HttpServerTest {
   }
 
   private Socket connect() throws IOException {
-    return new Socket(server.address().getAddress(), server.address().getPort());
+    Socket socket = new Socket();
+    socket.setReceiveBufferSize(64 << 10);
+    socket.connect(server.address());
+    return socket;
   }
 
   private static String post(String path, String body, String connection) {

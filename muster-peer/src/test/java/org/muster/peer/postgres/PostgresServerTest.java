@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
+import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.configuration.SiteConfiguration;
 
 /** Real clients against the real server, with a scripted pact behind it. */
@@ -53,6 +56,7 @@ class PostgresServerTest {
           Map.of(
               "secret", new Caller("ada", Set.of(Right.ASK)),
               "feeder", new Caller("zeek", Set.of(Right.INGEST))));
+  private final ClientMemory memory = new ClientMemory(1 << 20, Duration.ofHours(1));
   private PostgresServer server = listen(Optional.empty());
 
   PostgresServerTest() throws IOException {}
@@ -394,6 +398,36 @@ class PostgresServerTest {
   }
 
   @Test
+  void unreadResultsTakeNoMoreThanTheirBudget() throws Exception {
+    try (var holder = connect("secret", "");
+        var other = connect("secret", "");
+        Statement cursor = holder.createStatement()) {
+      holder.setAutoCommit(false);
+      cursor.setFetchSize(1);
+      ResultSet rows = cursor.executeQuery("SELECT large");
+
+      assertState(() -> other.createStatement().execute("SELECT large"), "53000");
+      assertThat(other.createStatement().execute("SELECT * FROM flows")).isTrue();
+      assertThat(column(rows, "rule")).hasSize(3);
+      holder.commit();
+      assertThat(holder.isValid(60)).isTrue();
+      assertThat(other.createStatement().execute("SELECT large")).isTrue();
+    }
+  }
+
+  @Test
+  void strangersCannotTakeEveryConnection() throws Exception {
+    try (var early = connect("secret", "");
+        Closer strangers = Closer.create()) {
+      for (int count = 0; count < 300; count++) {
+        strangers.register(new Socket(InetAddress.getLoopbackAddress(), server.port()));
+      }
+      assertThat(psql("").run("SELECT * FROM flows")).contains("(3 rows)");
+      assertThat(early.isValid(60)).isTrue();
+    }
+  }
+
+  @Test
   void withACertificateNoTokenIsTakenInTheClear(@TempDir Path folder) throws Exception {
     Path certificate = folder.resolve("certificate.pem");
     Path key = folder.resolve("key.pem");
@@ -417,7 +451,8 @@ class PostgresServerTest {
   private PostgresServer listen(Optional<SSLContext> tls) throws IOException {
     return PostgresServer.listen(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-        new PostgresServer.Services(pact, token -> Optional.ofNullable(callers.get(token)), tls));
+        new PostgresServer.Services(
+            pact, token -> Optional.ofNullable(callers.get(token)), tls, memory));
   }
 
   private Connection connect(String token, String options) throws SQLException {

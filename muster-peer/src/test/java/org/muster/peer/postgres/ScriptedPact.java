@@ -44,6 +44,11 @@ final class ScriptedPact implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question) {
     asked.add(question);
+    if (question.sql().contains("large")) {
+      String large = ANSWER.toStringUtf8().replace("é", "x".repeat(2 << 20));
+      return CompletableFuture.completedFuture(
+          new Verdict.Answered(ByteString.copyFromUtf8(large)));
+    }
     return question.sql().contains("slow")
         ? slow
         : CompletableFuture.completedFuture(new Verdict.Answered(ANSWER));

@@ -2,6 +2,7 @@ package org.muster.protocol.verification;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -30,17 +31,22 @@ public record SignedAnswer(
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
 
+  /** These bound all but the rows, which becomes a tree. They have room for 50,000 sites. */
+  private static final int MOST_TOKENS = 1_000_000;
+
+  private static final int MOST_BYTES = 32 << 20;
+
   public static SignedAnswer parse(ByteString text) throws IOException {
     ObjectNode fields = JSON.createObjectNode();
     ByteString rows = ByteString.EMPTY;
-    try (JsonParser parser = JSON.createParser(text.toByteArray())) {
+    try (Bounded parser = new Bounded(JSON.createParser(text.newInput()))) {
       parser.nextToken();
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
         String name = parser.currentName();
         parser.nextToken();
         if (name.equals("rows")) {
           int start = (int) parser.currentTokenLocation().getByteOffset();
-          parser.skipChildren();
+          parser.skipRows();
           rows = text.substring(start, (int) parser.currentLocation().getByteOffset());
         } else {
           fields.set(name, parser.readValueAsTree());
@@ -156,5 +162,37 @@ public record SignedAnswer(
 
   private static ByteString bytes(JsonNode base64) {
     return ByteString.copyFrom(Base64.getDecoder().decode(base64.asText()));
+  }
+
+  /** Stops before a hostile root's text, which is small when packed, can fill the heap. */
+  private static final class Bounded extends JsonParserDelegate {
+    private int tokens;
+    private long bytesOfRows;
+
+    Bounded(JsonParser parser) {
+      super(parser);
+    }
+
+    @Override
+    public JsonToken nextToken() throws IOException {
+      if (++tokens > MOST_TOKENS || currentLocation().getByteOffset() - bytesOfRows > MOST_BYTES) {
+        throw new IOException("it is too large, apart from its rows");
+      }
+      return super.nextToken();
+    }
+
+    /** No row holds an object, all of whose names the parser would remember. */
+    void skipRows() throws IOException {
+      long start = currentLocation().getByteOffset();
+      int depth = 0;
+      do {
+        JsonToken token = depth == 0 ? currentToken() : delegate.nextToken();
+        if (token == JsonToken.START_OBJECT) {
+          throw new IOException("its rows hold an object");
+        }
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      } while (depth > 0);
+      bytesOfRows = currentLocation().getByteOffset() - start;
+    }
   }
 }

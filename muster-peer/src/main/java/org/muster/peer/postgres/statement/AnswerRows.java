@@ -3,7 +3,7 @@ package org.muster.peer.postgres.statement;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,12 +18,21 @@ import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.ValueType;
 
 /** An answer as a PostgreSQL client sees it: rows, and always a notice of what they cover. */
-final class AnswerRows {
+final class AnswerRows extends AbstractList<List<@Nullable String>> {
   private static final int MISSING_NAMED = 10;
 
-  private AnswerRows() {}
+  private final PackedRows packed;
+  private final List<ResultColumn> fields;
+  private final List<String> moreValues;
 
-  static Result of(Answer answer, List<ResultColumn> moreFields, List<String> moreValues) {
+  private AnswerRows(PackedRows packed, List<ResultColumn> fields, List<String> moreValues) {
+    this.packed = packed;
+    this.fields = fields;
+    this.moreValues = moreValues;
+  }
+
+  static Result of(PackedRows packed, List<ResultColumn> moreFields, List<String> moreValues) {
+    Answer answer = packed.answer();
     List<ResultColumn> fields =
         Stream.concat(
                 answer.columns().stream()
@@ -32,20 +41,28 @@ final class AnswerRows {
                             new ResultColumn(column.name(), ValueType.ofColumn(column.type()))),
                 moreFields.stream())
             .toList();
-    List<List<@Nullable String>> rows =
-        Lists.transform(
-            answer.rows(),
-            row -> {
-              List<@Nullable String> values = new ArrayList<>();
-              for (JsonNode value : row) {
-                values.add(text(value, fields.get(values.size()).type()));
-              }
-              values.addAll(moreValues);
-              return values;
-            });
-    return Result.select(fields, rows)
+    return Result.select(fields, new AnswerRows(packed, fields, moreValues))
         .withNotice(coverage(answer))
         .withWarnings(answer.warnings().stream().map(Answer.Warning::message).toList());
+  }
+
+  @Override
+  public int size() {
+    return packed.count();
+  }
+
+  @Override
+  public List<@Nullable String> get(int index) {
+    List<@Nullable String> values = new ArrayList<>();
+    for (JsonNode value : packed.row(index)) {
+      values.add(text(value, fields.get(values.size()).type()));
+    }
+    values.addAll(moreValues);
+    return values;
+  }
+
+  long bytes() {
+    return packed.bytes();
   }
 
   static String coverage(Answer answer) {

@@ -36,7 +36,7 @@ public final class Interpreter {
       return storedAnswer(statement);
     } else if (statement.find(MANIFEST, "(") >= 0) {
       Call call = Call.in(statement, MANIFEST);
-      Answer answer = pact.fetch(call.id());
+      Answer answer = pact.fetch(call.id()).answer();
       return catalogue
           .query(call.asTable(), Optional.of(answer))
           .withNotice(AnswerRows.coverage(answer));

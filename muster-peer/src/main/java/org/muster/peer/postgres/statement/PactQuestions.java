@@ -105,7 +105,7 @@ final class PactQuestions {
     // After a refusal, an older answer's manifest must not pass for this question's.
     lastAnswerId = null;
     Question question = new Question(analyst, sql, settings.asOfMillis(), settings.terms(), lists);
-    Answer answer =
+    PackedRows rows =
         switch (await(questions.ask(question))) {
           case Verdict.Answered(ByteString json) -> parse(json);
           case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
@@ -117,15 +117,15 @@ final class PactQuestions {
                   .withHint(why.advice());
           case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
         };
-    lastAnswerId = answer.id();
-    return AnswerRows.of(answer, coverage.fields(), coverage.values(answer));
+    lastAnswerId = rows.answer().id();
+    return AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
   }
 
   /**
    * Fetches the answer with that ID, or without an ID, the answer to this connection's last
    * question.
    */
-  Answer fetch(Optional<String> wanted) throws SqlError {
+  PackedRows fetch(Optional<String> wanted) throws SqlError {
     String id =
         wanted
             .or(() -> Optional.ofNullable(lastAnswerId))
@@ -175,9 +175,9 @@ final class PactQuestions {
     return edit.result();
   }
 
-  private static Answer parse(ByteString json) throws SqlError {
+  private static PackedRows parse(ByteString json) throws SqlError {
     try {
-      return Answer.parse(json.toStringUtf8());
+      return PackedRows.parse(json);
     } catch (IOException malformed) {
       throw new SqlError(State.INTERNAL, "The answer cannot be read: " + malformed.getMessage());
     }

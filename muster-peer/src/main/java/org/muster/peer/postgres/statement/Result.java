@@ -34,6 +34,16 @@ public record Result(
     return new Result(command, fields, rows, notice, others);
   }
 
+  /** About how much memory the rows take. */
+  public long bytes() {
+    return rows instanceof AnswerRows answer
+        ? answer.bytes()
+        : rows.stream()
+            .flatMap(List::stream)
+            .mapToLong(value -> value == null ? 8 : 64 + value.length())
+            .sum();
+  }
+
   public String tag(int rowsSent) {
     return command.equals("SELECT") ? "SELECT " + rowsSent : command;
   }

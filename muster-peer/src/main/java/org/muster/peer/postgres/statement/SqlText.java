@@ -54,6 +54,11 @@ public final class SqlText {
     return statements;
   }
 
+  /** About how much memory this takes. */
+  public long bytes() {
+    return 4L * text.length() + 100L * tokens.size();
+  }
+
   public boolean isEmpty() {
     return tokens.isEmpty();
   }

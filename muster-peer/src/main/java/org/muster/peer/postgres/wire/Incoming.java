@@ -26,12 +26,13 @@ public final class Incoming {
   private final char type;
   private final ByteBuffer body;
 
-  private Incoming(char type, DataInputStream input, int maxBytes) throws IOException {
-    int length = input.readInt();
-    if (length < Integer.BYTES || length > maxBytes) {
-      throw new ProtocolException("a message may have at most " + maxBytes + " bytes");
-    }
-    byte[] bytes = new byte[length - Integer.BYTES];
+  /** Is asked before a message's bytes are read, and throws if they cannot be held. */
+  public interface Room {
+    void make(long bytes) throws SqlError;
+  }
+
+  private Incoming(char type, DataInputStream input, int size) throws IOException {
+    byte[] bytes = new byte[size];
     input.readFully(bytes);
     this.type = type;
     this.body = ByteBuffer.wrap(bytes);
@@ -39,16 +40,31 @@ public final class Incoming {
 
   /** Reads one of a connection's first messages, which have no type byte. */
   public static Incoming readOpening(DataInputStream input) throws IOException {
-    return new Incoming('\0', input, MAX_STRANGERS_BYTES);
+    return new Incoming('\0', input, readSize(input, MAX_STRANGERS_BYTES));
   }
 
   public static Incoming readPassword(DataInputStream input) throws IOException {
-    return new Incoming((char) input.readUnsignedByte(), input, MAX_STRANGERS_BYTES);
+    char type = (char) input.readUnsignedByte();
+    return new Incoming(type, input, readSize(input, MAX_STRANGERS_BYTES));
   }
 
-  public static Incoming read(DataInputStream input) throws IOException {
+  public static Incoming read(DataInputStream input, Room room) throws IOException, SqlError {
     char type = (char) input.readUnsignedByte();
-    return new Incoming(type, input, type == 'B' ? MAX_BIND_BYTES : MAX_BYTES);
+    int size = readSize(input, type == 'B' ? MAX_BIND_BYTES : MAX_BYTES);
+    room.make(size);
+    return new Incoming(type, input, size);
+  }
+
+  private static int readSize(DataInputStream input, int maxBytes) throws IOException {
+    int length = input.readInt();
+    if (length < Integer.BYTES || length > maxBytes) {
+      throw new ProtocolException("a message may have at most " + maxBytes + " bytes");
+    }
+    return length - Integer.BYTES;
+  }
+
+  public int size() {
+    return body.capacity();
   }
 
   public char type() {
