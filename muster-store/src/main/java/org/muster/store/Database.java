@@ -78,7 +78,8 @@ final class Database implements AutoCloseable {
         database.upgrade(format);
       }
       database.execute(
-          "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold'];"
+          "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold',"
+ + " 'enable_caching_operators'];"
               + " SET lock_configuration = true");
       return database;
     } catch (SQLException | StoreException e) {
@@ -252,6 +253,9 @@ final class Database implements AutoCloseable {
     }
     DuckDBConnection reader = origin.duplicate();
     readers.add(reader);
+    try (Statement statement = reader.createStatement()) {
+      statement.execute(DuckDbSettings.FOR_QUESTIONS);
+    }
     return reader;
   }
 

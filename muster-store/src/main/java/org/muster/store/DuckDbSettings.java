@@ -4,6 +4,12 @@ import java.util.Properties;
 
 /** What every DuckDB in a peer is opened with, whether it holds logs or only computes. */
 public final class DuckDbSettings {
+  /**
+   * For each connection that computes a question. Otherwise every filter and join gathers its few
+   * results into a full vector, and copies their texts outside the limit on memory.
+   */
+  public static final String FOR_QUESTIONS = "SET enable_caching_operators = false";
+
   private DuckDbSettings() {}
 
   public static Properties of(int threads, String memoryLimit) {

@@ -1,8 +1,8 @@
 package org.muster.core.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -23,17 +23,12 @@ public final class ArrayText {
 
   private ArrayText() {}
 
-  /** The text of each element, which is empty for NULL. */
-  public static List<Optional<String>> elements(String array) {
-    return Splitter.on(SEPARATOR)
-        .omitEmptyStrings()
-        .splitToStream(array)
-        .map(
-            element ->
-                Optional.of(element)
-                    .filter(text -> text.startsWith(VALUE))
-                    .map(ArrayText::unescape))
-        .toList();
+  /** The text of each element, which is empty for NULL. There may be millions, so none is kept. */
+  public static Iterable<Optional<String>> elements(String array) {
+    return Iterables.transform(
+        Splitter.on(SEPARATOR).omitEmptyStrings().split(array),
+        element ->
+            Optional.of(element).filter(text -> text.startsWith(VALUE)).map(ArrayText::unescape));
   }
 
   private static String unescape(String element) {

@@ -5,7 +5,7 @@ import static org.duckdb.DuckDBColumnType.INTEGER;
 import static org.duckdb.DuckDBColumnType.UBIGINT;
 import static org.duckdb.DuckDBColumnType.UTINYINT;
 import static org.duckdb.DuckDBColumnType.VARCHAR;
-import static org.muster.engine.duckdb.ValueFunctions.scalar;
+import static org.muster.engine.duckdb.RowFunctions.scalar;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,7 +20,7 @@ import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Masking;
 
 /**
- * The functions by which our statements take rows in and give them out, and {@link ValueFunctions}.
+ * The functions by which our statements take rows in and give them out, and those that compute values.
  */
 public final class AddedFunctions {
   /** An address has the first three. */
@@ -61,6 +61,7 @@ public final class AddedFunctions {
       text.withVectorizedFunction(AddedFunctions::maskedText).register(connection);
     }
     ValueFunctions.register(connection);
+    TextFunctions.register(connection);
     BucketFunctions.register(connection);
   }
 

@@ -4,7 +4,7 @@ import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.BOOLEAN;
 import static org.duckdb.DuckDBColumnType.INTEGER;
 import static org.duckdb.DuckDBColumnType.VARCHAR;
-import static org.muster.engine.duckdb.ValueFunctions.scalar;
+import static org.muster.engine.duckdb.RowFunctions.scalar;
 
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb;
 
+import org.muster.engine.rows.Vector;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -36,6 +37,9 @@ public final class Execution {
   /** A kept statement holds on to its hash tables, and for large inputs planning matters little. */
   private static final long MOST_ROWS_WHEN_KEPT = 200_000;
 
+  /** A run can end only where all its columns do, and each may bring thousands of long texts. */
+  private static final long MOST_TEXT_IN_A_RUN = 4 * RowSink.RUN_BYTES;
+
   /** Errors that would be the same on any peer. The others come from memory or the disk. */
   private static final List<String> QUERY_ERRORS =
       List.of(
@@ -55,6 +59,8 @@ public final class Execution {
   private final List<RowSource> inputs;
   private final List<NetworkSet> networkSets;
   private final Map<String, BucketSet> bucketSets = new HashMap<>();
+  private final TextBudget textBudget = new TextBudget();
+  private final CompiledPatterns patterns = new CompiledPatterns();
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
   private @Nullable Pseudonyms pseudonyms;
@@ -111,7 +117,10 @@ public final class Execution {
     run(() -> execute(workspace.prepared(sizes.isEmpty() ? sql : sql + " --" + sizes)));
   }
 
-  private static boolean execute(PreparedStatement statement) throws SQLException {
+  private boolean execute(PreparedStatement statement) throws SQLException {
+    textBudget.endPlanning();
+    // What a function threw at a constant may concern a branch that no row takes.
+    thrownInFunction = null;
     try (Interruption.Watch _ = Interruption.watch(() -> cancel(statement))) {
       return statement.execute();
     }
@@ -164,6 +173,14 @@ public final class Execution {
     return bucketSets.computeIfAbsent(text, BucketSet::parse);
   }
 
+  TextBudget textBudget() {
+    return textBudget;
+  }
+
+  CompiledPatterns patterns() {
+    return patterns;
+  }
+
   String site() {
     return site;
   }
@@ -197,6 +214,9 @@ public final class Execution {
 
     void append(int position, DuckDBReadableVector values) {
       VectorMemory.read(values, run.vector(position - firstPosition));
+      if (run.vectors().stream().mapToLong(Vector::textBytes).sum() > MOST_TEXT_IN_A_RUN) {
+        throw QueryException.tooMuchText();
+      }
       if (run.bytes() >= RowSink.RUN_BYTES
           && run.vectors().stream().allMatch(vector -> vector.size() == run.size())) {
         flush();

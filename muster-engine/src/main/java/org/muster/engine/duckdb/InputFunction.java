@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb;
 
+import org.muster.engine.rows.RowSink;
 import java.sql.SQLException;
 import java.util.Iterator;
 import org.duckdb.DuckDBColumnType;
@@ -40,7 +41,7 @@ final class InputFunction implements DuckDBTableFunction<Integer, InputFunction.
     return Execution.current().inFunction(() -> info.<Cursor>getInitData().fill(chunk));
   }
 
-  /** Fills whole chunks, because DuckDB pays for each and blocks are often a few rows. */
+  /** Fills whole chunks unless their texts are long, because DuckDB pays for each and blocks are often a few rows. */
   static final class Cursor {
     private final Iterator<Rows> pages;
     private final int[] wanted;
@@ -55,7 +56,8 @@ final class InputFunction implements DuckDBTableFunction<Integer, InputFunction.
     int fill(DuckDBDataChunkWriter chunk) {
       int capacity = (int) chunk.capacity();
       int filled = 0;
-      while (filled < capacity) {
+      long textBytes = 0;
+      while (filled < capacity && textBytes < RowSink.RUN_BYTES) {
         if (page == null || next == page.size()) {
           // Asking for the next page may overwrite this one.
           page = null;
@@ -70,6 +72,7 @@ final class InputFunction implements DuckDBTableFunction<Integer, InputFunction.
           // A statement that only counts rows asks for a column that is not there.
           if (wanted[i] >= 0) {
             VectorMemory.write(page.vector(wanted[i]), next, count, chunk.vector(i), filled);
+            textBytes += page.vector(wanted[i]).textBytes();
           }
         }
         next += count;

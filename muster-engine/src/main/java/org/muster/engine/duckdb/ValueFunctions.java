@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb;
 
+import static org.muster.engine.duckdb.RowFunctions.scalar;
+import org.muster.engine.duckdb.RowFunctions.RowFunction;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.DOUBLE;
 import static org.duckdb.DuckDBColumnType.INTEGER;
@@ -34,9 +36,8 @@ import org.muster.engine.rows.Vector;
 
 /** Functions of one row's values, written in Java because DuckDB's differ from PostgreSQL's. */
 final class ValueFunctions {
-  private interface RowFunction {
-    void apply(DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result);
-  }
+  /** These functions read numbers, times, addresses and templates, none of which is long. */
+  private static final int MOST_ARGUMENT_BYTES = 5_000;
 
   private ValueFunctions() {}
 
@@ -88,7 +89,7 @@ final class ValueFunctions {
             result.setString(
                 row,
                 AddressNumbers.add(
-                    arguments.vector(0).getString(row), arguments.vector(1).getLong(row))));
+                    arguments.text(0, row), arguments.vector(1).getLong(row))));
     rowWise(
         connection,
         scalar("address_difference", BIGINT, VARCHAR, VARCHAR),
@@ -96,12 +97,12 @@ final class ValueFunctions {
             result.setLong(
                 row,
                 AddressNumbers.difference(
-                    arguments.vector(0).getString(row), arguments.vector(1).getString(row))));
+                    arguments.text(0, row), arguments.text(1, row))));
     rowWise(
         connection,
         scalar("address_not", VARCHAR, VARCHAR),
         (arguments, row, result) ->
-            result.setString(row, AddressNumbers.complement(arguments.vector(0).getString(row))));
+            result.setString(row, AddressNumbers.complement(arguments.text(0, row))));
     onTexts(
         connection,
         "address_and",
@@ -121,7 +122,7 @@ final class ValueFunctions {
             result.setString(
                 row,
                 operator.apply(
-                    arguments.vector(0).getString(row), arguments.vector(1).getString(row))));
+                    arguments.text(0, row), arguments.text(1, row))));
   }
 
   /** It checks each step of arithmetic on doubles, so it takes a whole vector at a time. */
@@ -184,15 +185,15 @@ final class ValueFunctions {
         connection,
         scalar(name, BIGINT, VARCHAR),
         (arguments, row, result) ->
-            result.setLong(row, read.applyAsLong(arguments.vector(0).getString(row))));
+            result.setLong(row, read.applyAsLong(arguments.text(0, row))));
   }
 
-  private static BigDecimal number(DuckDBDataChunkReader arguments, int position, int row) {
-    return Numerics.parse(arguments.vector(position).getString(row));
+  private static BigDecimal number(Arguments arguments, int position, int row) {
+    return Numerics.parse(arguments.text(position, row));
   }
 
   private static void addressText(
-      DuckDBDataChunkReader arguments, int row, DuckDBWritableVector result) {
+      Arguments arguments, int row, DuckDBWritableVector result) {
     IpAddress address =
         new IpAddress(
             arguments.vector(0).getUint8(row),
@@ -203,7 +204,7 @@ final class ValueFunctions {
 
   private static RowFunction part(Function<String, IpNetwork> parser) {
     return (arguments, row, result) -> {
-      IpNetwork network = parser.apply(arguments.vector(0).getString(row));
+      IpNetwork network = parser.apply(arguments.text(0, row));
       IpAddress address = network.address();
       long[] parts = {address.family(), address.high(), address.low(), network.bits()};
       long part = parts[arguments.vector(1).getInt(row)];
@@ -211,49 +212,9 @@ final class ValueFunctions {
     };
   }
 
-  static DuckDBScalarFunctionBuilder scalar(
-      String name, DuckDBColumnType result, DuckDBColumnType... parameters) throws SQLException {
-    return DuckDBFunctions.scalarFunction()
-        .withName(name)
-        .withParameters(parameters)
-        .withReturnType(result);
-  }
-
-  /** The result is NULL where any argument is. */
   private static void rowWise(
-      Connection connection, DuckDBScalarFunctionBuilder builder, RowFunction function)
+      Connection connection, DuckDBScalarFunctionBuilder signature, RowFunction function)
       throws SQLException {
-    try (builder) {
-      builder
-          .withVectorizedFunction(
-              (arguments, result) ->
-                  Execution.current().inFunction(() -> applyToRows(function, arguments, result)))
-          .register(connection);
-    }
-  }
-
-  private static boolean anyNull(DuckDBDataChunkReader arguments, int row) {
-    for (int position = 0; position < arguments.columnCount(); position++) {
-      if (arguments.vector(position).isNull(row)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean applyToRows(
-      RowFunction function, DuckDBDataChunkReader arguments, DuckDBWritableVector result) {
-    for (int row = 0; row < arguments.rowCount(); row++) {
-      if (anyNull(arguments, row)) {
-        result.setNull(row);
-        continue;
-      }
-      try {
-        function.apply(arguments, row, result);
-      } catch (IllegalArgumentException | DateTimeException e) {
-        throw new QueryException(String.valueOf(e.getMessage()));
-      }
-    }
-    return true;
+    new RowFunctions(connection, MOST_ARGUMENT_BYTES).add(signature, function);
   }
 }

@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb;
 
+import java.lang.foreign.MemorySegment;
+import org.muster.core.runtime.Interruption;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -57,7 +59,7 @@ final class VectorMemory {
       case VARCHAR -> {
         for (int row = 0; row < count; row++) {
           if (isValid(validity, row)) {
-            boolean repeats = row > 0 && isValid(validity, row - 1) && sameAsPrevious(data, row);
+            boolean repeats = row > 0 && isValid(validity, row - 1) && isSameText(data, row, row - 1);
             values[first + row] =
                 repeats ? values[first + row - 1] : readText(source, data, row, target);
           }
@@ -135,19 +137,42 @@ final class VectorMemory {
     }
   }
 
-  /** A text begins with its length, so one that would exhaust the heap is never fetched. */
+  /** A text begins with its length, so it can be measured without being fetched. */
+  static long textBytes(DuckDBReadableVector texts, int row) {
+    return textBytes((ByteBuffer) READ_DATA.get(texts), row);
+  }
+
+  static long textBytes(DuckDBWritableVector texts, int row) {
+    return textBytes((ByteBuffer) WRITE_DATA.get(texts), row);
+  }
+
+  /** Whether two rows hold the same short text, or point to the same long one. */
+  static boolean isSameText(DuckDBReadableVector texts, int row, int other) {
+    return isSameText((ByteBuffer) READ_DATA.get(texts), row, other);
+  }
+
+  /** Tells this vector from all others that exist at the same time. */
+  static long addressOf(DuckDBWritableVector vector) {
+    return MemorySegment.ofBuffer((ByteBuffer) WRITE_DATA.get(vector)).address();
+  }
+
+  private static long textBytes(ByteBuffer texts, int row) {
+    return Integer.toUnsignedLong(inNativeOrder(texts).getInt(row * 16));
+  }
+
+  /** A text that would exhaust the heap is never fetched. */
   private static int readText(
       DuckDBReadableVector source, ByteBuffer data, int row, Vector target) {
-    if (target.bytes() + Integer.toUnsignedLong(data.getInt(row * 16)) > MOST_TEXT_BYTES) {
-      throw new QueryException("the query makes too much text; shorten it or add a filter");
+    Interruption.check();
+    if (target.bytes() + textBytes(data, row) > MOST_TEXT_BYTES) {
+      throw QueryException.tooMuchText();
     }
     return target.intern(source.getString(row));
   }
 
-  private static boolean sameAsPrevious(ByteBuffer texts, int row) {
-    int at = row * 16;
-    return texts.getLong(at) == texts.getLong(at - 16)
-        && texts.getLong(at + 8) == texts.getLong(at - 8);
+  private static boolean isSameText(ByteBuffer texts, int row, int other) {
+    return texts.getLong(row * 16) == texts.getLong(other * 16)
+        && texts.getLong(row * 16 + 8) == texts.getLong(other * 16 + 8);
   }
 
   private static boolean isValid(@Nullable ByteBuffer validity, int row) {

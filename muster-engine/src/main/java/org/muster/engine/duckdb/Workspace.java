@@ -151,6 +151,7 @@ public final class Workspace implements AutoCloseable {
       Connection opened = new DuckDBDriver().connect("jdbc:duckdb:", settings);
       try (Statement statement = opened.createStatement()) {
         AddedFunctions.register(opened);
+        statement.execute(DuckDbSettings.FOR_QUESTIONS);
         statement.execute("SET enable_external_access = false; SET lock_configuration = true");
       } catch (SQLException e) {
         opened.close();

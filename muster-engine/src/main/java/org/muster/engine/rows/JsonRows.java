@@ -1,5 +1,7 @@
 package org.muster.engine.rows;
 
+import com.google.common.io.CountingOutputStream;
+import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
@@ -24,14 +26,22 @@ import org.muster.protocol.dataflow.engine.Engine;
 /** Writes an answer's rows as a JSON array of arrays. An answer is never cut short. */
 public final class JsonRows implements RowSink {
   private static final int MAX_ROWS = 100_000;
+  private static final int LONGEST_UNMEASURED_TEXT = 1 << 16;
   private static final JsonFactory JSON = new JsonFactory();
 
   private final List<Type> types;
+  private final long bytesBefore;
   private final ByteString.Output bytes = ByteString.newOutput();
   private final JsonGenerator json;
   private long rowCount;
 
   public JsonRows(List<Type> types) {
+    this(types, 0);
+  }
+
+  /** For one of several tables in a reply, where the earlier ones have used so many bytes. */
+  public JsonRows(List<Type> types, long bytesBefore) {
+    this.bytesBefore = bytesBefore;
     this.types = types;
     try {
       json = JSON.createGenerator(bytes);
@@ -53,6 +63,7 @@ public final class JsonRows implements RowSink {
         int position = 0;
         for (Type type : types) {
           write(type, run, position, row);
+          checkRoom(0);
           position += Field.of(type).size();
         }
         json.writeEndArray();
@@ -60,10 +71,26 @@ public final class JsonRows implements RowSink {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (bytes.size() > Engine.MAX_ANSWER_BYTES) {
+  }
+
+  /** A run holds a repeated text once, so a small run can be written out as gigabytes. */
+  private void checkRoom(long moreBytes) {
+    if (bytesBefore + bytes.size() + json.getOutputBuffered() + moreBytes > Engine.MAX_ANSWER_BYTES) {
       throw new QueryException(
           "the answer is larger than %d MB".formatted(Engine.MAX_ANSWER_BYTES >> 20));
     }
+  }
+
+  /** A character can take six bytes, so a long text is measured as it will be written. */
+  private void writeText(String text) throws IOException {
+    if (text.length() > LONGEST_UNMEASURED_TEXT) {
+      CountingOutputStream counted = new CountingOutputStream(OutputStream.nullOutputStream());
+      try (JsonGenerator trial = JSON.createGenerator(counted)) {
+        trial.writeString(text);
+      }
+      checkRoom(counted.getCount());
+    }
+    json.writeString(text);
   }
 
   public ByteString finish() {
@@ -95,7 +122,7 @@ public final class JsonRows implements RowSink {
         } else if (type.getDigits()) {
           json.writeNumber(Numerics.parse(vector.text(row)).toPlainString());
         } else {
-          json.writeString(vector.text(row));
+          writeText(vector.text(row));
         }
       }
       case TIMESTAMP -> json.writeString(timestamp(value));
@@ -122,8 +149,9 @@ public final class JsonRows implements RowSink {
         case BOOLEAN -> json.writeBoolean(Boolean.parseBoolean(text));
         case INTEGER, BIGINT, DECIMAL -> json.writeNumber(Numerics.parse(text).toPlainString());
         case TIMESTAMP -> json.writeString(timestamp(Numerics.parse(text).longValue()));
-        default -> json.writeString(text);
+        default -> writeText(text);
       }
+      checkRoom(0);
     }
     json.writeEndArray();
   }

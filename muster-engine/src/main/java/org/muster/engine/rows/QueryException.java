@@ -19,6 +19,10 @@ public final class QueryException extends RuntimeException {
     return new QueryException("the plan is not valid: " + problem);
   }
 
+  public static QueryException tooMuchText() {
+    return new QueryException("the query makes too much text; shorten it or add a filter");
+  }
+
   public static QueryException damagedBatch() {
     return new QueryException("a peer sent rows that cannot be read");
   }

@@ -22,6 +22,7 @@ final class Failures {
           "the answer is larger than 48 MB",
           "one step of the query makes too many rows; filter or group more",
           "the query makes too much text; shorten it or add a filter",
+          "a pattern is too large",
           "the result is not a real number");
 
   private Failures() {}

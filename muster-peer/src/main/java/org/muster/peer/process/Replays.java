@@ -158,13 +158,16 @@ record Replays(
           "since_dropped_before", Timestamps.format(rows.getSnapshot().getRetainedFromMillis()));
     }
     ArrayNode outputs = json.putArray("outputs");
+    long bytesShown = 0;
     for (Batch batch : rows.getBundle().getBatchesList()) {
       List<Type> types = plan.getExchanges(batch.getExchange()).getTypesList();
       ObjectNode output = outputs.addObject().put("count", batch.getRows());
       try {
-        JsonRows writer = new JsonRows(types);
+        JsonRows writer = new JsonRows(types, bytesShown);
         new Batches(Field.of(types), List.of(batch)).copyTo(writer, RowSink.RUN_BYTES);
-        output.putRawValue("rows", new RawValue(writer.finish().toStringUtf8()));
+        ByteString shown = writer.finish();
+        bytesShown += shown.size();
+        output.putRawValue("rows", new RawValue(shown.toStringUtf8()));
       } catch (QueryException tooMany) {
         output.put("not_shown", tooMany.getMessage());
       }

@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb.sql;
 
+import com.google.common.base.Utf8;
+import java.util.function.UnaryOperator;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
@@ -16,7 +18,61 @@ import org.muster.core.plan.WindowCall;
 final class Measures {
   private Measures() {}
 
-  static Value render(Measure measure, Select input, String over) {
+  /** Over a group. */
+  static Value render(Measure measure, Select input) {
+    return measure.getSeparator().length() > LongTexts.SHORT_BYTES
+        ? render(measure, withArgument(measure, input, text -> keptToJoin(measure, text, text)), "")
+        : render(measure, input, "");
+  }
+
+  static boolean joinsTexts(WindowCall call) {
+    return call.getMeasure().getFunction() == Measure.Function.STRING_AGG;
+  }
+
+  /** For a call that joins texts, the most bytes that it can give. */
+  static Value length(WindowCall call, Select input) {
+    Measure measure = call.getMeasure();
+    String added = joinedBytes(measure, input.column(measure.getArguments(0)));
+    return Value.cast(
+        "sum(" + added + ")" + over(call, input), Value.typeOf(Type.Kind.BIGINT));
+  }
+
+  /** Renders a call that joins texts, given its {@link #length}. */
+  static Value joinedTexts(WindowCall call, Select input, Value length) {
+    Measure measure = call.getMeasure();
+    UnaryOperator<Value> meter =
+        text -> keptToJoin(measure, text, LongTexts.spread(text, length.sql()));
+    return render(measure, withArgument(measure, input, meter), over(call, input));
+  }
+
+  private static Value keptToJoin(Measure measure, Value measured, Value text) {
+    return LongTexts.kept(text, joinedBytes(measure, measured), 0);
+  }
+
+  private static String joinedBytes(Measure measure, Value text) {
+    return "(%s + %d)"
+        .formatted(LongTexts.bytesOf(text), Utf8.encodedLength(measure.getSeparator()));
+  }
+
+  /** DuckDB wants a DISTINCT argument to be written just as the sort key that is its column. */
+  private static Select withArgument(Measure measure, Select input, UnaryOperator<Value> change) {
+    List<Value> columns = new ArrayList<>(input.columns());
+    measure.getArgumentsList().forEach(at -> columns.set(at, change.apply(input.column(at))));
+    return input.with(columns);
+  }
+
+  /** A window's least or greatest text is copied into many rows, and into a tree of extremes. */
+  private static Value extremeOverWindow(WindowCall call, Select input) {
+    UnaryOperator<Value> meter =
+        text -> LongTexts.kept(spread(text), LongTexts.bytesOf(text), LongTexts.SHORT_BYTES);
+    return render(call.getMeasure(), withArgument(call.getMeasure(), input, meter), over(call, input));
+  }
+
+  private static Value spread(Value value) {
+    return value.kind() == Type.Kind.TEXT ? LongTexts.spread(value, LongTexts.bytesOf(value)) : value;
+  }
+
+  private static Value render(Measure measure, Select input, String over) {
     String function =
         switch (measure.getFunction()) {
           case COUNT -> "count";
@@ -33,6 +89,12 @@ final class Measures {
         };
     String filter =
         measure.hasFilter() ? " FILTER (" + input.column(measure.getFilter()).sql() + ")" : "";
+    if (over.isEmpty() && isExtremeText(measure)) {
+      // DuckDB keeps a plain extreme outside its limit on memory, and a list of extremes within it.
+      return Value.cast(
+          "(%s(%s, 1)%s)[1]".formatted(function, operand(measure, input), filter),
+          measure.getType());
+    }
     if (measure.getFunction() == Measure.Function.STRING_AGG
         && measure.getDistinct()
         && measure.getOrderByCount() == 1
@@ -49,6 +111,12 @@ final class Measures {
     return Value.unpack(
         function + "(" + distinct + operand(measure, input) + joining + ")" + filter + over,
         measure.getType());
+  }
+
+  private static boolean isExtremeText(Measure measure) {
+    return measure.getType().getKind() == Type.Kind.TEXT
+        && (measure.getFunction() == Measure.Function.MIN
+            || measure.getFunction() == Measure.Function.MAX);
   }
 
   /** DuckDB orders a DISTINCT aggregate only by its argument, so the key is made part of that. */
@@ -70,9 +138,9 @@ final class Measures {
   }
 
   static Value render(WindowCall call, Select input, Leaves leaves) {
-    String over = " OVER (" + window(call, input) + ")";
+    String over = over(call, input);
     return switch (call.getFunction()) {
-      case MEASURE -> render(call.getMeasure(), input, over);
+      case MEASURE -> isExtremeText(call.getMeasure()) ? extremeOverWindow(call, input) : render(call.getMeasure(), input, over);
       case ROW_NUMBER,
           RANK,
           DENSE_RANK,
@@ -86,6 +154,7 @@ final class Measures {
           NTH_VALUE -> {
         String arguments =
             Operators.render(call.getArgumentsList(), input.columns(), leaves).stream()
+                .map(Measures::spread)
                 .map(Value::packed)
                 .collect(Collectors.joining(", "));
         yield Value.unpack(
@@ -125,15 +194,15 @@ final class Measures {
     return "row(" + String.join(", ", Value.partsOf(arguments)) + ")";
   }
 
-  private static String window(WindowCall call, Select input) {
+  private static String over(WindowCall call, Select input) {
     List<String> partition = Value.partsOf(input.columns(call.getPartitionByList()));
-    return (partition.isEmpty() ? "" : "PARTITION BY " + String.join(", ", partition))
+    return " OVER (" + (partition.isEmpty() ? "" : "PARTITION BY " + String.join(", ", partition))
         + orderBy(call.getOrderByList(), input)
         + (call.getRows() ? " ROWS" : " RANGE")
         + " BETWEEN "
         + bound(call.getLower(), "PRECEDING", call, input)
         + " AND "
-        + bound(call.getUpper(), "FOLLOWING", call, input);
+        + bound(call.getUpper(), "FOLLOWING", call, input) + ")";
   }
 
   private static String bound(WindowCall.Bound bound, String side, WindowCall call, Select input) {

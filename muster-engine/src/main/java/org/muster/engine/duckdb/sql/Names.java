@@ -36,7 +36,8 @@ final class Names {
     return close(input.with(Joins.concat(keys, measures)), " GROUP BY " + groups);
   }
 
-  Select distinct(Select select) {
+  Select distinct(Select rows) {
+    Select select = metered(rows);
     String list =
         select.columns().isEmpty() ? "1" : String.join(", ", Value.partsOf(select.columns()));
     return alias("(" + select.text("DISTINCT " + list) + ")", typesOf(select.columns()));
@@ -45,6 +46,11 @@ final class Names {
   /** The same rows, with columns that are cheap to repeat. */
   Select plain(Select select) {
     return select.isPlain() ? select : close(select);
+  }
+
+  /** The same rows, for an operator that hashes, sorts or copies their texts. */
+  Select metered(Select select) {
+    return plain(LongTexts.held(plain(select)));
   }
 
   /** Computes the rows once. Each use of the result has its own names. */

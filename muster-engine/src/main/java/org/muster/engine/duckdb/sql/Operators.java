@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb.sql;
 
+import static java.util.function.Predicate.not;
+import org.muster.engine.rows.QueryException;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
@@ -19,6 +21,11 @@ import org.muster.engine.rows.Field;
 final class Operators {
   private static final int MOST_PLAIN_ALTERNATIVES = 32;
 
+  /** DuckDB makes a hash join of an IN with more. */
+  private static final int MOST_UNHASHED_CONSTANTS = 4;
+
+  private static final int LONGEST_TIME_FORMAT = 1000;
+
   private final Leaves leaves;
   private final Call call;
   private final Type type;
@@ -37,12 +44,8 @@ final class Operators {
       case LITERAL -> Literals.render(expression.getLiteral(), expression.getType());
       case CALL -> {
         Call call = expression.getCall();
-        yield new Operators(
-                leaves,
-                call,
-                expression.getType(),
-                render(call.getArgumentsList(), columns, leaves))
-            .render();
+        List<Value> arguments = render(call.getArgumentsList(), columns, leaves);
+        yield new Operators(leaves, call, expression.getType(), metered(call, arguments)).render();
       }
       case KIND_NOT_SET -> throw invalidPlan("an empty expression");
     };
@@ -50,6 +53,41 @@ final class Operators {
 
   static List<Value> render(List<Expression> expressions, List<Value> columns, Leaves leaves) {
     return expressions.stream().map(expression -> render(expression, columns, leaves)).toList();
+  }
+
+  /** Has a meter count the texts that DuckDB itself will read to their ends. */
+  private static List<Value> metered(Call call, List<Value> arguments) {
+    boolean readsWholeTexts =
+        switch (call.getOperator()) {
+          case LENGTH, MD5, CAST, BUCKET, IN_BUCKETS -> true;
+          case EQUAL,
+              NOT_EQUAL,
+              LESS,
+              LESS_OR_EQUAL,
+              GREATER,
+              GREATER_OR_EQUAL,
+              IS_NOT_DISTINCT_FROM,
+              IN ->
+              !comparesWithFewShortConstants(call);
+          default -> false;
+        };
+    return IntStream.range(0, arguments.size())
+        .mapToObj(
+            position ->
+                readsWholeTexts && !call.getArguments(position).hasLiteral()
+                    ? LongTexts.held(arguments.get(position))
+                    : arguments.get(position))
+        .toList();
+  }
+
+  /** Such a test reads little of a long text, and without a meter it can narrow a scan. */
+  private static boolean comparesWithFewShortConstants(Call call) {
+    return call.getArgumentsCount() <= 1 + MOST_UNHASHED_CONSTANTS
+        && call.getArgumentsList().stream().filter(not(Operators::isShortConstant)).count() <= 1;
+  }
+
+  private static boolean isShortConstant(Expression value) {
+    return value.hasLiteral() && value.getLiteral().getText().length() <= LongTexts.SHORT_BYTES;
   }
 
   private Value render() {
@@ -85,7 +123,8 @@ final class Operators {
       case SITE_NAME -> leaves.siteName();
       case BUCKET -> new Value(type, bucket(1));
       case IN_BUCKETS -> new Value(type, "in_buckets(%s, %s)".formatted(bucket(2), sql(1)));
-      case CONCAT -> bracketed(GrowingText.concatenation(joined(" || "), unboundedTexts()));
+      case CONCAT -> concatenation();
+      case FORMAT_TIME -> formattedTime();
       default -> Templates.render(call.getOperator(), arguments, type);
     };
   }
@@ -126,14 +165,28 @@ final class Operators {
         : Value.cast("CAST(" + any + " AS TINYINT)", type);
   }
 
-  private List<Value> unboundedTexts() {
-    return IntStream.range(0, arguments.size())
-        .filter(position -> !isShortText(call.getArguments(position)))
-        .mapToObj(arguments::get)
-        .toList();
+  /** There is a limit on the parts whose length is not known, if there are several. */
+  private Value concatenation() {
+    List<Expression> parts = call.getArgumentsList();
+    boolean limited = parts.stream().filter(not(Operators::hasKnownLength)).count() > 1;
+    String counted =
+        parts.stream()
+            .map(part -> limited && !hasKnownLength(part) ? "1" : "0")
+            .collect(Collectors.joining());
+    return new Value(type, "text_join('%s', %s)".formatted(counted, joined(", ")));
   }
 
-  private static boolean isShortText(Expression text) {
+  /** DuckDB builds the texts before they can be counted, so the format must be short. */
+  private Value formattedTime() {
+    Expression format = call.getArguments(1);
+    checkPlan(format.hasLiteral(), "a format that is not a constant");
+    if (format.getLiteral().getText().length() > LONGEST_TIME_FORMAT) {
+      throw QueryException.tooMuchText();
+    }
+    return Templates.render(call.getOperator(), arguments, type);
+  }
+
+  private static boolean hasKnownLength(Expression text) {
     Call made = text.getCall();
     return text.hasLiteral()
         || switch (made.getOperator()) {

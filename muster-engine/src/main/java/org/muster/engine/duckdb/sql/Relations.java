@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb.sql;
 
+import org.muster.core.plan.WindowCall;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
@@ -73,10 +74,6 @@ final class Relations {
     };
   }
 
-  private Select plain(Relation relation) {
-    return names.plain(render(relation));
-  }
-
   private Select values(Values values) {
     List<Type> types = values.getTypesList();
     if (values.getRowsCount() == 0) {
@@ -99,10 +96,10 @@ final class Relations {
     if (stored.isPresent()) {
       return stored.get().render(leaves);
     }
-    Select input = names.plain(render(aggregate.getInput(), sought));
+    Select input = names.metered(render(aggregate.getInput(), sought));
     List<Value> keys = input.columns(aggregate.getKeysList());
     List<Value> measures =
-        aggregate.getMeasuresList().stream().map(each -> Measures.render(each, input, "")).toList();
+        aggregate.getMeasuresList().stream().map(each -> Measures.render(each, input)).toList();
     return names.group(input, keys, measures);
   }
 
@@ -163,7 +160,7 @@ final class Relations {
   }
 
   private Select sort(Sort sort) {
-    Select input = plain(sort.getInput());
+    Select input = names.metered(render(sort.getInput()));
     checkPlan(sort.getOffset() >= 0 && sort.getLimit() >= 0, "a negative limit");
     return names.close(
         input,
@@ -181,9 +178,22 @@ final class Relations {
   }
 
   private Select window(Window window) {
-    Select input = plain(window.getInput());
-    List<Value> calls =
-        window.getCallsList().stream().map(call -> Measures.render(call, input, leaves)).toList();
-    return names.close(input.with(Joins.concat(input.columns(), calls)));
+    Select rows = names.metered(render(window.getInput()));
+    List<WindowCall> calls = window.getCallsList();
+    // An earlier block works out how long each joined text will be.
+    List<Value> lengths =
+        calls.stream().filter(Measures::joinsTexts).map(call -> Measures.length(call, rows)).toList();
+    Select measured = names.plain(rows.with(Joins.concat(rows.columns(), lengths)));
+    int width = rows.columns().size();
+    Select input = measured.with(measured.columns().subList(0, width));
+    List<Value> columns = new ArrayList<>(input.columns());
+    int nextLength = width;
+    for (WindowCall call : calls) {
+      columns.add(
+          Measures.joinsTexts(call)
+              ? Measures.joinedTexts(call, input, measured.column(nextLength++))
+              : Measures.render(call, input, leaves));
+    }
+    return names.close(input.with(columns));
   }
 }

@@ -37,7 +37,7 @@ record Select(String from, List<String> conditions, List<Value> columns) {
 
   /** Whether the columns are cheap to repeat. */
   boolean isPlain() {
-    return Value.partsOf(columns).stream().allMatch(part -> part.indexOf(' ') < 0);
+    return columns.stream().allMatch(Value::isPlain);
   }
 
   /** SQL has no rows without columns, so those get one that nothing reads. */

@@ -55,14 +55,14 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
     Select input =
         leaves
             .names()
-            .plain(
+            .metered(
                 rows.with(
                     Joins.concat(Operators.render(inputs, rows.columns(), leaves), ofSummary)));
     List<Value> measures =
         aggregate.getMeasuresList().stream()
             .map(
                 each ->
-                    summary.isPresent() ? ofTotals(each, input) : Measures.render(each, input, ""))
+                    summary.isPresent() ? ofTotals(each, input) : Measures.render(each, input))
             .toList();
     Select groups = leaves.names().group(input, input.columns(aggregate.getKeysList()), measures);
     List<Value> shown = new ArrayList<>(groups.columns());
@@ -86,13 +86,13 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
     Measure.Builder changed = measure.toBuilder();
     if (countsRows(measure)) {
       changed.setFunction(Measure.Function.SUM).addArguments(inputs.size());
-      Value sum = Measures.render(changed.build(), input, "");
+      Value sum = Measures.render(changed.build(), input);
       return new Value(sum.type(), "coalesce(" + sum.sql() + ", 0)");
     }
     if (measure.getFunction() == Measure.Function.MAX && reads(measure, Set.of("ts"))) {
       changed.setArguments(0, inputs.size() + 1);
     }
-    return Measures.render(changed.build(), input, "");
+    return Measures.render(changed.build(), input);
   }
 
   private Optional<Summary> exactSummary() {

@@ -42,51 +42,37 @@ final class Templates {
           .put(Operator.BIT_AND, "$1 & $2")
           .put(Operator.BIT_OR, "$1 | $2")
           .put(Operator.LENGTH, "length($1)")
-          .put(Operator.SUBSTRING, "substring($1, $2)")
-          .put(Operator.LEFT, "left($1, $2)")
-          // PostgreSQL negates the count, which overflows, and so drops nothing.
-          .put(Operator.RIGHT, "right($1, CASE WHEN $2 = -2147483648 THEN 2147483647 ELSE $2 END)")
-          .put(Operator.POSITION, "strpos($1, $2)")
-          .put(Operator.REPLACE, GrowingText.REPLACE)
-          .put(Operator.TRANSLATE, "translate($1, $2, $3)")
-          // DuckDB's own reverse keeps a letter and its accents together.
-          .put(
-              Operator.REVERSE,
-              GrowingText.once(
-                  "array_to_string(list_reverse(regexp_extract_all(whole, '(?s).')), '')"))
-          .put(Operator.TRIM_LEFT, "ltrim($1, $2)")
-          .put(Operator.TRIM_RIGHT, "rtrim($1, $2)")
-          .put(Operator.PAD_LEFT, "lpad($1, least($2, 1000), $3)")
-          .put(Operator.PAD_RIGHT, "rpad($1, least($2, 1000), $3)")
-          .put(
-              Operator.SPLIT_PART,
-              GrowingText.once(
-                  "CASE WHEN whole IS NULL OR $2 IS NULL OR $3 IS NULL THEN NULL"
-                      + " WHEN $3 = 0 THEN error('field position must not be zero')"
-                      + " WHEN $2 = '' THEN CASE WHEN abs($3) = 1 THEN whole ELSE '' END"
-                      + " ELSE split_part(whole, $2, $3) END"))
+          .put(Operator.SUBSTRING, "text_from($1, $2::BIGINT)")
+          .put(Operator.LEFT, "text_left($1, $2::BIGINT)")
+          .put(Operator.RIGHT, "text_right($1, $2::BIGINT)")
+          .put(Operator.POSITION, "text_position($1, $2)")
+          .put(Operator.REPLACE, "text_replace($1, $2, $3)")
+          .put(Operator.TRANSLATE, "text_translate($1, $2, $3)")
+          .put(Operator.REVERSE, "text_reverse($1)")
+          .put(Operator.TRIM_LEFT, "text_trim_left($1, $2)")
+          .put(Operator.TRIM_RIGHT, "text_trim_right($1, $2)")
+          .put(Operator.PAD_LEFT, "text_pad_left($1, $3, $2::BIGINT)")
+          .put(Operator.PAD_RIGHT, "text_pad_right($1, $3, $2::BIGINT)")
+          .put(Operator.SPLIT_PART, "text_split_part($1, $2, $3::BIGINT)")
           .put(Operator.TO_HEX, "lower(to_hex($1))")
-          .put(
-              Operator.CAPITALISE,
-              GrowingText.once(
-                  "array_to_string(list_transform(regexp_extract_all(whole, '[a-zA-Z0-9]+|[^a-zA-Z0-9]+'), lambda piece: CASE WHEN regexp_matches(piece, '^[a-zA-Z0-9]') THEN upper(piece[1]) || lower(piece[2:]) ELSE piece END), '')"))
+          .put(Operator.CAPITALISE, "text_capitalise($1)")
           .put(Operator.MD5, "md5($1)")
-          .put(Operator.LIKE, "$1 LIKE $2 ESCAPE $3")
-          .put(Operator.REGEX_MATCH, "regexp_matches($1, $2)")
-          .put(Operator.REGEX_EXTRACT, "regexp_extract($1, $2, $3)")
-          .put(Operator.REGEX_REPLACE, GrowingText.REGEX_REPLACE)
-          .put(Operator.REGEX_REPLACE_ALL, GrowingText.REGEX_REPLACE_ALL)
+          .put(Operator.LIKE, "text_like($1, $2, $3)")
+          .put(Operator.REGEX_MATCH, "regex_is_found($1, $2)")
+          .put(Operator.REGEX_EXTRACT, "regex_extract($1, $2, $3::BIGINT)")
+          .put(Operator.REGEX_REPLACE, "regex_replace_first($1, $2, $3)")
+          .put(Operator.REGEX_REPLACE_ALL, "regex_replace_all($1, $2, $3)")
           // DuckDB rewrites a comparison with a bare date_trunc, and then lets NULLs through.
           .put(Operator.DATE_TRUNC, "make_timestamp(epoch_us(date_trunc($1, $2)))")
           .put(Operator.ADD_MONTHS, "$1 + to_months($2)")
-          .put(Operator.REPEAT, GrowingText.REPEAT)
+          .put(Operator.REPEAT, "text_repeat($1, $2::BIGINT)")
           .put(Operator.CODE_POINT, "ascii($1)")
           .put(
               Operator.CHARACTER,
               "CASE WHEN $1 = 0 THEN error('null character not permitted') ELSE chr($1) END")
           .put(Operator.BYTE_LENGTH, "strlen($1)")
           .put(Operator.DATE_PART, "date_part($1, $2)")
-          .put(Operator.FORMAT_TIME, "strftime($1, $2)")
+          .put(Operator.FORMAT_TIME, "text_copy(strftime($1, $2))")
           .put(Operator.FORMAT_NUMBER, "format_number($1::VARCHAR, $2)")
           .put(Operator.ADDRESS_ADD, "address_add($1, $2::BIGINT)")
           .put(Operator.ADDRESS_DIFFERENCE, "address_difference($1, $2)")

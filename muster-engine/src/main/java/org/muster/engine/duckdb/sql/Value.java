@@ -52,6 +52,11 @@ record Value(Type type, List<String> parts) {
     return type.getKind();
   }
 
+  /** Whether it is cheap to repeat. */
+  boolean isPlain() {
+    return parts.stream().allMatch(part -> part.indexOf(' ') < 0);
+  }
+
   boolean isAddress() {
     return parts.size() > 1;
   }
