@@ -87,9 +87,9 @@ public final class Execution {
     return this;
   }
 
-  /** Runs code that writes the statement, and whose own queries may call the added functions. */
-  public String prepare(ScopedValue.CallableOp<String, SQLException> writing) throws SQLException {
-    return ScopedValue.where(CURRENT, this).call(writing);
+  /** Runs code whose own queries may call the added functions, as that which writes a statement. */
+  public <T> T call(ScopedValue.CallableOp<T, SQLException> work) throws SQLException {
+    return ScopedValue.where(CURRENT, this).call(work);
   }
 
   /** Throws {@link QueryException} if the query is at fault, and SQLException if this peer is. */
@@ -136,7 +136,7 @@ public final class Execution {
 
   private void run(ScopedValue.CallableOp<Boolean, SQLException> work) throws SQLException {
     try {
-      ScopedValue.where(CURRENT, this).call(work);
+      var _ = call(work);
     } catch (SQLException e) {
       Interruption.check();
       if (thrownInFunction != null) {

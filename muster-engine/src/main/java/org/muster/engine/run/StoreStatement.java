@@ -56,7 +56,7 @@ final class StoreStatement {
       throws SQLException {
     Execution execution = inputs.execution(site.name(), targets).masking(pseudonyms);
     Logs logs = new Logs(site, inputs, this::rows);
-    String sql = execution.prepare(() -> logs.write(pseudonyms, shared, targets));
+    String sql = execution.call(() -> logs.write(pseudonyms, shared, targets));
     execution.run(reader.connection(), sql);
   }
 

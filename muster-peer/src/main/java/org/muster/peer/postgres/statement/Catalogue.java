@@ -91,7 +91,7 @@ final class Catalogue {
     if (isSurelyEmpty(statement)) {
       return Result.select(List.of(new ResultColumn("none", ValueType.TEXT)), List.of());
     }
-    return CatalogueDatabase.query(translate(statement).toString(), database, user, answer);
+    return CatalogueProcess.query(CatalogueContents.script(database, user, answer), translate(statement).toString());
   }
 
   private static boolean isSurelyEmpty(SqlText statement) {

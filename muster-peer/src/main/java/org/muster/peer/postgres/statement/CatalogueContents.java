@@ -24,23 +24,17 @@ final class CatalogueContents {
 
   private CatalogueContents() {}
 
-  static void fill(Connection connection, String database, String user, Optional<Answer> answer)
-      throws SQLException {
-
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(
-          """
-          CREATE TABLE session AS SELECT %s AS database_name, %s AS user_name;
-          CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length);
-          CREATE TABLE fields AS FROM (VALUES %s) t (relation, table_name, number, name, type, nullable);
-          """
-              .formatted(quote(database), quote(user), types(), fields()));
-      statement.execute(SCRIPT);
-      if (answer.isPresent()) {
-        statement.execute("INSERT INTO muster_manifest VALUES " + manifest(answer.get()));
-      }
-      statement.execute("SET lock_configuration = true");
-    }
+  /** The statements that fill an empty database. */
+  static String script(String database, String user, Optional<Answer> answer) {
+    return """
+        CREATE TABLE session AS SELECT %s AS database_name, %s AS user_name;
+        CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length);
+        CREATE TABLE fields AS FROM (VALUES %s) t (relation, table_name, number, name, type, nullable);
+        """
+            .formatted(quote(database), quote(user), types(), fields())
+        + SCRIPT
+        + answer.map(each -> "INSERT INTO muster_manifest VALUES " + manifest(each) + ";").orElse("")
+        + "SET lock_configuration = true";
   }
 
   static boolean hasMacro(String name) {

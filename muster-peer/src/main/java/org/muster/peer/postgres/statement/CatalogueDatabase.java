@@ -1,5 +1,7 @@
 package org.muster.peer.postgres.statement;
 
+import org.muster.engine.duckdb.Execution;
+import org.muster.engine.duckdb.TextFunctions;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableSet;
@@ -31,18 +33,12 @@ import org.muster.peer.postgres.wire.ValueType;
 /**
  * Runs one catalogue query in a DuckDB of its own, in memory, which holds nothing but the {@link
  * CatalogueContents} and can reach no file. It is the only place where a client's text is run, so
- * it takes just one SELECT, with a short list of functions.
+ * it takes just one SELECT, with a short list of functions, and runs in the {@link CatalogueProcess}.
  */
 final class CatalogueDatabase {
   private static final int MOST_ROWS = 100_000;
+  private static final int MOST_CHARACTERS = 8 << 20;
   private static final int LONGEST_SECONDS = 5;
-
-  /**
-   * Queries run on a platform thread, because native calls would block the carrier threads that all
-   * connections share.
-   */
-  private static final Executor THREAD =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("catalogue").daemon().factory());
 
   private static final ImmutableSet<String> FUNCTIONS =
       ImmutableSet.of(
@@ -67,8 +63,18 @@ final class CatalogueDatabase {
           "array_to_string",
           "list_value",
           "contains",
-          "regexp_full_match",
-          "like_escape");
+          "regexp_full_match");
+
+  /** The script makes the tables that the query reads. */
+  record Request(String script, String sql) {}
+
+  /** The rows, or else why there are none. */
+  record Reply(
+      List<ResultColumn> fields, List<List<@Nullable String>> rows, @Nullable String trouble) {
+    static Reply failure(String trouble) {
+      return new Reply(List.of(), List.of(), trouble);
+    }
+  }
 
   private final Connection connection;
 
@@ -76,34 +82,27 @@ final class CatalogueDatabase {
     this.connection = connection;
   }
 
-  static Result query(String sql, String database, String user, Optional<Answer> answer)
-      throws SqlError {
+  static Reply answer(Request request) {
     Properties limits = new Properties();
     limits.setProperty("threads", "1");
     limits.setProperty("memory_limit", "64MB");
     limits.setProperty("temp_directory", "");
     limits.setProperty("enable_external_access", "false");
-    CompletableFuture<Result> result = new CompletableFuture<>();
-    THREAD.execute(
-        () -> {
-          try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", limits)) {
-            CatalogueContents.fill(connection, database, user, answer);
-            result.complete(new CatalogueDatabase(connection).select(sql));
-          } catch (SQLException | IOException | RuntimeException trouble) {
-            result.completeExceptionally(trouble);
-          }
-        });
-    try {
-      return result.join();
-    } catch (CompletionException failure) {
-      throw new SqlError(State.UNSUPPORTED, "Muster's catalogue cannot answer this query.")
-          .withDetail(
-              String.valueOf(result.exceptionNow().getMessage()).replaceFirst(".*\nError: ", ""))
-          .withHint("SHOW TABLES and DESCRIBE flows work in every client.");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", limits);
+        Statement statement = connection.createStatement()) {
+      TextFunctions.register(connection);
+      return new Execution("", List.of(), List.of())
+          .call(
+              () -> {
+                statement.execute(request.script());
+                return new CatalogueDatabase(connection).select(request.sql());
+              });
+    } catch (SQLException | RuntimeException trouble) {
+      return Reply.failure(String.valueOf(trouble.getMessage()).replaceFirst(".*\nError: ", ""));
     }
   }
 
-  private Result select(String sql) throws SQLException, IOException {
+  private Reply select(String sql) throws SQLException {
     String bounded = "SELECT * FROM (\n" + sql + "\n) LIMIT " + (MOST_ROWS + 1);
     checkFunctions(bounded);
     try (Statement statement = connection.createStatement()) {
@@ -111,22 +110,28 @@ final class CatalogueDatabase {
       try (ResultSet results = statement.executeQuery(bounded)) {
         List<ResultColumn> fields = fieldsOf(results.getMetaData());
         List<List<@Nullable String>> rows = new ArrayList<>();
+        long characters = 0;
         while (results.next()) {
           List<@Nullable String> row = new ArrayList<>();
           for (ResultColumn field : fields) {
-            row.add(text(results, row.size() + 1, field.type()));
+            String text = text(results, row.size() + 1, field.type());
+            row.add(text);
+            characters += 1 + String.valueOf(text).length();
+            if (characters > MOST_CHARACTERS) {
+              throw new SQLException("It gives too much text.");
+            }
           }
           rows.add(row);
         }
         if (rows.size() > MOST_ROWS) {
           throw new SQLException("It gives more than " + MOST_ROWS + " rows.");
         }
-        return Result.select(fields, rows);
+        return new Reply(fields, rows, null);
       }
     }
   }
 
-  private void checkFunctions(String sql) throws SQLException, IOException {
+  private void checkFunctions(String sql) throws SQLException {
     try (PreparedStatement parse =
         connection.prepareStatement("SELECT json_serialize_sql(?::VARCHAR)::VARCHAR")) {
       parse.setString(1, sql);
@@ -143,6 +148,8 @@ final class CatalogueDatabase {
           }
         }
       }
+    } catch (IOException tooDeep) {
+      throw new SQLException("It is nested too deeply.", tooDeep);
     }
   }
 

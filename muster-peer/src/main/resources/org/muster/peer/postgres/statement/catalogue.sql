@@ -13,9 +13,13 @@ CREATE TYPE regtype AS TEXT;
 CREATE TYPE regproc AS TEXT;
 CREATE TYPE name AS TEXT;
 
--- One call could otherwise square a string's length.
-CREATE MACRO short(text) AS CASE WHEN length(text::TEXT) > 1000 THEN error('text too long') ELSE text::TEXT END;
-CREATE MACRO replace(text, old, new) AS system.main.replace(short(text), old, short(new));
+-- These take the place of DuckDB's own, and call the engine's functions, which take linear time.
+CREATE MACRO replace(text, old, new) AS text_replace(text::TEXT, old::TEXT, new::TEXT);
+CREATE MACRO like_escape(text, pattern, mark) AS text_like(text::TEXT, pattern::TEXT, mark::TEXT);
+CREATE MACRO "~~"(text, pattern) AS like_escape(text, pattern, '\');
+CREATE MACRO "!~~"(text, pattern) AS NOT like_escape(text, pattern, '\');
+CREATE MACRO "~~*"(text, pattern) AS like_escape(lower(text), lower(pattern), '\');
+CREATE MACRO "!~~*"(text, pattern) AS NOT like_escape(lower(text), lower(pattern), '\');
 
 CREATE MACRO version() AS 'PostgreSQL 15.0 (Muster)';
 CREATE MACRO current_database() AS (SELECT database_name FROM session);
