@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;
@@ -95,6 +96,11 @@ public final class Workers implements AutoCloseable {
           public void shed() {
             work.shed();
           }
+
+          @Override
+          public String asker() {
+            return query.getAskingSite();
+          }
         });
   }
 
@@ -116,6 +122,11 @@ public final class Workers implements AutoCloseable {
 
   long backlogMillis() {
     return lanes.backlogMillis();
+  }
+
+  /** See {@link Lanes#longestStuck}. */
+  public Duration longestStuck() {
+    return lanes.longestStuck();
   }
 
   /** Frees the memory that has not been used for a while. Call it about twice a minute. */

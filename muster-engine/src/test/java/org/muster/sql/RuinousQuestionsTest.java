@@ -74,7 +74,9 @@ final class RuinousQuestionsTest {
         "SELECT max(length(upper(t || n))) FROM " + LONG_ROWS,
         "SELECT count(DISTINCT n) FROM " + LONG_ROWS + " GROUP BY t, n % 2",
         "SELECT n FROM " + LONG_ROWS + " ORDER BY CASE WHEN n > 1 THEN t END, n LIMIT 1",
-        "SELECT min(length(m)) FROM (SELECT max(t) OVER (ORDER BY n) AS m FROM " + LONG_ROWS + ") s",
+        "SELECT min(length(m)) FROM (SELECT max(t) OVER (ORDER BY n) AS m FROM "
+            + LONG_ROWS
+            + ") s",
         """
         SELECT max(octet_length(s)) FROM (
           SELECT string_agg(repeat('x', 60) || n, ',') OVER (ORDER BY n) AS s

@@ -79,7 +79,7 @@ final class Database implements AutoCloseable {
       }
       database.execute(
           "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold',"
- + " 'enable_caching_operators'];"
+              + " 'enable_caching_operators'];"
               + " SET lock_configuration = true");
       return database;
     } catch (SQLException | StoreException e) {

@@ -1,8 +1,8 @@
 package org.muster.core.plan;
 
-import com.google.common.collect.Iterables;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import java.util.Map;
 import java.util.Optional;
 

@@ -20,7 +20,8 @@ import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.Masking;
 
 /**
- * The functions by which our statements take rows in and give them out, and those that compute values.
+ * The functions by which our statements take rows in and give them out, and those that compute
+ * values.
  */
 public final class AddedFunctions {
   /** An address has the first three. */

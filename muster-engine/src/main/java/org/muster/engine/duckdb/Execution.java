@@ -1,6 +1,5 @@
 package org.muster.engine.duckdb;
 
-import org.muster.engine.rows.Vector;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -20,6 +19,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
 import org.slf4j.LoggerFactory;
 

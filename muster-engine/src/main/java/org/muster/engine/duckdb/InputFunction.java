@@ -1,6 +1,5 @@
 package org.muster.engine.duckdb;
 
-import org.muster.engine.rows.RowSink;
 import java.sql.SQLException;
 import java.util.Iterator;
 import org.duckdb.DuckDBColumnType;
@@ -10,6 +9,7 @@ import org.duckdb.DuckDBTableFunctionBindInfo;
 import org.duckdb.DuckDBTableFunctionCallInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
 import org.jspecify.annotations.Nullable;
+import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 
 /** The table function {@code input(number, 'FIELD FIELD ...')}: one of an execution's inputs. */
@@ -41,7 +41,10 @@ final class InputFunction implements DuckDBTableFunction<Integer, InputFunction.
     return Execution.current().inFunction(() -> info.<Cursor>getInitData().fill(chunk));
   }
 
-  /** Fills whole chunks unless their texts are long, because DuckDB pays for each and blocks are often a few rows. */
+  /**
+   * Fills whole chunks unless their texts are long, because DuckDB pays for each and blocks are
+   * often a few rows.
+   */
   static final class Cursor {
     private final Iterator<Rows> pages;
     private final int[] wanted;

@@ -36,7 +36,8 @@ record RowFunctions(Connection connection, int mostTextBytes) {
     try (signature) {
       signature
           .withVectorizedFunction(
-              (chunk, result) -> Execution.current().inFunction(() -> apply(function, chunk, result)))
+              (chunk, result) ->
+                  Execution.current().inFunction(() -> apply(function, chunk, result)))
           .register(connection);
     }
   }

@@ -1,26 +1,22 @@
 package org.muster.engine.duckdb;
 
-import static org.muster.engine.duckdb.RowFunctions.scalar;
-import org.muster.engine.duckdb.RowFunctions.RowFunction;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.DOUBLE;
 import static org.duckdb.DuckDBColumnType.INTEGER;
 import static org.duckdb.DuckDBColumnType.UBIGINT;
 import static org.duckdb.DuckDBColumnType.UTINYINT;
 import static org.duckdb.DuckDBColumnType.VARCHAR;
+import static org.muster.engine.duckdb.RowFunctions.scalar;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.DateTimeException;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
-import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
-import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
 import org.muster.core.schema.IntervalText;
@@ -28,6 +24,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.NumberTemplate;
 import org.muster.core.schema.TimeText;
+import org.muster.engine.duckdb.RowFunctions.RowFunction;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.Numerics;
@@ -87,17 +84,13 @@ final class ValueFunctions {
         scalar("address_add", VARCHAR, VARCHAR, BIGINT),
         (arguments, row, result) ->
             result.setString(
-                row,
-                AddressNumbers.add(
-                    arguments.text(0, row), arguments.vector(1).getLong(row))));
+                row, AddressNumbers.add(arguments.text(0, row), arguments.vector(1).getLong(row))));
     rowWise(
         connection,
         scalar("address_difference", BIGINT, VARCHAR, VARCHAR),
         (arguments, row, result) ->
             result.setLong(
-                row,
-                AddressNumbers.difference(
-                    arguments.text(0, row), arguments.text(1, row))));
+                row, AddressNumbers.difference(arguments.text(0, row), arguments.text(1, row))));
     rowWise(
         connection,
         scalar("address_not", VARCHAR, VARCHAR),
@@ -119,10 +112,7 @@ final class ValueFunctions {
         connection,
         scalar(name, VARCHAR, VARCHAR, VARCHAR),
         (arguments, row, result) ->
-            result.setString(
-                row,
-                operator.apply(
-                    arguments.text(0, row), arguments.text(1, row))));
+            result.setString(row, operator.apply(arguments.text(0, row), arguments.text(1, row))));
   }
 
   /** It checks each step of arithmetic on doubles, so it takes a whole vector at a time. */
@@ -184,16 +174,14 @@ final class ValueFunctions {
     rowWise(
         connection,
         scalar(name, BIGINT, VARCHAR),
-        (arguments, row, result) ->
-            result.setLong(row, read.applyAsLong(arguments.text(0, row))));
+        (arguments, row, result) -> result.setLong(row, read.applyAsLong(arguments.text(0, row))));
   }
 
   private static BigDecimal number(Arguments arguments, int position, int row) {
     return Numerics.parse(arguments.text(position, row));
   }
 
-  private static void addressText(
-      Arguments arguments, int row, DuckDBWritableVector result) {
+  private static void addressText(Arguments arguments, int row, DuckDBWritableVector result) {
     IpAddress address =
         new IpAddress(
             arguments.vector(0).getUint8(row),

@@ -1,7 +1,6 @@
 package org.muster.engine.duckdb;
 
 import java.lang.foreign.MemorySegment;
-import org.muster.core.runtime.Interruption;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -9,6 +8,7 @@ import java.nio.ByteOrder;
 import org.duckdb.DuckDBReadableVector;
 import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Vector;
@@ -59,7 +59,8 @@ final class VectorMemory {
       case VARCHAR -> {
         for (int row = 0; row < count; row++) {
           if (isValid(validity, row)) {
-            boolean repeats = row > 0 && isValid(validity, row - 1) && isSameText(data, row, row - 1);
+            boolean repeats =
+                row > 0 && isValid(validity, row - 1) && isSameText(data, row, row - 1);
             values[first + row] =
                 repeats ? values[first + row - 1] : readText(source, data, row, target);
           }

@@ -15,6 +15,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Interruption;
@@ -31,6 +32,10 @@ import org.slf4j.LoggerFactory;
  * and moves on at once. So a job never waits for longer than its lane's limit for each job ahead of
  * it, and the number of jobs that hold memory is bounded.
  *
+ * <p>A job that goes on long after it was told to stop is <em>stuck</em>, which takes a bug. It
+ * gives up its place, and further jobs of the same asker are shed until it ends. So one member
+ * cannot take all the threads by repeating such a question.
+ *
  * <p>All lanes have the same priority in the kernel. With a lower one, a large merge would get
  * almost no processor time on a machine that is busy with other work.
  *
@@ -45,6 +50,8 @@ public final class Lanes implements AutoCloseable {
 
   private static final Duration NO_LIMIT = Duration.ofNanos(Long.MAX_VALUE);
   private static final Duration SUPERVISION_PERIOD = Duration.ofMillis(25);
+
+  private static final Duration TIME_TO_STOP = Duration.ofSeconds(10);
 
   /** The planner and the engine recurse as deep as a question is nested. */
   private static final long STACK_BYTES = 8 << 20;
@@ -64,6 +71,13 @@ public final class Lanes implements AutoCloseable {
 
     /** Called in place of {@link #run} if too many jobs are waiting and this one is the last. */
     void shed();
+
+    /**
+     * The member for whom the job is done. Empty for the peer's own work, which is never barred.
+     */
+    default String asker() {
+      return "";
+    }
   }
 
   private static final class Lane {
@@ -112,6 +126,7 @@ public final class Lanes implements AutoCloseable {
     final Job job;
     final Interruption interruption = new Interruption();
     final long threadId = Thread.currentThread().threadId();
+    final String threadName = Thread.currentThread().getName();
     final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
     long chargedNanos;
     Lane lane;
@@ -119,6 +134,9 @@ public final class Lanes implements AutoCloseable {
 
     /** The lane in which the job is to start again, once this attempt has stopped. */
     @Nullable Lane restartIn;
+
+    /** Counted in the supervisor's periods, so that a pause of the whole process adds nothing. */
+    Duration sinceToldToStop = Duration.ZERO;
 
     Run(Job job, Lane lane) {
       this.job = job;
@@ -135,6 +153,8 @@ public final class Lanes implements AutoCloseable {
   }
 
   private final List<Lane> lanes;
+  private final Set<Run> stuck = new LinkedHashSet<>();
+  private final Duration timeToStop;
   private final int maxWaiting;
   private final int niceness;
   private final Thread.Builder threadBuilder;
@@ -152,6 +172,11 @@ public final class Lanes implements AutoCloseable {
    * @param niceness how far the threads' priority is below the process's, as Linux counts it
    */
   public Lanes(String name, int places, int maxWaiting, int niceness) {
+    this(name, places, maxWaiting, niceness, TIME_TO_STOP);
+  }
+
+  Lanes(String name, int places, int maxWaiting, int niceness, Duration timeToStop) {
+    this.timeToStop = timeToStop;
     Lane fourth = new Lane(Math.max(1, places / 4), NO_LIMIT, null);
     Lane third = new Lane(Math.max(1, places / 2), LONG_LIMIT, fourth);
     Lane second = new Lane(places, MEDIUM_LIMIT, third);
@@ -202,6 +227,14 @@ public final class Lanes implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis((long) nanos);
   }
 
+  /** For how long the oldest stuck job has been told to stop. Zero if no job is stuck. */
+  public synchronized Duration longestStuck() {
+    return stuck.stream()
+        .map(run -> run.sinceToldToStop)
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
+  }
+
   @Override
   public void close() {
     List<Thread> started;
@@ -222,6 +255,11 @@ public final class Lanes implements AutoCloseable {
   }
 
   private void enqueue(Job job, Lane lane) {
+    String asker = job.work.asker();
+    if (!asker.isEmpty() && stuck.stream().anyMatch(run -> run.job.work.asker().equals(asker))) {
+      job.work.shed();
+      return;
+    }
     lane.waiting.add(job);
     if (closed || lane.waiting.size() > maxWaiting) {
       lane.waiting.removeLast().work.shed();
@@ -240,7 +278,9 @@ public final class Lanes implements AutoCloseable {
   }
 
   private List<Run> runs() {
-    return lanes.stream().flatMap(lane -> lane.running.stream()).toList();
+    return Stream.concat(lanes.stream().flatMap(lane -> lane.running.stream()), stuck.stream())
+        .distinct()
+        .toList();
   }
 
   private void serve() {
@@ -292,6 +332,7 @@ public final class Lanes implements AutoCloseable {
   }
 
   private synchronized void finish(Run run, boolean stopped) {
+    stuck.remove(run);
     leaveLane(run);
     idleThreads++;
     if (stopped && run.restartIn != null && !run.job.cancelled) {
@@ -308,8 +349,9 @@ public final class Lanes implements AutoCloseable {
 
   private static void leaveLane(Run run) {
     Lane lane = run.lane;
-    lane.running.remove(run);
-    lane.typicalNanos += (System.nanoTime() - run.enteredLaneAtNanos - lane.typicalNanos) / 64;
+    if (lane.running.remove(run)) {
+      lane.typicalNanos += (System.nanoTime() - run.enteredLaneAtNanos - lane.typicalNanos) / 64;
+    }
   }
 
   /** Moves or stops the jobs that have outgrown their lanes, and stops those that are cancelled. */
@@ -324,6 +366,7 @@ public final class Lanes implements AutoCloseable {
           moveIfOverLimit(run);
           if (run.mustStop()) {
             toStop.add(run);
+            noteStillRunning(run);
           }
         }
         idle = runs.isEmpty();
@@ -340,9 +383,23 @@ public final class Lanes implements AutoCloseable {
     }
   }
 
+  private void noteStillRunning(Run run) {
+    run.sinceToldToStop = run.sinceToldToStop.plus(SUPERVISION_PERIOD);
+    if (run.sinceToldToStop.compareTo(timeToStop) < 0 || !stuck.add(run)) {
+      return;
+    }
+    LoggerFactory.getLogger(Lanes.class)
+        .warn("event=job_stuck thread={} asker={}", run.threadName, run.job.work.asker());
+    // A stuck job keeps its memory, so only as many are replaced as the lanes have places.
+    if (stuck.size() <= lanes.stream().mapToInt(lane -> lane.places).sum()) {
+      run.lane.running.remove(run);
+      startWhatCanStart();
+    }
+  }
+
   private void moveIfOverLimit(Run run) {
     Lane next = run.lane.next;
-    if (next == null || run.processorNanos() <= run.lane.limitNanos) {
+    if (next == null || stuck.contains(run) || run.processorNanos() <= run.lane.limitNanos) {
       return;
     }
     if (next.running.size() + next.waiting.size() < next.places) {

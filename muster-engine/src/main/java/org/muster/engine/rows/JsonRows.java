@@ -1,11 +1,11 @@
 package org.muster.engine.rows;
 
-import com.google.common.io.CountingOutputStream;
-import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -75,7 +75,8 @@ public final class JsonRows implements RowSink {
 
   /** A run holds a repeated text once, so a small run can be written out as gigabytes. */
   private void checkRoom(long moreBytes) {
-    if (bytesBefore + bytes.size() + json.getOutputBuffered() + moreBytes > Engine.MAX_ANSWER_BYTES) {
+    if (bytesBefore + bytes.size() + json.getOutputBuffered() + moreBytes
+        > Engine.MAX_ANSWER_BYTES) {
       throw new QueryException(
           "the answer is larger than %d MB".formatted(Engine.MAX_ANSWER_BYTES >> 20));
     }

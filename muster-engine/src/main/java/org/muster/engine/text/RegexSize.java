@@ -33,7 +33,9 @@ final class RegexSize {
           |.""",
           Pattern.COMMENTS | Pattern.DOTALL);
 
-  /** Flags, Unicode's classes and quoting. The planner writes none, and some are slow to compile. */
+  /**
+   * Flags, Unicode's classes and quoting. The planner writes none, and some are slow to compile.
+   */
   private static final Pattern UNSUPPORTED = Pattern.compile("\\(\\?|\\\\[pPQ]");
 
   private RegexSize() {}

@@ -48,7 +48,7 @@ public final class Texts {
       return text;
     }
     TextSearch search = new TextSearch(old);
-    long growthOfEach = Utf8.encodedLength(replacement) - Utf8.encodedLength(old);
+    int growthOfEach = Utf8.encodedLength(replacement) - Utf8.encodedLength(old);
     long growth = 0;
     StringBuilder result = new StringBuilder();
     int copied = 0;

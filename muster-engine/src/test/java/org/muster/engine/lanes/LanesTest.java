@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Interruption;
@@ -50,6 +51,50 @@ class LanesTest {
     public void shed() {
       ended.complete(false);
     }
+  }
+
+  /** Takes no notice of being cancelled, and ends when its future is completed. */
+  private record Deaf(String asker, CompletableFuture<Boolean> started, CompletableFuture<?> end)
+      implements Lanes.Work {
+    Deaf(String asker, CompletableFuture<?> end) {
+      this(asker, new CompletableFuture<>(), end);
+    }
+
+    @Override
+    public void run() {
+      started.complete(true);
+      end.join();
+    }
+
+    @Override
+    public void shed() {
+      started.complete(false);
+    }
+  }
+
+  @Test
+  void aStuckJobIsNoticedAndHoldsUpOnlyItsAsker() {
+    try (Lanes lanes = new Lanes("test", 1, 100, 0, Duration.ofMillis(100))) {
+      Deaf stuck = new Deaf("mallory", new CompletableFuture<>());
+      Cancellable job = lanes.submit(0, 0, stuck);
+      assertThat(stuck.started).succeedsWithin(PATIENCE);
+      assertThat(lanes.longestStuck()).isZero();
+
+      job.cancel();
+      Awaitility.await().atMost(PATIENCE).until(() -> lanes.longestStuck().isPositive());
+      assertThat(runsFor("mallory", lanes)).succeedsWithin(PATIENCE).isEqualTo(false);
+      assertThat(runsFor("alice", lanes)).succeedsWithin(PATIENCE).isEqualTo(true);
+
+      stuck.end.complete(null);
+      Awaitility.await().atMost(PATIENCE).until(() -> lanes.longestStuck().isZero());
+      assertThat(runsFor("mallory", lanes)).succeedsWithin(PATIENCE).isEqualTo(true);
+    }
+  }
+
+  private static CompletableFuture<Boolean> runsFor(String asker, Lanes lanes) {
+    Deaf job = new Deaf(asker, CompletableFuture.completedFuture(null));
+    lanes.submit(0, 0, job);
+    return job.started;
   }
 
   @Test

@@ -60,7 +60,15 @@ final class PatternsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"(a{1000}){1000}", "(?:[)]{1000}){1,1000}", "\\Q(\\E", "(?i)a", "[\\pL]", "a(", "[a"})
+      strings = {
+        "(a{1000}){1000}",
+        "(?:[)]{1000}){1,1000}",
+        "\\Q(\\E",
+        "(?i)a",
+        "[\\pL]",
+        "a(",
+        "[a"
+      })
   void aRegularExpressionThatCouldBeSlowToCompileIsRejected(String pattern) {
     assertThatThrownBy(() -> new Regex(pattern)).isInstanceOf(QueryException.class);
   }

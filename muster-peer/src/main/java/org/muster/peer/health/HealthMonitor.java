@@ -38,6 +38,7 @@ public final class HealthMonitor {
   private final SiteStore store;
   private final List<SourceStatus> sources;
   private final Supplier<SizeLimits> limits;
+  private final Supplier<Duration> longestStuck;
   private final File stateFolder;
   private Set<Problem.Kind> logged = EnumSet.noneOf(Problem.Kind.class);
 
@@ -49,7 +50,9 @@ public final class HealthMonitor {
       SiteStore store,
       List<SourceStatus> sources,
       Supplier<SizeLimits> limits,
+      Supplier<Duration> longestStuck,
       Path stateFolder) {
+    this.longestStuck = longestStuck;
     this.limits = limits;
     this.loop = loop;
     this.sources = sources;
@@ -88,6 +91,7 @@ public final class HealthMonitor {
                             network(),
                             storage,
                             stack.answerUsage(storage.freeBytes()),
+                            longestStuck.get(),
                             loop.failedCallbacks()))));
     return report;
   }

@@ -20,6 +20,7 @@ record HealthReport(
     Network network,
     Storage storage,
     AnswerUsage answers,
+    Duration longestStuck,
     long failedCallbacks) {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_QUIET = Duration.ofMinutes(10);
@@ -109,6 +110,14 @@ record HealthReport(
               Kind.RECOVERING,
               "This site's disk has lost logs, so answers leave the site out. Restore the state"
                   + " folder, or accept the loss with `muster site accept-loss`."));
+    }
+    if (longestStuck.isPositive()) {
+      problems.add(
+          new Problem(
+              Kind.WORK_STUCK,
+              ("A cancelled job has run on for %s, because of a bug. If it lasts, this peer will"
+                      + " end, to be started again. Please report event=job_stuck in its log.")
+                  .formatted(roughly(longestStuck))));
     }
     addStorageProblems(problems);
     addLimitProblems(problems);

@@ -12,6 +12,7 @@ record Problem(Kind kind, String message) {
     STARTING,
     CONTACTS_OUTDATED,
     RECOVERING,
+    WORK_STUCK,
     CLOCK_OFF,
     NO_LOGS,
     LOGS_FROM_THE_FUTURE,

@@ -134,6 +134,7 @@ final class Peer implements Closeable {
               () ->
                   new SizeLimits(
                       logs.shareOfSizeLimit(), audit.isFillingTooFast(), !ledger.canRecord()),
+              resources::longestStuck,
               configuration.stateDir());
       loop.execute(() -> stack.start(contacts));
       loop.execute(monitor::start);

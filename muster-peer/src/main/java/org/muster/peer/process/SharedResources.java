@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -11,9 +12,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -115,6 +118,9 @@ final class SharedResources implements Closeable {
     ingestThreads = pool("ingest", Math.min(peers, 8));
     var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
     var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);
+    StuckWork watchdog =
+        new StuckWork(this::longestStuck, new Random(), () -> Runtime.getRuntime().exit(1));
+    var _ = housekeeping.scheduleWithFixedDelay(watchdog, 10, 10, TimeUnit.SECONDS);
     closer.register(housekeeping::shutdown);
     closer.register(logKeeping::shutdown);
     closer.register(planningThreads::close);
@@ -124,6 +130,11 @@ final class SharedResources implements Closeable {
         () -> {
           var _ = httpThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         });
+  }
+
+  /** For how long a job has run on after it was told to stop. Zero unless that is far too long. */
+  Duration longestStuck() {
+    return Comparators.max(workers.longestStuck(), planningThreads.longestStuck());
   }
 
   /** Rosters are immutable, so peers with one charter start from one copy. */

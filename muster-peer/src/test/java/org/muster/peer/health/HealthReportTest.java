@@ -106,9 +106,18 @@ class HealthReportTest {
 
   @Test
   void aFailedCallbackIsReported() {
-    assertThat(new HealthReport("a", standing, network, storage, answers, 2).problems())
+    assertThat(
+            new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 2).problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.INTERNAL_ERROR);
+  }
+
+  @Test
+  void aCancelledJobThatRunsOnIsAProblem() {
+    Duration stuck = Duration.ofSeconds(20);
+    assertThat(new HealthReport("a", standing, network, storage, answers, stuck, 0).problems())
+        .extracting(Problem::kind)
+        .containsExactly(Kind.WORK_STUCK);
   }
 
   private static OptionalLong confirmed(Long... clocksAhead) {
@@ -116,7 +125,7 @@ class HealthReportTest {
   }
 
   private List<Problem> problems() {
-    return new HealthReport("a", standing, network, storage, answers, 0).problems();
+    return new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 0).problems();
   }
 
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {

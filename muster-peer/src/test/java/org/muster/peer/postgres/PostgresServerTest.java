@@ -348,10 +348,11 @@ class PostgresServerTest {
         """
         SELECT (t LIKE p ESCAPE '!')::text || (t ILIKE p || '_b')::text AS found
         FROM (SELECT '%s' AS t, '%s' AS p, version()) given
-        """;
+        """
+            .formatted("a".repeat(200_000), "%a".repeat(100_000));
     try (var connection = connect("secret", "");
         Statement statement = connection.createStatement()) {
-      ResultSet rows = statement.executeQuery(sql.formatted("a".repeat(200_000), "%a".repeat(100_000)));
+      ResultSet rows = statement.executeQuery(sql);
       assertThat(column(rows, "found")).containsExactly("truefalse");
     }
   }
@@ -359,7 +360,8 @@ class PostgresServerTest {
   /** DuckDB would fill the memory while it parses the first, and while it computes the second. */
   @Test
   void aRuinousCatalogueQueryHarmsNoOther() throws IOException {
-    String nested = "CASE ".repeat(20) + "oid" + " WHEN 1 THEN 2 WHEN 2 THEN 3 WHEN 3 THEN 4 END".repeat(20);
+    String nested =
+        "CASE ".repeat(20) + "oid" + " WHEN 1 THEN 2 WHEN 2 THEN 3 WHEN 3 THEN 4 END".repeat(20);
     String doubled =
         "WITH RECURSIVE r(x) AS (SELECT version() UNION ALL SELECT x || x FROM r) SELECT max(x) FROM r";
     assertThat(psql("").run("SELECT " + nested + " FROM pg_class")).startsWith("ERROR:  0A000");

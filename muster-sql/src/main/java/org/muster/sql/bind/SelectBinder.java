@@ -28,6 +28,9 @@ final class SelectBinder {
   /** A result column: an expression, or a column that a star stood for. */
   private record Item(Syntax syntax, @Nullable Variable column, String name) {}
 
+  /** As in PostgreSQL. */
+  private static final int MOST_COLUMNS = 1664;
+
   private final Syntax select;
   private final FromBinder.Source source;
   private final NameScope scope;
@@ -62,7 +65,12 @@ final class SelectBinder {
           subqueries.filter(
               node, TermBinder.ofRows(scope, subqueries).condition(select.child("where_clause")));
     }
-    select.children("select_list").forEach(this::addItems);
+    for (Syntax item : select.children("select_list")) {
+      addItems(item);
+      if (items.size() > MOST_COLUMNS) {
+        throw item.reject("a select list can have at most " + MOST_COLUMNS + " columns");
+      }
+    }
     select.children("group_expressions").forEach(this::addGroupKey);
     List<Term> terms =
         items.stream()

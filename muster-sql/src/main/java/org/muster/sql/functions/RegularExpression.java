@@ -1,11 +1,14 @@
 package org.muster.sql.functions;
 
 import com.google.common.base.Ascii;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.muster.core.runtime.Interruption;
 import org.muster.sql.syntax.Rejection;
 
 /**
@@ -15,6 +18,7 @@ import org.muster.sql.syntax.Rejection;
  * @param tokens a bracketed class, an escape or a bound is one token, so its marks mean nothing
  */
 record RegularExpression(List<String> tokens) {
+  private static final int MOST_CHARACTERS = 100_000;
   private static final Pattern TOKEN =
       Pattern.compile(
           "(?s)\\[\\^?+\\]?+(?:\\[:\\w+:\\]|\\\\.|[^\\]])*+\\]|\\\\.|\\(\\?.|\\{\\d+,?\\d*\\}|.");
@@ -29,12 +33,21 @@ record RegularExpression(List<String> tokens) {
   private static final Pattern NO_CHARACTER = Pattern.compile("[()^$]|\\(\\?:");
 
   static RegularExpression of(String pattern) {
+    if (pattern.length() > MOST_CHARACTERS) {
+      throw new Rejection("a regular expression can have at most 100,000 characters");
+    }
     for (MatchResult special : SPECIAL.matcher(pattern).results().toList()) {
       if (!COMMON.matcher(special.group()).matches()) {
         throw new Rejection(special.group() + " is not supported in a regular expression");
       }
     }
-    return new RegularExpression(TOKEN.matcher(pattern).results().map(MatchResult::group).toList());
+    List<String> tokens = new ArrayList<>();
+    for (Matcher token = TOKEN.matcher(pattern); token.find(); ) {
+      // A bracket that is never closed is followed to the end of the pattern.
+      Interruption.check();
+      tokens.add(token.group());
+    }
+    return new RegularExpression(tokens);
   }
 
   long groups() {

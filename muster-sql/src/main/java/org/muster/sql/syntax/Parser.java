@@ -37,6 +37,7 @@ public final class Parser {
     }
     String plain = PlainSpelling.of(sql);
     SourceText source = SourceText.of(plain);
+    ParserCopies.check(source.text());
     JsonNode reply = Keywords.parseAllowingNames(source.text(), Parser::serialize);
     if (reply.path("error").asBoolean()) {
       throw rejection(plain, reply, source.restore(reply.path("error_message").asText()));

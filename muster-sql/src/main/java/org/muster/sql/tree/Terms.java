@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.runtime.Interruption;
 
 /** Builds and takes apart terms whose types already agree. */
 public final class Terms {
@@ -125,6 +126,7 @@ public final class Terms {
 
   /** The column that holds the term, which is added to the assignments if there is none. */
   public static Variable assign(Map<Variable, Term> assignments, Term term) {
+    Interruption.check();
     for (Map.Entry<Variable, Term> assignment : assignments.entrySet()) {
       if (assignment.getValue().equals(term)) {
         return assignment.getKey();

@@ -17,6 +17,9 @@ import org.muster.sql.syntax.Rejection;
 public final class ValueText {
   private static final CharMatcher SPACE = CharMatcher.anyOf(" \t\n\r\f\u000b");
 
+  /** Room for any double, written out. Reading a number takes the square of its length. */
+  private static final int LONGEST_NUMBER = 1000;
+
   private ValueText() {}
 
   /**
@@ -94,6 +97,7 @@ public final class ValueText {
   }
 
   private static BigDecimal finite(String text) {
+    checkArgument(text.length() <= LONGEST_NUMBER);
     BigDecimal value = new BigDecimal(ascii(text));
     checkArgument(Math.abs((long) value.scale()) <= 400 && Double.isFinite(value.doubleValue()));
     checkArgument(value.signum() == 0 || value.doubleValue() != 0);

@@ -47,8 +47,8 @@ public final class LongTexts {
 
   private static Value metered(String meter, Value text, String bytes, long threshold) {
     return new Value(
-            text.type(),
-            "CASE WHEN %2$s > %3$d THEN CASE WHEN %1$s(%2$s) > 0 THEN %4$s END ELSE %4$s END"
-                .formatted(meter, bytes, threshold, text.sql()));
+        text.type(),
+        "CASE WHEN %2$s > %3$d THEN CASE WHEN %1$s(%2$s) > 0 THEN %4$s END ELSE %4$s END"
+            .formatted(meter, bytes, threshold, text.sql()));
   }
 }

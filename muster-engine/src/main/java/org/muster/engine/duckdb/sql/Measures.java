@@ -1,12 +1,12 @@
 package org.muster.engine.duckdb.sql;
 
-import com.google.common.base.Utf8;
-import java.util.function.UnaryOperator;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
+import com.google.common.base.Utf8;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
@@ -33,8 +33,7 @@ final class Measures {
   static Value length(WindowCall call, Select input) {
     Measure measure = call.getMeasure();
     String added = joinedBytes(measure, input.column(measure.getArguments(0)));
-    return Value.cast(
-        "sum(" + added + ")" + over(call, input), Value.typeOf(Type.Kind.BIGINT));
+    return Value.cast("sum(" + added + ")" + over(call, input), Value.typeOf(Type.Kind.BIGINT));
   }
 
   /** Renders a call that joins texts, given its {@link #length}. */
@@ -65,11 +64,14 @@ final class Measures {
   private static Value extremeOverWindow(WindowCall call, Select input) {
     UnaryOperator<Value> meter =
         text -> LongTexts.kept(spread(text), LongTexts.bytesOf(text), LongTexts.SHORT_BYTES);
-    return render(call.getMeasure(), withArgument(call.getMeasure(), input, meter), over(call, input));
+    return render(
+        call.getMeasure(), withArgument(call.getMeasure(), input, meter), over(call, input));
   }
 
   private static Value spread(Value value) {
-    return value.kind() == Type.Kind.TEXT ? LongTexts.spread(value, LongTexts.bytesOf(value)) : value;
+    return value.kind() == Type.Kind.TEXT
+        ? LongTexts.spread(value, LongTexts.bytesOf(value))
+        : value;
   }
 
   private static Value render(Measure measure, Select input, String over) {
@@ -140,7 +142,10 @@ final class Measures {
   static Value render(WindowCall call, Select input, Leaves leaves) {
     String over = over(call, input);
     return switch (call.getFunction()) {
-      case MEASURE -> isExtremeText(call.getMeasure()) ? extremeOverWindow(call, input) : render(call.getMeasure(), input, over);
+      case MEASURE ->
+          isExtremeText(call.getMeasure())
+              ? extremeOverWindow(call, input)
+              : render(call.getMeasure(), input, over);
       case ROW_NUMBER,
           RANK,
           DENSE_RANK,
@@ -196,13 +201,15 @@ final class Measures {
 
   private static String over(WindowCall call, Select input) {
     List<String> partition = Value.partsOf(input.columns(call.getPartitionByList()));
-    return " OVER (" + (partition.isEmpty() ? "" : "PARTITION BY " + String.join(", ", partition))
+    return " OVER ("
+        + (partition.isEmpty() ? "" : "PARTITION BY " + String.join(", ", partition))
         + orderBy(call.getOrderByList(), input)
         + (call.getRows() ? " ROWS" : " RANGE")
         + " BETWEEN "
         + bound(call.getLower(), "PRECEDING", call, input)
         + " AND "
-        + bound(call.getUpper(), "FOLLOWING", call, input) + ")";
+        + bound(call.getUpper(), "FOLLOWING", call, input)
+        + ")";
   }
 
   private static String bound(WindowCall.Bound bound, String side, WindowCall call, Select input) {

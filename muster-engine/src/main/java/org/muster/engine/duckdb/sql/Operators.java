@@ -1,7 +1,6 @@
 package org.muster.engine.duckdb.sql;
 
 import static java.util.function.Predicate.not;
-import org.muster.engine.rows.QueryException;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
@@ -16,6 +15,7 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.QueryException;
 
 /** Renders one call, whose arguments are already rendered. */
 final class Operators {

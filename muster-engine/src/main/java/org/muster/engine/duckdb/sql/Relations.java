@@ -1,6 +1,5 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.core.plan.WindowCall;
 import static org.muster.engine.rows.QueryException.checkPlan;
 import static org.muster.engine.rows.QueryException.invalidPlan;
 
@@ -18,6 +17,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.plan.Union;
 import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
+import org.muster.core.plan.WindowCall;
 import org.muster.core.runtime.Interruption;
 
 /** Renders the relations of one statement. */
@@ -182,7 +182,10 @@ final class Relations {
     List<WindowCall> calls = window.getCallsList();
     // An earlier block works out how long each joined text will be.
     List<Value> lengths =
-        calls.stream().filter(Measures::joinsTexts).map(call -> Measures.length(call, rows)).toList();
+        calls.stream()
+            .filter(Measures::joinsTexts)
+            .map(call -> Measures.length(call, rows))
+            .toList();
     Select measured = names.plain(rows.with(Joins.concat(rows.columns(), lengths)));
     int width = rows.columns().size();
     Select input = measured.with(measured.columns().subList(0, width));

@@ -60,9 +60,7 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
                     Joins.concat(Operators.render(inputs, rows.columns(), leaves), ofSummary)));
     List<Value> measures =
         aggregate.getMeasuresList().stream()
-            .map(
-                each ->
-                    summary.isPresent() ? ofTotals(each, input) : Measures.render(each, input))
+            .map(each -> summary.isPresent() ? ofTotals(each, input) : Measures.render(each, input))
             .toList();
     Select groups = leaves.names().group(input, input.columns(aggregate.getKeysList()), measures);
     List<Value> shown = new ArrayList<>(groups.columns());

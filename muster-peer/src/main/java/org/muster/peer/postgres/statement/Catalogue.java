@@ -91,7 +91,8 @@ final class Catalogue {
     if (isSurelyEmpty(statement)) {
       return Result.select(List.of(new ResultColumn("none", ValueType.TEXT)), List.of());
     }
-    return CatalogueProcess.query(CatalogueContents.script(database, user, answer), translate(statement).toString());
+    return CatalogueProcess.query(
+        CatalogueContents.script(database, user, answer), translate(statement).toString());
   }
 
   private static boolean isSurelyEmpty(SqlText statement) {

@@ -6,9 +6,6 @@ import static org.muster.peer.postgres.statement.SqlText.quote;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Optional;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +30,9 @@ final class CatalogueContents {
         """
             .formatted(quote(database), quote(user), types(), fields())
         + SCRIPT
-        + answer.map(each -> "INSERT INTO muster_manifest VALUES " + manifest(each) + ";").orElse("")
+        + answer
+            .map(each -> "INSERT INTO muster_manifest VALUES " + manifest(each) + ";")
+            .orElse("")
         + "SET lock_configuration = true";
   }
 

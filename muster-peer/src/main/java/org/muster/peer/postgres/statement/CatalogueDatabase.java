@@ -1,7 +1,5 @@
 package org.muster.peer.postgres.statement;
 
-import org.muster.engine.duckdb.Execution;
-import org.muster.engine.duckdb.TextFunctions;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableSet;
@@ -17,23 +15,18 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
-import org.muster.client.Answer;
+import org.muster.engine.duckdb.Execution;
+import org.muster.engine.duckdb.TextFunctions;
 import org.muster.peer.postgres.wire.ResultColumn;
-import org.muster.peer.postgres.wire.SqlError;
-import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
 
 /**
  * Runs one catalogue query in a DuckDB of its own, in memory, which holds nothing but the {@link
  * CatalogueContents} and can reach no file. It is the only place where a client's text is run, so
- * it takes just one SELECT, with a short list of functions, and runs in the {@link CatalogueProcess}.
+ * it takes just one SELECT, with a short list of functions, and runs in the {@link
+ * CatalogueProcess}.
  */
 final class CatalogueDatabase {
   private static final int MOST_ROWS = 100_000;

@@ -1,0 +1,175 @@
+package org.muster.sql.syntax;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Rejects a statement of which DuckDB's parser would copy too much. The parser has no limit on its
+ * memory and cannot be interrupted, and copies within copies multiply. It copies:
+ *
+ * <ul>
+ *   <li>the operand of a simple CASE, for each WHEN;
+ *   <li>a named window, for each use;
+ *   <li>the keys of GROUP BY, for each grouping set;
+ *   <li>parts of PIVOT, UPDATE and ARRAY(subquery), none of which Muster runs.
+ * </ul>
+ *
+ * <p>Sizes are in lexemes, and are doubles because they can grow exponentially.
+ */
+final class ParserCopies {
+  private static final int MOST_COPIED = 100_000;
+  private static final int CHARACTERS_IN_A_LEXEME = 100;
+  private static final int COPIES_OF_AN_ARRAY_QUERY = 3;
+  private static final ImmutableSet<String> COPY_FOR_EACH_COLUMN =
+      ImmutableSet.of("pivot", "pivot_wider", "update");
+  private static final ImmutableSet<String> BEGIN_A_WINDOW =
+      ImmutableSet.of("partition", "order", ")");
+
+  /** What lies between two brackets, or between CASE and END. */
+  private static final class Part {
+    /** The word before the bracket, or {@code case}. */
+    final String kind;
+
+    double size;
+    double items = 1;
+    double caseOperand = -1;
+    boolean definesWindows;
+    double groupingSets = 1;
+    double sizeBeforeGroupBy;
+
+    Part(String kind) {
+      this.kind = kind;
+    }
+  }
+
+  private final List<String> words;
+  private final long usesOfWindows;
+  private final Deque<Part> enclosing = new ArrayDeque<>();
+  private Part part = new Part("");
+  private double copied;
+
+  private ParserCopies(List<String> words) {
+    this.words = words;
+    usesOfWindows = IntStream.range(0, words.size()).filter(this::namesWindow).count();
+  }
+
+  static void check(String sql) {
+    new ParserCopies(
+            Lexeme.split(sql).stream()
+                .filter(lexeme -> lexeme.kind() != Lexeme.Kind.BLANK)
+                .map(lexeme -> Ascii.toLowerCase(lexeme.in(sql)))
+                .toList())
+        .check();
+  }
+
+  private void check() {
+    for (int index = 0; index < words.size(); index++) {
+      read(index);
+    }
+    while (!enclosing.isEmpty()) {
+      close();
+    }
+    endGroupBy();
+    if (IntStream.range(0, words.size())
+        .mapToObj(this::keyword)
+        .anyMatch(COPY_FOR_EACH_COLUMN::contains)) {
+      copy(part.size * words.stream().filter(","::equals).count());
+    }
+  }
+
+  private void read(int index) {
+    switch (keyword(index)) {
+      case "(", "[", "{" -> open(word(index).equals("(") ? bracketAfter(word(index - 1)) : "");
+      case "case" -> open("case");
+      case ")", "]", "}" -> close();
+      case "end" -> {
+        if (part.kind.equals("case")) {
+          close();
+        }
+      }
+      case "when" -> {
+        part.caseOperand = part.caseOperand < 0 ? part.size : part.caseOperand;
+        copy(part.kind.equals("case") ? part.caseOperand : 0);
+      }
+      case "," -> part.items++;
+      case "window" -> part.definesWindows = true;
+      case "group" -> {
+        if (word(index + 1).equals("by")) {
+          endGroupBy();
+          part.sizeBeforeGroupBy = part.size;
+        }
+      }
+      default -> part.size += Math.ceilDiv(word(index).length(), CHARACTERS_IN_A_LEXEME);
+    }
+  }
+
+  /** A bracket that follows CASE only begins its operand. */
+  private static String bracketAfter(String word) {
+    return word.equals("case") ? "" : word;
+  }
+
+  private void open(String kind) {
+    enclosing.push(part);
+    part = new Part(kind);
+  }
+
+  private void close() {
+    if (enclosing.isEmpty()) {
+      return;
+    }
+    if (!part.kind.equals("sets")) {
+      endGroupBy();
+    }
+    Part inner = part;
+    part = enclosing.pop();
+    part.size += 1 + inner.size;
+    switch (inner.kind) {
+      case "as" -> copy(part.definesWindows ? inner.size * usesOfWindows : 0);
+      case "array" -> copy(inner.size * COPIES_OF_AN_ARRAY_QUERY);
+      case "rollup" -> addGroupingSets(inner.items + 1);
+      case "cube" -> addGroupingSets(Math.pow(2, inner.items));
+      case "sets" -> addGroupingSets(inner.items + inner.groupingSets - 1);
+      default -> {}
+    }
+  }
+
+  private void addGroupingSets(double count) {
+    part.groupingSets =
+        part.kind.equals("sets") ? part.groupingSets + count : part.groupingSets * count;
+  }
+
+  private void endGroupBy() {
+    copy((part.groupingSets - 1) * (part.size - part.sizeBeforeGroupBy));
+    part.groupingSets = 1;
+  }
+
+  private void copy(double size) {
+    part.size += size;
+    copied += size;
+    if (copied > MOST_COPIED) {
+      throw new Rejection(
+          "the statement is too complex: the operand of a CASE, a named window or a key of grouping sets is repeated too often");
+    }
+  }
+
+  private boolean namesWindow(int index) {
+    return word(index).equals("over")
+        && !(word(index + 1).equals("(") && BEGIN_A_WINDOW.contains(word(index + 2)));
+  }
+
+  /** After a dot or AS, any word is a name. */
+  private String keyword(int index) {
+    boolean isName =
+        Character.isLetter(word(index).charAt(0))
+            && (word(index - 1).equals(".") || word(index - 1).equals("as"));
+    return isName ? "" : word(index);
+  }
+
+  private String word(int index) {
+    return index >= 0 && index < words.size() ? words.get(index) : "";
+  }
+}
