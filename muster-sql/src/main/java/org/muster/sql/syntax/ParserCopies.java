@@ -3,8 +3,10 @@ package org.muster.sql.syntax;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +28,11 @@ final class ParserCopies {
   private static final int COPIES_OF_AN_ARRAY_QUERY = 3;
   private static final ImmutableSet<String> COPY_FOR_EACH_COLUMN =
       ImmutableSet.of("pivot", "pivot_wider", "update");
+  private static final ImmutableSet<String> BEFORE_ANY_NAME = ImmutableSet.of(".", "$", "as");
+
+  /** The parser takes this for the end of a number, and what follows it for the next word. */
+  private static final Pattern EXPONENT = Pattern.compile("^e\\d[\\d_]*+");
+
   private static final ImmutableSet<String> BEGIN_A_WINDOW =
       ImmutableSet.of("partition", "order", ")");
 
@@ -58,12 +65,27 @@ final class ParserCopies {
   }
 
   static void check(String sql) {
-    new ParserCopies(
-            Lexeme.split(sql).stream()
-                .filter(lexeme -> lexeme.kind() != Lexeme.Kind.BLANK)
-                .map(lexeme -> Ascii.toLowerCase(lexeme.in(sql)))
-                .toList())
-        .check();
+    new ParserCopies(wordsOf(sql)).check();
+  }
+
+  /** In lower case. A name that only looks like a keyword is put in quotes. */
+  private static List<String> wordsOf(String sql) {
+    List<String> words = new ArrayList<>();
+    boolean afterNumber = false;
+    for (Lexeme lexeme : Lexeme.split(sql)) {
+      String word = Ascii.toLowerCase(lexeme.in(sql));
+      if (lexeme.kind() != Lexeme.Kind.WORD) {
+        if (lexeme.kind() != Lexeme.Kind.BLANK) {
+          words.add(word);
+        }
+      } else if (!words.isEmpty() && BEFORE_ANY_NAME.contains(words.getLast())) {
+        words.add('"' + word + '"');
+      } else {
+        words.add(afterNumber ? EXPONENT.matcher(word).replaceFirst("") : word);
+      }
+      afterNumber = lexeme.kind() == Lexeme.Kind.NUMBER;
+    }
+    return words;
   }
 
   private void check() {
@@ -74,15 +96,13 @@ final class ParserCopies {
       close();
     }
     endGroupBy();
-    if (IntStream.range(0, words.size())
-        .mapToObj(this::keyword)
-        .anyMatch(COPY_FOR_EACH_COLUMN::contains)) {
+    if (words.stream().anyMatch(COPY_FOR_EACH_COLUMN::contains)) {
       copy(part.size * words.stream().filter(","::equals).count());
     }
   }
 
   private void read(int index) {
-    switch (keyword(index)) {
+    switch (word(index)) {
       case "(", "[", "{" -> open(word(index).equals("(") ? bracketAfter(word(index - 1)) : "");
       case "case" -> open("case");
       case ")", "]", "}" -> close();
@@ -159,14 +179,6 @@ final class ParserCopies {
   private boolean namesWindow(int index) {
     return word(index).equals("over")
         && !(word(index + 1).equals("(") && BEGIN_A_WINDOW.contains(word(index + 2)));
-  }
-
-  /** After a dot or AS, any word is a name. */
-  private String keyword(int index) {
-    boolean isName =
-        Character.isLetter(word(index).charAt(0))
-            && (word(index - 1).equals(".") || word(index - 1).equals("as"));
-    return isName ? "" : word(index);
   }
 
   private String word(int index) {
