@@ -46,7 +46,14 @@ final class ConnectionPool {
     if (!idle.isEmpty()) {
       return idle.pop();
     }
-    Watched watched = new Watched(origin.duplicate());
+    DuckDBConnection opened = origin.duplicate();
+    try (Statement statement = opened.createStatement()) {
+      statement.execute(DuckDbSettings.FOR_QUESTIONS);
+    } catch (SQLException e) {
+      opened.close();
+      throw e;
+    }
+    Watched watched = new Watched(opened);
     Connection proxy = Reflection.newProxy(Connection.class, watched);
     all.put(proxy, watched);
     return proxy;

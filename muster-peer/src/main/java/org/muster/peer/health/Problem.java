@@ -13,6 +13,7 @@ record Problem(Kind kind, String message) {
     CONTACTS_OUTDATED,
     RECOVERING,
     STORE_DAMAGED,
+    WORK_STUCK,
     CLOCK_OFF,
     NO_LOGS,
     LOGS_FROM_THE_FUTURE,
