@@ -48,8 +48,15 @@ final class Contributions {
   }
 
   Contribution ofNewest(Query query, Computation computation) throws SQLException, IOException {
+    if (store.hasLostLogs()) {
+      return absent(MissingSite.Reason.RECOVERING);
+    }
     try (Snapshot snapshot = store.pin()) {
-      if (Snapshots.isStale(snapshot.covered(), query)) {
+      // Pinning may have opened the store anew.
+      if (store.hasLostLogs()) {
+        return absent(MissingSite.Reason.RECOVERING);
+      }
+      if (Snapshots.isStale(snapshot.head().newestTimelyRecord(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
       return Contribution.newBuilder()
@@ -95,12 +102,13 @@ final class Contributions {
   }
 
   private synchronized void equip(Connection connection) throws SQLException {
-    if (equipped.add(connection)) {
+    if (!equipped.contains(connection)) {
       try (Statement statement = connection.createStatement()) {
         statement.execute("SELECT finite(NULL)");
       } catch (SQLException missing) {
         AddedFunctions.register(connection);
       }
+      equipped.add(connection);
     }
   }
 }

@@ -5,6 +5,12 @@ import java.util.Properties;
 /** What every DuckDB in a peer is opened with, whether it holds logs or only computes. */
 public final class DuckDbSettings {
   /**
+   * For each connection that computes a question. Otherwise every filter and join gathers its few
+   * results into a full vector, and copies their texts outside the limit on memory.
+   */
+  public static final String FOR_QUESTIONS = "SET enable_caching_operators = false";
+
+  /**
    * A system property that lists further optimizers to turn off, to see whether one is at fault.
    */
   public static final String ALSO_DISABLED = "muster.duckdb.disabled_optimizers";

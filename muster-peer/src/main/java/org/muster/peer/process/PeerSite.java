@@ -3,6 +3,7 @@ package org.muster.peer.process;
 import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.muster.peer.api.SiteView;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.recovery.Standing;
@@ -10,6 +11,7 @@ import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.runtime.transport.Traffic;
 import org.muster.store.SiteStore;
+import org.muster.store.StoreException;
 
 /** Reads the peer's state, on its loop, for callers on other threads. */
 final class PeerSite implements SiteView {
@@ -39,13 +41,27 @@ final class PeerSite implements SiteView {
             new Status(
                 stack.overlay().self(),
                 stack.isReady() && !questions.isLeaving(),
-                stack.recovery().standing() == Standing.RECOVERING,
+                stack.recovery().standing() == Standing.RECOVERING || store.hasLostLogs(),
                 stack.overlay().roster()),
         loop::execute);
   }
 
   @Override
   public CompletableFuture<Void> acceptLoss() {
+    return CompletableFuture.runAsync(
+            this::acceptLostRows, Thread.ofPlatform().name("accept-loss").daemon()::start)
+        .thenCompose(_ -> acceptLostBatches());
+  }
+
+  private void acceptLostRows() {
+    try {
+      store.acceptLoss();
+    } catch (StoreException failure) {
+      throw new CompletionException(failure);
+    }
+  }
+
+  private CompletableFuture<Void> acceptLostBatches() {
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
     loop.execute(() -> stack.recovery().accept(saved::complete));
     return saved.thenCompose(

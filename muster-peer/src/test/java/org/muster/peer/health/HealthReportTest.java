@@ -55,8 +55,16 @@ class HealthReportTest {
         .extracting(Problem::kind)
         .containsExactly(Kind.NO_LOGS, Kind.DISK_NEARLY_FULL);
 
-    storage = storage(Duration.ofHours(-2), 50);
+    storage = troubled(Duration.ZERO, Optional.of(Duration.ofHours(2)), Optional.empty());
     assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.LOGS_FROM_THE_FUTURE);
+  }
+
+  @Test
+  void aRecordFromTheFutureHidesNeitherQuietSourcesNorDamage() {
+    storage = troubled(Duration.ofDays(1), Optional.of(Duration.ofDays(9)), Optional.of("Bad."));
+    assertThat(problems())
+        .extracting(Problem::kind)
+        .containsExactly(Kind.STORE_DAMAGED, Kind.NO_LOGS, Kind.LOGS_FROM_THE_FUTURE);
   }
 
   @Test
@@ -94,6 +102,8 @@ class HealthReportTest {
     storage =
         new Storage(
             Optional.of(Duration.ZERO),
+            Optional.empty(),
+            Optional.empty(),
             50 * GIGABYTE,
             100 * GIGABYTE,
             List.of(),
@@ -106,9 +116,18 @@ class HealthReportTest {
 
   @Test
   void aFailedCallbackIsReported() {
-    assertThat(new HealthReport("a", standing, network, storage, answers, 2).problems())
+    assertThat(
+            new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 2).problems())
         .extracting(Problem::kind)
         .containsExactly(Kind.INTERNAL_ERROR);
+  }
+
+  @Test
+  void aCancelledJobThatRunsOnIsAProblem() {
+    Duration stuck = Duration.ofSeconds(20);
+    assertThat(new HealthReport("a", standing, network, storage, answers, stuck, 0).problems())
+        .extracting(Problem::kind)
+        .containsExactly(Kind.WORK_STUCK);
   }
 
   private static OptionalLong confirmed(Long... clocksAhead) {
@@ -116,15 +135,30 @@ class HealthReportTest {
   }
 
   private List<Problem> problems() {
-    return new HealthReport("a", standing, network, storage, answers, 0).problems();
+    return new HealthReport("a", standing, network, storage, answers, Duration.ZERO, 0).problems();
   }
 
   private static Storage storage(Duration newestRecordAge, long freeGigabytes) {
     return new Storage(
         Optional.of(newestRecordAge),
+        Optional.empty(),
+        Optional.empty(),
         freeGigabytes * GIGABYTE,
         100 * GIGABYTE,
         List.of(),
         new SizeLimits(0.5, false, false));
+  }
+
+  private static Storage troubled(
+      Duration age, Optional<Duration> ahead, Optional<String> trouble) {
+    Storage usual = storage(age, 50);
+    return new Storage(
+        Optional.of(age),
+        ahead,
+        trouble,
+        usual.freeBytes(),
+        usual.totalBytes(),
+        List.of(),
+        usual.limits());
   }
 }
