@@ -10,9 +10,9 @@ Unicode space with one byte, which moves every later offset. It finds the quotes
 
 **Fix.** `Lexeme` counts Unicode spaces as blank, and every other character beyond ASCII as a letter. `PlainSpelling` replaces spaces and comments
 with as many plain spaces as they had bytes, and writes `\'` as `''`. So the parser finds no space to replace, and agrees on where quotes end.
-Two spellings on which it could still disagree are rejected: a backslash in the continuation of an `E'...'` string, and a quoted Unicode space after
-a bare name with `$`. If a stand-in is not found in the tree, the question is rejected.
+Odd uses of `$` can still mislead it. So where quotes hold such a space, `Parser` checks that the text has kept its length, and otherwise rejects the question.
+A backslash in the continuation of an `E'...'` string is rejected too. If a stand-in is not found in the tree, the question is rejected.
 
 **Test.** `PastedTextTest` and `DifferentialTest.otherSpellingsOfTheSameTextAgree`, which fail without the fix.
 
-**Cost.** None in speed. Those two spellings are no longer accepted.
+**Cost.** A statement with a quoted Unicode space is parsed twice. Those two spellings are no longer accepted.

@@ -49,10 +49,10 @@ final class PastedTextTest {
     assertThat(rowOf("SELECT " + one + ", ascii('\u00a0'), 6 # 2")).isEqualTo("[1,160,4]");
   }
 
-  @Test
-  void aNameThatLooksLikeADollarQuoteCannotPrecedeOne() {
-    assertThatThrownBy(() -> rowOf("SELECT 1 AS a$b$, '$b$\u00a0', 6 # 2"))
-        .hasMessageContaining("put that name in double quotes");
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1 AS a$b$, '$b$ \u00a0'", "SELECT $$$'$$, '\u00a0';"})
+  void aSpaceThatTheParserWouldReplaceRejectsTheQuestion(String sql) {
+    assertThatThrownBy(() -> rowOf(sql)).hasMessageContaining("write the space as chr(n)");
   }
 
   @Test

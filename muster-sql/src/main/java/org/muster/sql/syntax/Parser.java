@@ -38,7 +38,7 @@ public final class Parser {
     String plain = PlainSpelling.of(sql);
     SourceText source = SourceText.of(plain);
     ParserCopies.check(source.text());
-    JsonNode reply = Keywords.parseAllowingNames(source.text(), Parser::serialize);
+    JsonNode reply = Keywords.parseAllowingNames(source.text(), Parser::serializeUnchanged);
     if (reply.path("error").asBoolean()) {
       throw rejection(plain, reply, source.restore(reply.path("error_message").asText()));
     }
@@ -54,6 +54,24 @@ public final class Parser {
       return new Rejection("only a read-only SELECT can be run");
     }
     return new Rejection(message, SourceText.offset(sql, Keywords.indexOfError(sql, reply)));
+  }
+
+  /**
+   * Odd uses of $ can still make the parser take a quoted Unicode space for one that it should
+   * replace. That shortens the text, so it shows in the position of a further statement.
+   */
+  private static JsonNode serializeUnchanged(String sql) {
+    JsonNode reply = serialize(sql);
+    if (PlainSpelling.hasUnicodeSpace(sql) && !reply.path("error").asBoolean()) {
+      String longer = sql + " ;select 0";
+      JsonNode statements = serialize(longer).path("statements");
+      JsonNode zero = statements.path(statements.size() - 1).at("/node/select_list/0");
+      if (LostDetails.offsetOf(zero) != SourceText.offset(longer, longer.length() - 1)) {
+        throw new Rejection(
+            "a Unicode space in quotes cannot be read after this use of $; write the space as chr(n)");
+      }
+    }
+    return reply;
   }
 
   private static JsonNode serialize(String sql) {

@@ -9,8 +9,8 @@ import java.util.regex.Pattern;
  *
  * <p>Before DuckDB parses, it replaces each Unicode space that it takes to be outside quotes with
  * one byte. That moves every later position. And it looks for quotes in a simple way of its own,
- * which knows neither block comments, nor escapes, nor dollar signs in names. So it is given no
- * such space outside quotes, and nothing that could mislead it about those within.
+ * which knows neither block comments nor escapes. So it is given no such space outside quotes, no
+ * comment and no escaped quote.
  */
 final class PlainSpelling {
   private static final Pattern UNICODE_SPACE = Pattern.compile("[" + Lexeme.SPACES + "&&[^ ]]");
@@ -22,7 +22,6 @@ final class PlainSpelling {
   static String of(String sql) {
     StringBuilder plain = new StringBuilder();
     boolean inEscapeString = false;
-    boolean hasDollarInName = false;
     for (Lexeme lexeme : Lexeme.split(sql)) {
       String text = lexeme.in(sql);
       if (lexeme.kind() == Lexeme.Kind.BLANK) {
@@ -39,16 +38,14 @@ final class PlainSpelling {
             "a string that continues an E'...' string cannot hold a backslash; join the two with ||",
             SourceText.offset(sql, lexeme.start()));
       }
-      if (hasDollarInName && UNICODE_SPACE.matcher(text).find()) {
-        throw new Rejection(
-            "a Unicode space in quotes cannot follow a name with $; put that name in double quotes",
-            SourceText.offset(sql, lexeme.start()));
-      }
       inEscapeString = hasEscapes || (inEscapeString && isString);
-      hasDollarInName |= lexeme.kind() == Lexeme.Kind.WORD && text.contains("$");
       plain.append(hasEscapes ? withDoubledQuotes(text) : text);
     }
     return plain.toString();
+  }
+
+  static boolean hasUnicodeSpace(String text) {
+    return UNICODE_SPACE.matcher(text).find();
   }
 
   private static String withDoubledQuotes(String string) {
