@@ -139,7 +139,7 @@ final class Joins {
     Select unmatched = preserve(Join.Kind.ANTI, false, right, left.get());
     List<Value> nulls = Names.typesOf(left.get().columns()).stream().map(Literals::nullOf).toList();
     Select withoutLeft = unmatched.with(concat(nulls, unmatched.columns()));
-    return names.close(withLeft, " UNION ALL " + withoutLeft.text());
+    return names.union(List.of(withLeft, withoutLeft));
   }
 
   /** A MARK becomes an EXISTS, which DuckDB cannot flatten if it has a semi join inside it. */

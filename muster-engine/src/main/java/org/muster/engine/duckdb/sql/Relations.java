@@ -92,6 +92,7 @@ final class Relations {
   }
 
   private Select aggregate(Aggregate aggregate, Optional<SoughtAddresses> sought) {
+    names.size().addMeasures(aggregate.getMeasuresList());
     Optional<StoredAggregate> stored = StoredAggregate.match(aggregate, sought, leaves);
     if (stored.isPresent()) {
       return stored.get().render(leaves);
@@ -104,6 +105,7 @@ final class Relations {
   }
 
   private Select join(Join join) {
+    names.size().addJoinsOrWindows(1);
     OptionalInt networks = leaves.networkSet(join.getRight());
     Select left = render(join.getLeft(), soughtOnLeft(join, networks));
     if (networks.isPresent()) {
@@ -171,15 +173,13 @@ final class Relations {
 
   private Select union(Union union) {
     checkPlan(union.getInputsCount() > 0, "an empty union");
-    List<Select> inputs = union.getInputsList().stream().map(this::render).toList();
-    StringBuilder others = new StringBuilder();
-    inputs.stream().skip(1).forEach(input -> others.append(" UNION ALL ").append(input.text()));
-    return names.close(inputs.getFirst(), others.toString());
+    return names.union(union.getInputsList().stream().map(this::render).toList());
   }
 
   private Select window(Window window) {
     Select rows = names.metered(render(window.getInput()));
     List<WindowCall> calls = window.getCallsList();
+    names.size().addJoinsOrWindows(calls.size());
     // An earlier block works out how long each joined text will be.
     List<Value> lengths =
         calls.stream()

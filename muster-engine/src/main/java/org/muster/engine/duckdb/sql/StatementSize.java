@@ -1,0 +1,95 @@
+package org.muster.engine.duckdb.sql;
+
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.QueryException;
+
+/**
+ * Keeps one statement within what DuckDB can plan in a short time, and can run with modest buffers.
+ * Planning cannot be interrupted, and every operation has vectors outside the limit on memory. The
+ * unit is one operation on numbers, whose vector takes 16 kB.
+ */
+final class StatementSize {
+  private static final int MOST_OPERATIONS = 30_000;
+
+  /** What guards add to the text of a call, or repeat of its operands, is further operations. */
+  private static final int CHARACTERS_OF_AN_OPERATION = 50;
+
+  private static final int OPERATIONS_OF_A_TEXT = 4;
+  private static final int OPERATIONS_OF_A_TABLE = 50;
+  private static final int FIELDS_OF_AN_OPERATION = 4;
+  private static final int LONGEST_UNFENCED_COLUMN = 2_000;
+  private static final Pattern COLUMN = Pattern.compile("\\bc\\d+\\b");
+
+  /** For each column, how long it is when written out in terms of the nearest fence or table. */
+  private final Object2LongMap<String> writtenOut = new Object2LongOpenHashMap<>();
+
+  private long operations;
+
+  /** The constants of an IN become a table, and cost little. */
+  void addCall(Call call, List<Value> arguments, Value result) {
+    long added = lengthOf(result) - arguments.stream().mapToLong(StatementSize::lengthOf).sum();
+    boolean buildsTexts =
+        result.kind() == Type.Kind.TEXT
+            && !call.getArgumentsList().stream().allMatch(Expression::hasLiteral);
+    add(buildsTexts ? OPERATIONS_OF_A_TEXT : 1);
+    add(call.getOperator() == Call.Operator.IN ? 0 : Math.max(0, added) / CHARACTERS_OF_AN_OPERATION);
+  }
+
+  /** Each has a table or a sort of its own. */
+  void addJoinsOrWindows(int count) {
+    add((long) OPERATIONS_OF_A_TABLE * count);
+  }
+
+  void addMeasures(List<Measure> measures) {
+    for (Measure measure : measures) {
+      add(measure.getDistinct() || measure.getOrderByCount() > 0 ? OPERATIONS_OF_A_TABLE : 1);
+    }
+  }
+
+  /**
+   * Whether conditions must be kept from moving into this block. DuckDB would write its columns out
+   * in them, which multiplies their size at each block that reads a column twice.
+   */
+  boolean needsFence(Select block) {
+    return Value.partsOf(block.columns()).stream()
+        .anyMatch(part -> lengthWrittenOut(part) > LONGEST_UNFENCED_COLUMN);
+  }
+
+  /** Counts a block, and returns the same rows under their new names. */
+  Select noteBlock(Select block, boolean fenced, Select named) {
+    List<String> parts = Value.partsOf(block.columns());
+    List<String> names = Value.partsOf(named.columns());
+    add(1 + parts.size() / FIELDS_OF_AN_OPERATION);
+    for (int field = 0; !fenced && field < parts.size(); field++) {
+      writtenOut.put(names.get(field), lengthWrittenOut(parts.get(field)));
+    }
+    return named;
+  }
+
+  private long lengthWrittenOut(String sql) {
+    long length = sql.length();
+    for (Matcher column = COLUMN.matcher(sql); column.find(); ) {
+      length += Math.max(0, writtenOut.getLong(column.group()) - column.group().length());
+    }
+    return length;
+  }
+
+  private static long lengthOf(Value value) {
+    return value.parts().stream().mapToLong(String::length).sum();
+  }
+
+  private void add(long more) {
+    operations += more;
+    if (operations > MOST_OPERATIONS) {
+      throw new QueryException("the query is too complex");
+    }
+  }
+}
