@@ -95,6 +95,18 @@ final class RuinousQuestionsTest {
         .hasMessageContaining("too much text");
   }
 
+  /** The limit is met while a function writes its results, which once aborted the process. */
+  @Test
+  void aStatementThatFillsItsMemoryOnlyFails() {
+    String sql =
+        """
+        SELECT max(length(m)) FROM (
+          SELECT max(repeat('x', 9000 + a % 2)) AS m
+          FROM generate_series(1, 20000) a, generate_series(1, 100) b GROUP BY a, b) s
+        """;
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("Out of Memory");
+  }
+
   /** These are 300 MB in all, but few are held at a time. */
   @Test
   void anyNumberOfRowsMayHaveLongTexts() {

@@ -47,8 +47,9 @@ record RowFunctions(Connection connection, int mostTextBytes) {
     Arguments arguments = new Arguments(chunk);
     TextBudget.Account account = Execution.current().textBudget().of(result);
     boolean givesText = result.getType() == VARCHAR;
-    if (givesText) {
+    if (givesText && chunk.rowCount() > 0) {
       account.clear();
+      VectorMemory.prepareForTexts(result, 0);
     }
     for (int row = 0; row < chunk.rowCount(); row++) {
       if (arguments.anyNull(row)) {

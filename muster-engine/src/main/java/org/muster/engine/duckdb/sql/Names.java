@@ -1,9 +1,9 @@
 package org.muster.engine.duckdb.sql;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 
@@ -48,7 +48,8 @@ final class Names {
 
   private Select block(Select select, String clauses, boolean fenced) {
     String query = "(" + select.text() + clauses + ")";
-    return size.noteBlock(select, fenced, alias(fenced ? fence(query) : query, typesOf(select.columns())));
+    return size.noteBlock(
+        select, fenced, alias(fenced ? fence(query) : query, typesOf(select.columns())));
   }
 
   /** DuckDB moves no condition through an OFFSET. */
@@ -66,7 +67,10 @@ final class Names {
     Select select = metered(rows);
     String list =
         select.columns().isEmpty() ? "1" : String.join(", ", Value.partsOf(select.columns()));
-    return size.noteBlock(select, false, alias("(" + select.text("DISTINCT " + list) + ")", typesOf(select.columns())));
+    return size.noteBlock(
+        select,
+        false,
+        alias("(" + select.text("DISTINCT " + list) + ")", typesOf(select.columns())));
   }
 
   /** The same rows, with columns that are cheap to repeat. */

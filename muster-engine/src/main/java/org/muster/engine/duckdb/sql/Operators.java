@@ -45,7 +45,8 @@ final class Operators {
       case CALL -> {
         Call call = expression.getCall();
         List<Value> arguments = render(call.getArgumentsList(), columns, leaves);
-        Value result = new Operators(leaves, call, expression.getType(), metered(call, arguments)).render();
+        Value result =
+            new Operators(leaves, call, expression.getType(), metered(call, arguments)).render();
         leaves.names().size().addCall(call, arguments, result);
         yield result;
       }

@@ -40,7 +40,10 @@ final class StatementSize {
         result.kind() == Type.Kind.TEXT
             && !call.getArgumentsList().stream().allMatch(Expression::hasLiteral);
     add(buildsTexts ? OPERATIONS_OF_A_TEXT : 1);
-    add(call.getOperator() == Call.Operator.IN ? 0 : Math.max(0, added) / CHARACTERS_OF_AN_OPERATION);
+    add(
+        call.getOperator() == Call.Operator.IN
+            ? 0
+            : Math.max(0, added) / CHARACTERS_OF_AN_OPERATION);
   }
 
   /** Each has a table or a sort of its own. */
