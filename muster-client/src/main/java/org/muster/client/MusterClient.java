@@ -19,7 +19,10 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -85,28 +88,41 @@ public final class MusterClient {
    * reply, it is safe to send it again with the same key.
    */
   public Receipt ingest(String table, BodyPublisher csv, String idempotencyKey) throws IOException {
-    return Json.MAPPER.readValue(sendBatch(table, csv, idempotencyKey).body(), Receipt.class);
+    return Json.MAPPER.readValue(
+        successful(batch(table, csv, idempotencyKey), INGEST_PATIENCE).body(), Receipt.class);
   }
 
   /**
    * Works like {@link #ingest}, but returns false if the peer had seen the key before, and so
    * stored nothing.
+   *
+   * @param progress an import's Import-Progress header, or empty
    */
-  public boolean ingestIfNew(String table, BodyPublisher csv, String idempotencyKey)
+  public boolean ingestIfNew(
+      String table, BodyPublisher csv, String idempotencyKey, Optional<String> progress)
       throws IOException {
-    return !sendBatch(table, csv, idempotencyKey)
+    HttpRequest.Builder request = batch(table, csv, idempotencyKey);
+    progress.ifPresent(text -> request.header("Import-Progress", text));
+    return !successful(request, INGEST_PATIENCE)
         .headers()
         .allValues("Idempotent-Replayed")
         .contains("true");
   }
 
-  private HttpResponse<String> sendBatch(String table, BodyPublisher csv, String idempotencyKey)
-      throws IOException {
-    HttpRequest.Builder request =
-        request(table.equals("blocklist") ? "PUT" : "POST", "/v1/tables/" + table, csv)
-            .header("Content-Type", "text/csv")
-            .header("Idempotency-Key", idempotencyKey);
-    return successful(request, INGEST_PATIENCE);
+  /** Returns the progress of each of the named logs that the site has stored something of. */
+  public Map<String, String> importProgress(Collection<String> logs) throws IOException {
+    BodyPublisher body =
+        BodyPublishers.ofString(Json.MAPPER.writeValueAsString(Map.of("logs", logs)));
+    String reply = send(request("POST", "/v1/imports/progress", body), INGEST_PATIENCE);
+    return Json.MAPPER
+        .readerForMapOf(String.class)
+        .readValue(Json.MAPPER.readTree(reply).path("logs"));
+  }
+
+  private HttpRequest.Builder batch(String table, BodyPublisher csv, String idempotencyKey) {
+    return request(table.equals("blocklist") ? "PUT" : "POST", "/v1/tables/" + table, csv)
+        .header("Content-Type", "text/csv")
+        .header("Idempotency-Key", idempotencyKey);
   }
 
   public Answer ask(Question question) throws IOException {

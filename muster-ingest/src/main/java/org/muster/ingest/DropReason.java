@@ -12,12 +12,16 @@ public enum DropReason {
    * A firewall line does not say what became of the packet, and the operator has not said either.
    */
   NO_VERDICT,
+  /** Some of a record's traffic may have been stored already, and may not. */
+  AMBIGUOUS,
   TOO_LONG,
   TRUNCATED,
   UNKNOWN_VERSION,
   BAD_TEMPLATE,
   NO_TEMPLATE,
   SENDER_NOT_ALLOWED,
+  /** A connection was closed to make room for another. */
+  TOO_MANY_SENDERS,
   /** Records came faster than the disk took them. */
   QUEUE_FULL;
 

@@ -23,7 +23,7 @@ public final class RecordTally {
     stored.add(rows);
   }
 
-  /** Rows that the site did not store, because an earlier import had sent the same batch. */
+  /** Rows that the site did not store, because it had them already. */
   public void addAlreadyStored(long rows) {
     alreadyStored.add(rows);
   }

@@ -9,12 +9,12 @@ public final class ZeekLog {
   private ZeekLog() {}
 
   public static String header(int file) {
-    return "#open\t%d\n#fields\tts\tid.orig_h\tid.resp_h\tproto\torig_pkts\torig_ip_bytes\n"
+    return "#open\t%d\n#fields\tts\tid.orig_h\tid.resp_h\tproto\torig_pkts\torig_ip_bytes\tuid\n"
         .formatted(file);
   }
 
   public static String line(long number) {
-    return "1799000000.5\t192.0.2.1\t2001:db8::1\ttcp\t1\t" + number + "\n";
+    return "1799000000.5\t192.0.2.1\t2001:db8::1\ttcp\t1\t" + number + "\t-\n";
   }
 
   public static String lines(long first, int count) {

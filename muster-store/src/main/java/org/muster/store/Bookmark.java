@@ -1,9 +1,25 @@
 package org.muster.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far a source has been read. It is committed together with the rows up to there, so a reader
  * that resumes from it after a crash neither skips nor repeats any.
  *
  * @param position whatever the source needs to find its place again
+ * @param replaces for a source with several readers, the {@link #digest} of the position that the
+ *     reader started from. The batch is refused if the source has another by now
  */
-public record Bookmark(String source, String position) {}
+public record Bookmark(String source, String position, @Nullable String replaces) {
+  public Bookmark(String source, String position) {
+    this(source, position, null);
+  }
+
+  /** A source without a position counts as having the empty one. */
+  public static String digest(String position) {
+    return Hashing.sha256().hashString(position, UTF_8).toString();
+  }
+}

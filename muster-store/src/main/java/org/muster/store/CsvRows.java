@@ -19,6 +19,7 @@ public final class CsvRows extends AbstractIterator<Row> {
   private final Consumer<BadRowException> badRows;
   private final CsvRecords records;
   private @Nullable RowText text;
+  private List<String> lastFields = List.of();
 
   private CsvRows(@Nullable Table table, InputStream csv, Consumer<BadRowException> badRows) {
     this.table = table;
@@ -41,6 +42,11 @@ public final class CsvRows extends AbstractIterator<Row> {
     return new CsvRows(null, csv, badRows);
   }
 
+  /** The text of the last row that was read. */
+  public List<String> fields() {
+    return lastFields;
+  }
+
   @Override
   protected @Nullable Row computeNext() {
     for (List<String> fields = records.next(); fields != null; fields = records.next()) {
@@ -49,6 +55,7 @@ public final class CsvRows extends AbstractIterator<Row> {
         continue;
       }
       try {
+        lastFields = fields;
         return text.parse(fields);
       } catch (IllegalArgumentException e) {
         badRows.accept(new BadRowException(records.line(), e.getMessage()));

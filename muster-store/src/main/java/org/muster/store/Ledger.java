@@ -12,6 +12,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,13 +130,29 @@ final class Ledger {
     return Database.number(connection, "SELECT min(batch) FROM (" + newest + ")").orElse(0);
   }
 
-  Optional<String> position(String source) throws SQLException {
-    String sql = "SELECT arg_max(position, sequence) FROM ledger WHERE source = ?";
+  /** The last position of each of the sources that has one. */
+  Map<String, String> positions(Collection<String> sources) throws SQLException {
+    String sql =
+        """
+        SELECT source, position FROM ledger WHERE source IS NOT NULL AND sequence IN
+          (SELECT max(sequence) FROM ledger WHERE source IN (SELECT unnest(?)) GROUP BY source)""";
+    Map<String, String> positions = new HashMap<>();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setString(1, source);
+      statement.setObject(1, connection.createArrayOf("TEXT", sources.toArray()));
       try (ResultSet line = statement.executeQuery()) {
-        line.next();
-        return Optional.ofNullable(line.getString(1));
+        while (line.next()) {
+          positions.put(line.getString(1), line.getString(2));
+        }
+      }
+    }
+    return positions;
+  }
+
+  private void checkReplaced(@Nullable Bookmark bookmark) throws SQLException {
+    if (bookmark != null && bookmark.replaces() != null) {
+      String present = positions(List.of(bookmark.source())).getOrDefault(bookmark.source(), "");
+      if (!bookmark.replaces().equals(Bookmark.digest(present))) {
+        throw new StaleBookmarkException();
       }
     }
   }
@@ -153,6 +170,9 @@ final class Ledger {
    */
   List<Commit> commit(Head before, List<LogBatch> batches, SiteNetworks networks, long nowMillis)
       throws SQLException {
+    for (LogBatch batch : batches) {
+      checkReplaced(batch.bookmark());
+    }
     database.execute("BEGIN");
     List<Commit> commits = new ArrayList<>();
     for (LogBatch batch : batches) {

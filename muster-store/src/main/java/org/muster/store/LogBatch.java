@@ -2,6 +2,9 @@ package org.muster.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.ByteSource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -24,11 +27,28 @@ public record LogBatch(
     return new LogBatch(table, rows, null, null);
   }
 
+  /**
+   * A batch of RFC 4180 text with a header line. Other batches wait while it is read, so that must
+   * not depend on a client. It may be opened twice, and its streams may be left unclosed. Appending
+   * it throws a {@link BadRowException} that names the first bad line, and then stores nothing.
+   */
+  public static LogBatch ofCsv(Table table, ByteSource csv) {
+    Iterable<Row> rows =
+        () -> {
+          try {
+            return CsvRows.strict(table, csv.openStream());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    return of(table, rows);
+  }
+
   public LogBatch withKey(@Nullable String key) {
     return new LogBatch(table, rows, key, bookmark);
   }
 
-  public LogBatch withBookmark(Bookmark bookmark) {
+  public LogBatch withBookmark(@Nullable Bookmark bookmark) {
     return new LogBatch(table, rows, key, bookmark);
   }
 }

@@ -110,7 +110,7 @@ final class ReopeningDatabase implements Closeable {
     try (FileLock lock = folder.tryLockForCheckpoints()) {
       database.prepareToWrite(lock != null);
       return work.run(current);
-    } catch (StoreException | BadRowException refused) {
+    } catch (StoreException | BadRowException | StaleBookmarkException refused) {
       throw refused;
     } catch (SQLException | IOException | RuntimeException | Error e) {
       database.fail();

@@ -4,13 +4,13 @@ import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpNetwork;
-import org.muster.core.schema.Row;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.SiteNetworks;
 import org.muster.store.ReopeningDatabase.Open;
@@ -130,29 +129,10 @@ public final class SiteStore implements Closeable {
         });
   }
 
-  /**
-   * Appends RFC 4180 text with a header line. Other batches wait while it is read, so that must not
-   * depend on a client. It may be opened twice, and its streams may be left unclosed.
-   *
-   * @throws BadRowException naming the first bad line; nothing has been stored
-   */
-  public Receipt appendCsv(Table table, ByteSource csv, @Nullable String key)
-      throws StoreException {
-    Iterable<Row> rows =
-        () -> {
-          try {
-            return CsvRows.strict(table, csv.openStream());
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        };
-    return append(LogBatch.of(table, rows).withKey(key));
-  }
-
-  /** The same, for text that is in memory. */
+  /** Appends text that is in memory; see {@link LogBatch#ofCsv}. */
   public Receipt appendCsv(Table table, ByteArrayInputStream csv, @Nullable String key)
       throws StoreException {
-    return appendCsv(table, ByteSource.wrap(csv.readAllBytes()), key);
+    return append(LogBatch.ofCsv(table, ByteSource.wrap(csv.readAllBytes())).withKey(key));
   }
 
   /** Appends a batch that is too large to pass row by row. It is stored whole or not at all. */
@@ -260,7 +240,12 @@ public final class SiteStore implements Closeable {
 
   /** The position in the last {@link Bookmark} that was committed for the source. */
   public Optional<String> position(String source) throws StoreException {
-    return storage.exclusively(open -> open.ledger().position(source));
+    return Optional.ofNullable(positions(List.of(source)).get(source));
+  }
+
+  /** The {@link #position} of each of the sources that has one. */
+  public Map<String, String> positions(Collection<String> sources) throws StoreException {
+    return storage.exclusively(open -> open.ledger().positions(sources));
   }
 
   /** To be called about once a minute. The system's own cache keeps what this lets go of. */

@@ -10,15 +10,18 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.MusterClient;
 import org.muster.client.display.StatusLine;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Schema;
 import org.muster.ingest.DropReason;
@@ -27,6 +30,7 @@ import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Bookmark;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -39,7 +43,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     description = "Load log files or blocklists into a site. They may be compressed.",
-    footer = "%nAn import that was cut short can be run again: no row is stored twice.")
+    footer = "%nAn import can be run again, also on a file that has grown: no row is stored twice.")
 public final class ImportCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
@@ -73,8 +77,31 @@ public final class ImportCommand implements Callable<Integer> {
       description = "For firewall lines whose prefix names no verdict. Default: report them.")
   private @Nullable String defaultAction;
 
+  @Option(
+      names = "--two-way",
+      description =
+          "For nfdump: \"out\" counters that equal the \"in\" counters are a reply, as with"
+              + " nfdump -b. Default: report them, since some exporters give one direction twice.")
+  private boolean twoWay;
+
   @Parameters(paramLabel = "FILE", arity = "1..*")
   private List<Path> files;
+
+  private record RemoteSite(MusterClient client) implements Importer.Site {
+    @Override
+    public Map<String, String> positions(Collection<String> names) throws IOException {
+      return client.importProgress(names);
+    }
+
+    @Override
+    public boolean send(Table table, byte[] csv, String key, @Nullable Bookmark bookmark)
+        throws IOException {
+      Optional<String> progress =
+          Optional.ofNullable(bookmark)
+              .map(mark -> mark.source() + " " + mark.position() + " " + mark.replaces());
+      return client.ingestIfNew(Schema.name(table), BodyPublishers.ofByteArray(csv), key, progress);
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -104,12 +131,7 @@ public final class ImportCommand implements Callable<Integer> {
     long totalBytes = totalBytes();
     MusterClient client = peer.client();
     try (StatusLine status = new StatusLine(spec.commandLine().getErr(), StatusLine.isTerminal())) {
-      Importer importer =
-          new Importer(
-              known,
-              (table, csv, key) ->
-                  client.ingestIfNew(Schema.name(table), BodyPublishers.ofByteArray(csv), key),
-              status::note);
+      Importer importer = new Importer(known, new RemoteSite(client), status::note);
       status.follow(() -> progress(importer, totalBytes));
       ZoneId localZone =
           requireNonNullElse(zone, known.isTable() ? ZoneOffset.UTC : ZoneId.systemDefault());
@@ -117,7 +139,10 @@ public final class ImportCommand implements Callable<Integer> {
         // No line is later than the file's last change, which gives a syslog line its year.
         Clock clock = Clock.fixed(Files.getLastModifiedTime(file).toInstant(), localZone);
         importer.read(
-            file, new LineOptions(clock, defaultAction).withColumns(ColumnMapping.of(columns)));
+            file,
+            new LineOptions(clock, defaultAction)
+                .withColumns(ColumnMapping.of(columns))
+                .withTwoWay(twoWay));
       }
       importer.finish();
       return importer.tally();

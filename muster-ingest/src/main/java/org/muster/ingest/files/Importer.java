@@ -6,41 +6,64 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.core.schema.RowText;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.Trail;
 import org.muster.store.BadRowException;
+import org.muster.store.Bookmark;
 
 /** Decodes files where they lie, and sends their rows to a peer. */
 public final class Importer implements RecordSink {
   private static final int PROBLEMS_SHOWN_FOR_A_REASON = 10;
+  private static final int LARGEST_BLOCKLIST_BYTES = 64 << 20;
+
+  /** The peer that takes the rows. */
+  public interface Site extends KnownLog.Finder {
+    /** Stores one batch. Returns false if the peer had seen the key, and so stored nothing. */
+    boolean send(Table table, byte[] csv, String idempotencyKey, @Nullable Bookmark bookmark)
+        throws IOException;
+  }
 
   private final LogFormat format;
-  private final Upload.Destination destination;
+  private final Site site;
   private final Consumer<String> problems;
   private final LogFiles reader;
-  private final Map<Table, Upload> uploads = new EnumMap<>(Table.class);
   private final RecordTally tally = new RecordTally();
   private volatile CountingInputStream file =
       new CountingInputStream(InputStream.nullInputStream());
   private volatile long bytesOfEarlierFiles;
   private long rowsRead;
 
+  /** Its key is new each time, because going back to an earlier list is a change too. */
+  private final Upload blocklist;
+
+  private ImportedLog log;
+
+  /** A log of their own, so that a later import with the option adds just these rows. */
+  private ImportedLog supplements;
+
+  private @Nullable Long recordHash;
+
   /**
    * @param problems hears of the first few malformed records of each reason, and of logs that give
    *     no row
    */
-  public Importer(LogFormat format, Upload.Destination destination, Consumer<String> problems) {
+  public Importer(LogFormat format, Site site, Consumer<String> problems) {
     this.format = format;
-    this.destination = destination;
+    this.site = site;
     this.problems = problems;
     reader = new LogFiles(format, this);
+    blocklist = Upload.unique(Table.BLOCKLIST, site, tally);
+    log = new ImportedLog(Path.of(""), format.kindOfLog(), site, tally);
+    supplements = log;
   }
 
   /** Returns the counts so far. They may be read while the import runs. */
@@ -60,6 +83,8 @@ public final class Importer implements RecordSink {
     long rowsBefore = rowsRead;
     long malformedBefore = tally.malformedInAll();
     bytesOfEarlierFiles = bytesRead();
+    log = new ImportedLog(path, format.kindOfLog(), site, tally);
+    supplements = new ImportedLog(path, "supplements", site, tally);
     try (InputStream in = Files.newInputStream(path)) {
       file = new CountingInputStream(in);
       readOpen(path, options);
@@ -72,25 +97,41 @@ public final class Importer implements RecordSink {
     if (format.isLineLog() && rowsRead == rowsBefore) {
       problems.accept(path + ": no line of it gave a row");
     }
-    finishLogs();
+    log.finish();
+    supplements.finish();
   }
 
   /** Replaces the blocklist, if the files held one, with the union of them all. */
   public void finish() throws IOException {
     reader.finish();
-    if (format == LogFormat.BLOCKLIST || uploads.containsKey(Table.BLOCKLIST)) {
-      upload(Table.BLOCKLIST).finish();
+    if (format == LogFormat.BLOCKLIST || !blocklist.isEmpty()) {
+      blocklist.send(null);
     }
+  }
+
+  @Override
+  public void begin(String record) {
+    recordHash = Trail.hash(record);
+    log.addRecord(recordHash);
   }
 
   @Override
   public void row(Row row) {
     rowsRead++;
-    try {
-      upload(row.table()).add(row);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (row.table() != Table.BLOCKLIST) {
+      add(log, row);
+      return;
     }
+    blocklist.add(row);
+    if (blocklist.bytes() > LARGEST_BLOCKLIST_BYTES) {
+      throw new UncheckedIOException(
+          new IOException("The blocklist is over 64 MB; make it a source of the peer instead."));
+    }
+  }
+
+  @Override
+  public void supplement(Row row) {
+    add(supplements, row);
   }
 
   @Override
@@ -105,10 +146,7 @@ public final class Importer implements RecordSink {
     }
   }
 
-  /**
-   * Reads one file. The unsent rows of a broken file are held back, so that a mended copy gives the
-   * same batches.
-   */
+  /** Reads one file. The unsent rows of a broken file are held back, since the last may be cut. */
   private void readOpen(Path path, LineOptions options) throws IOException {
     try {
       reader.read(path, file, options);
@@ -120,15 +158,12 @@ public final class Importer implements RecordSink {
     }
   }
 
-  private void finishLogs() throws IOException {
-    for (Map.Entry<Table, Upload> upload : uploads.entrySet()) {
-      if (upload.getKey() != Table.BLOCKLIST) {
-        upload.getValue().finish();
-      }
+  private void add(ImportedLog target, Row row) {
+    long hash = recordHash != null ? recordHash : Trail.hash(String.join(",", RowText.format(row)));
+    try {
+      target.addRow(hash, row);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-  }
-
-  private Upload upload(Table table) {
-    return uploads.computeIfAbsent(table, _ -> new Upload(table, destination, tally));
   }
 }

@@ -1,6 +1,8 @@
 package org.muster.ingest.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
@@ -28,6 +30,9 @@ import org.muster.store.CsvRows;
 public final class LogFiles {
   private static final int LARGEST_RAW_FILE_BYTES = 64 << 20;
   private static final String PARQUET_MAGIC = "PAR1";
+
+  /** These hold the agent's address, the datagram's number and the uptime. */
+  private static final int SFLOW_HEADER_BYTES = 64;
 
   private final LogFormat format;
   private final RecordSink sink;
@@ -74,9 +79,14 @@ public final class LogFiles {
   private void readLines(InputStream in, LineParser parser) throws IOException {
     LineReader lines = new LineReader(in);
     long count = 0;
-    for (String line = lines.nextOrRest(); line != null; line = lines.nextOrRest()) {
+    for (String line = lines.next(); line != null; line = lines.next()) {
       long number = ++count;
       parser.accept(line, () -> name + ":" + number, sink);
+    }
+    String rest = lines.rest();
+    if (rest != null) {
+      String place = name + ":" + (count + 1);
+      parser.acceptUnterminated(rest, () -> place, sink);
     }
     if (parser.isInsideRecord()) {
       throw new IOException("it ends inside a record");
@@ -89,21 +99,33 @@ public final class LogFiles {
           in,
           name,
           sink,
-          (sender, place, payload, millis) -> decode(sender.toString(), place, payload, millis));
+          (packet, place, payload, millis) ->
+              decode(
+                  packet.source().toString(),
+                  requireNonNullElse(packet.sourcePort(), 0),
+                  place,
+                  payload,
+                  millis));
       return;
     }
     byte[] bytes = ByteStreams.limit(in, LARGEST_RAW_FILE_BYTES + 1L).readAllBytes();
     if (bytes.length > LARGEST_RAW_FILE_BYTES) {
       throw new IOException("it is over 64 MB; send it to the site's collector instead");
     }
-    decode("", name, ByteBuffer.wrap(bytes), options.clock().millis());
+    decode("", 0, name, ByteBuffer.wrap(bytes), options.clock().millis());
   }
 
-  private void decode(String sender, String place, ByteBuffer datagrams, long arrivalMillis) {
+  private void decode(
+      String sender, int port, String place, ByteBuffer datagrams, long arrivalMillis) {
     if (format == LogFormat.SFLOW) {
+      // The rows' time may be the file's, so they cannot stand for the datagrams.
+      sink.begin(
+          ISO_8859_1
+              .decode(datagrams.slice().limit(Math.min(datagrams.remaining(), SFLOW_HEADER_BYTES)))
+              .toString());
       new SflowDecoder(sink).decode(place, datagrams, arrivalMillis);
     } else {
-      netflow.decode(sender, place, datagrams, 0);
+      netflow.decode(sender, port, place, datagrams, 0);
     }
   }
 
@@ -123,13 +145,18 @@ public final class LogFiles {
       DelimitedText.read(in, name, options.columns(), options.clock().getZone(), sink);
       return;
     }
-    CsvRows.tolerant(
+    CsvRows rows =
+        CsvRows.tolerant(
             in,
             bad ->
                 sink.malformed(
                     name + ":" + bad.line(),
-                    new MalformedException(DropReason.BAD_VALUE, bad.problem())))
-        .forEachRemaining(sink::row);
+                    new MalformedException(DropReason.BAD_VALUE, bad.problem())));
+    rows.forEachRemaining(
+        row -> {
+          sink.begin(String.join(",", rows.fields()));
+          sink.row(row);
+        });
   }
 
   private void readParquet(InputStream in, LineOptions options) throws IOException {

@@ -73,6 +73,14 @@ public enum LogFormat {
     };
   }
 
+  /**
+   * Names the logs that a file of this format can be the same as. The lines of several devices may
+   * share a file, and are different logs. A table is one log, whichever format reads it.
+   */
+  public String kindOfLog() {
+    return isLineLog() ? toString() : "records";
+  }
+
   /** Whether exporters send it as binary UDP datagrams. */
   public boolean isDatagrams() {
     return this == NETFLOW || this == SFLOW;

@@ -8,73 +8,77 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
 import org.muster.ingest.RecordTally;
+import org.muster.store.Bookmark;
 
 /** One table's rows on their way to a peer, as batches of CSV. */
 final class Upload {
-  private static final int BATCH_BYTES = 4 << 20;
-  private static final int LARGEST_BLOCKLIST_BYTES = 64 << 20;
+  /**
+   * The keys of a file's first import must be those that earlier releases made, and so its cuts.
+   */
+  static final HashCode FROM_THE_START = HashCode.fromInt(0);
 
-  /** Stores one batch at the peer. */
-  public interface Destination {
-    /** Returns false if the peer had seen the key before, and so stored nothing. */
-    boolean send(Table table, byte[] csv, String idempotencyKey) throws IOException;
-  }
+  private static final int BATCH_BYTES = 4 << 20;
 
   private final Table table;
-  private final Destination destination;
+  private final Importer.Site site;
   private final RecordTally tally;
   private final ByteArrayOutputStream csv = new ByteArrayOutputStream();
   private CsvWriter writer;
-  private HashCode sentOfThisFile = HashCode.fromInt(0);
+  private HashCode sent;
   private int rows;
 
-  Upload(Table table, Destination destination, RecordTally tally) {
+  /**
+   * @param seed goes into every batch's idempotency key, with the rows up to that batch's end
+   */
+  Upload(Table table, HashCode seed, Importer.Site site, RecordTally tally) {
     this.tally = tally;
     this.table = table;
-    this.destination = destination;
+    this.site = site;
+    sent = seed;
     writer = newBatch();
   }
 
-  void add(Row row) throws IOException {
+  /** Makes an upload whose keys the site has never seen. */
+  static Upload unique(Table table, Importer.Site site, RecordTally tally) {
+    HashCode seed = Hashing.sha256().hashString(UUID.randomUUID().toString(), UTF_8);
+    return new Upload(table, seed, site, tally);
+  }
+
+  void add(Row row) {
     writer.writeRecord(RowText.format(row));
     rows++;
-    if (table == Table.BLOCKLIST && csv.size() > LARGEST_BLOCKLIST_BYTES) {
-      throw new IOException("The blocklist is over 64 MB; make it a source of the peer instead.");
-    }
-    if (table != Table.BLOCKLIST && csv.size() >= BATCH_BYTES) {
-      send();
-    }
   }
 
-  /** Sends the rest of a file's log records, or the whole blocklist. */
-  void finish() throws IOException {
-    if (rows > 0 || table == Table.BLOCKLIST) {
-      send();
-    }
-    sentOfThisFile = HashCode.fromInt(0);
+  int bytes() {
+    return csv.size();
   }
 
-  /**
-   * Sends one batch. Its idempotency key is a hash of the file up to the batch's end, so an import
-   * that was cut short can simply be run again. A blocklist's key is random, because going back to
-   * an earlier list is a change too.
-   */
-  private void send() throws IOException {
+  boolean isEmpty() {
+    return rows == 0;
+  }
+
+  boolean isFull() {
+    return bytes() >= BATCH_BYTES;
+  }
+
+  /** Sends one batch. Returns false if the site had it already, and so took no bookmark either. */
+  boolean send(@Nullable Bookmark bookmark) throws IOException {
     writer.close();
     byte[] body = csv.toByteArray();
-    sentOfThisFile =
-        Hashing.sha256().newHasher().putBytes(sentOfThisFile.asBytes()).putBytes(body).hash();
-    String key = "import-" + (table == Table.BLOCKLIST ? UUID.randomUUID() : sentOfThisFile);
-    if (destination.send(table, body, key)) {
+    sent = Hashing.sha256().newHasher().putBytes(sent.asBytes()).putBytes(body).hash();
+    boolean stored = site.send(table, body, "import-" + sent, bookmark);
+    if (stored) {
       tally.addStored(rows);
     } else {
       tally.addAlreadyStored(rows);
     }
     writer = newBatch();
+    return stored;
   }
 
   private CsvWriter newBatch() {

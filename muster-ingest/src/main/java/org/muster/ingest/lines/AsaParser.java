@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
@@ -72,7 +73,7 @@ public final class AsaParser extends LineParser {
           "710003", denial("%s access denied by ACL from %s to @%s"),
           "710005", denial("%s request discarded from %s to @%s"));
 
-  private final LineOptions options;
+  private final SyslogTime times;
 
   /** For each open connection, whether the side that its messages list first began it. */
   private final Cache<Connection, Boolean> beganByFirst =
@@ -87,13 +88,13 @@ public final class AsaParser extends LineParser {
   }
 
   public AsaParser(LineOptions options) {
-    this.options = options;
+    times = new SyslogTime(options);
   }
 
   @Override
   void parse(String line, RecordSink sink) {
     Matcher tag = TAG.matcher(line);
-    if (!tag.find()) {
+    if (!tag.find() || SyslogTag.isQuotedByAProcess(line.substring(0, tag.start()))) {
       sink.skipped();
       return;
     }
@@ -121,6 +122,15 @@ public final class AsaParser extends LineParser {
     }
   }
 
+  @Override
+  boolean mayBeCut(String line) {
+    Matcher tag = TAG.matcher(line);
+    return tag.find()
+        && Stream.concat(Stream.of(TEARDOWN), DENIALS.values().stream())
+            .map(form -> form.matcher(line.substring(tag.end())))
+            .anyMatch(message -> message.lookingAt() && message.hitEnd());
+  }
+
   private Flow flow(String line, Fields teardown) {
     int protocol = Protocols.number(teardown.text("protocol"));
     long minutes = 60 * teardown.number("hours") + teardown.number("minutes");
@@ -128,7 +138,7 @@ public final class AsaParser extends LineParser {
     Boolean firstBegan = beganByFirst.asMap().remove(Connection.of(teardown));
     boolean swap = Boolean.FALSE.equals(firstBegan);
     return new Flow(
-        SyslogTime.millis(line, options) - millis,
+        times.millis(line) - millis,
         Flow.duration(millis),
         teardown.address(swap ? "destination" : "source"),
         teardown.address(swap ? "source" : "destination"),
@@ -146,7 +156,7 @@ public final class AsaParser extends LineParser {
   private FirewallEvent event(String line, Fields message, String action) {
     int protocol = Protocols.number(message.text("protocol"));
     return new FirewallEvent(
-        SyslogTime.millis(line, options),
+        times.millis(line),
         message.address("source"),
         message.address("destination"),
         message.port("from", protocol),

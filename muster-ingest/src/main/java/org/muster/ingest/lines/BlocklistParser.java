@@ -1,8 +1,13 @@
 package org.muster.ingest.lines;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.net.InetAddresses;
+import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.ingest.RecordSink;
 
@@ -10,7 +15,12 @@ import org.muster.ingest.RecordSink;
 public final class BlocklistParser extends LineParser {
   private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
   private static final CharMatcher COMMENT = CharMatcher.anyOf("#;");
-  private static final CharMatcher END_OF_NETWORK = COMMENT.or(CharMatcher.anyOf(" \t,"));
+  private static final CharMatcher END_OF_NETWORK = CharMatcher.anyOf(" \t,");
+  private static final Pattern TWO_ADDRESSES =
+      Pattern.compile(
+          "(?<first>[\\p{XDigit}.:]++)(?<joint>\\s*+(?:[-\u2013,/]|to|\\.\\.)?+\\s*+)"
+              + "(?<second>[\\p{XDigit}.:]++)[\\s,]*+(?<third>\\d*+)");
+  private static final Pattern SPACED_LENGTH = Pattern.compile("^([^\\s/]++)\\s*+/\\s*+(?=\\d)");
 
   private final String listName;
 
@@ -25,22 +35,35 @@ public final class BlocklistParser extends LineParser {
     if (line.startsWith("{")) {
       parseJson(Fields.of(Fields.jsonObject(line)), sink);
     } else if (!line.isEmpty() && !COMMENT.matches(line.charAt(0))) {
-      int end = END_OF_NETWORK.indexIn(line);
       int comment = COMMENT.indexIn(line);
       String remark = comment < 0 ? "" : line.substring(comment + 1).strip();
-      emit(end < 0 ? line : line.substring(0, end), remark.isEmpty() ? listName : remark, sink);
+      String reason = remark.isEmpty() ? listName : remark;
+      networks(comment < 0 ? line : line.substring(0, comment))
+          .forEach(network -> sink.row(new BlockedNetwork(network, reason, null)));
     }
+  }
+
+  /** Words after an entry, such as a count, are ignored. A second address never is. */
+  private static List<IpNetwork> networks(String entry) {
+    Matcher pair = TWO_ADDRESSES.matcher(entry);
+    if (pair.lookingAt() && InetAddresses.isInetAddress(pair.group("second"))) {
+      IpAddress first = IpAddress.parse(pair.group("first"));
+      IpAddress second = IpAddress.parse(pair.group("second"));
+      return pair.group("joint").isBlank() || pair.group("joint").matches(".*[,/].*")
+          ? List.of(AddressRanges.ofPair(first, second, pair.group("third")))
+          : AddressRanges.between(first, second);
+    }
+    String joined = SPACED_LENGTH.matcher(entry).replaceFirst("$1/");
+    int end = END_OF_NETWORK.indexIn(joined);
+    return List.of(IpNetwork.parseMasking(end < 0 ? joined : joined.substring(0, end)));
   }
 
   private void parseJson(Fields fields, RecordSink sink) {
     if (Objects.equals(fields.find("type"), "metadata")) {
       sink.skipped();
     } else {
-      emit(fields.text("cidr"), Objects.requireNonNullElse(fields.find("sblid"), listName), sink);
+      String reason = Objects.requireNonNullElse(fields.find("sblid"), listName);
+      sink.row(new BlockedNetwork(IpNetwork.parseMasking(fields.text("cidr")), reason, null));
     }
-  }
-
-  private static void emit(String network, String reason, RecordSink sink) {
-    sink.row(new BlockedNetwork(IpNetwork.parseMasking(network), reason, null));
   }
 }

@@ -27,18 +27,23 @@ public final class FortiGateParser extends LineParser {
    */
   private static final Pattern INTERIM_LOG_ID = Pattern.compile("\\d*0002[016]");
 
+  /** Every field that is read comes before the counters. */
+  private static final Pattern LAST_COUNTER = Pattern.compile("rcvdpkt=\\d{1,20}+[ ,]");
+
   private static final ImmutableSet<String> OWN_ROLES = ImmutableSet.of("lan", "dmz");
 
-  private final LineOptions options;
+  private final SyslogTime times;
 
   public FortiGateParser(LineOptions options) {
-    this.options = options;
+    times = new SyslogTime(options);
   }
 
   @Override
   void parse(String line, RecordSink sink) {
     Fields fields = pairs(line);
     if (!"traffic".equals(fields.find("type"))
+        || SyslogTag.isQuotedByAProcess(
+            line.substring(0, line.lastIndexOf(' ', line.indexOf('=')) + 1))
         || INTERIM_LOG_ID.matcher(fields.text("logid")).matches()) {
       sink.skipped();
       return;
@@ -53,6 +58,11 @@ public final class FortiGateParser extends LineParser {
       default ->
           throw new MalformedException(DropReason.NO_VERDICT, "unknown action '" + action + "'");
     }
+  }
+
+  @Override
+  boolean mayBeCut(String line) {
+    return !LAST_COUNTER.matcher(line).find();
   }
 
   private FirewallEvent denial(Fields fields) {
@@ -94,9 +104,7 @@ public final class FortiGateParser extends LineParser {
   /** Returns when the record was written. Versions before 5.6 give only the local time. */
   private long time(Fields fields) {
     String exact = fields.find("eventtime");
-    return TimeValues.millis(
-        exact == null ? fields.text("date") + " " + fields.text("time") : exact,
-        options.clock().getZone());
+    return times.ofField(exact == null ? fields.text("date") + " " + fields.text("time") : exact);
   }
 
   /**

@@ -15,9 +15,14 @@ import org.muster.core.schema.FirewallEvent;
  *     null, such a line is reported and not stored
  * @param columns where the columns are in a table that does not have the common schema
  * @param live whether lines are read as they are sent, so that one without a time happened now
+ * @param twoWay whether the "out" counters of nfdump are a reply even if they equal the "in" ones
  */
 public record LineOptions(
-    Clock clock, @Nullable String defaultAction, ColumnMapping columns, boolean live) {
+    Clock clock,
+    @Nullable String defaultAction,
+    ColumnMapping columns,
+    boolean live,
+    boolean twoWay) {
   public LineOptions {
     checkArgument(
         defaultAction == null || FirewallEvent.ACTIONS.contains(defaultAction),
@@ -26,14 +31,18 @@ public record LineOptions(
   }
 
   public LineOptions(Clock clock, @Nullable String defaultAction) {
-    this(clock, defaultAction, ColumnMapping.NONE, false);
+    this(clock, defaultAction, ColumnMapping.NONE, false, false);
   }
 
   public LineOptions withColumns(ColumnMapping mapping) {
-    return new LineOptions(clock, defaultAction, mapping, live);
+    return new LineOptions(clock, defaultAction, mapping, live, twoWay);
   }
 
   public LineOptions asLive() {
-    return new LineOptions(clock, defaultAction, columns, true);
+    return new LineOptions(clock, defaultAction, columns, true, twoWay);
+  }
+
+  public LineOptions withTwoWay(boolean both) {
+    return new LineOptions(clock, defaultAction, columns, live, both);
   }
 }

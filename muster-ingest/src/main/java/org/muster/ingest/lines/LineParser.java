@@ -6,7 +6,10 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 
-/** Reads the lines of one file or stream, in order. */
+/**
+ * Reads the lines of one file or stream, in order. The parser of a line log may serve several
+ * threads, unless it {@link #readsHeaders}.
+ */
 public abstract class LineParser {
   /** Gives the sink the line's rows, or its problem. Never throws on account of the line. */
   public final void accept(String line, Supplier<String> place, RecordSink sink) {
@@ -14,8 +17,25 @@ public abstract class LineParser {
       sink.malformed(
           place.get(), new MalformedException(DropReason.TOO_LONG, "the line is longer than 1 MB"));
     } else if (!line.isBlank()) {
+      sink.begin(line);
       reportingProblems(() -> parse(line, sink), place, sink);
     }
+  }
+
+  /** Like {@link #accept}, for a last line without its newline, which may have been cut short. */
+  public final void acceptUnterminated(String line, Supplier<String> place, RecordSink sink) {
+    if (line.isBlank() || line.length() > LineReader.MAX_LINE_BYTES || !mayBeCut(line)) {
+      accept(line, place, sink);
+    } else {
+      sink.malformed(
+          place.get(),
+          new MalformedException(DropReason.TRUNCATED, "the last line has no end, and may be cut"));
+    }
+  }
+
+  /** Returns whether the line could be the start of a longer one that gives other rows. */
+  boolean mayBeCut(String line) {
+    return false;
   }
 
   /** Runs the parsing of one record, and reports the record as malformed if that fails. */
@@ -27,6 +47,11 @@ public abstract class LineParser {
     } catch (IllegalArgumentException | ArithmeticException e) {
       sink.malformed(place.get(), new MalformedException(DropReason.BAD_VALUE, e.getMessage()));
     }
+  }
+
+  /** Returns whether a line can change how the later ones are read. */
+  public boolean readsHeaders() {
+    return false;
   }
 
   /** The line that a new parser must see first, if it is to go on in the middle of the file. */

@@ -20,6 +20,7 @@ public final class LineReader {
   public static final int MAX_LINE_BYTES = 1 << 20;
 
   private final InputStream in;
+  private final int longestBytes;
   private final byte[] buffer = new byte[1 << 16];
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
   private int position;
@@ -28,7 +29,13 @@ public final class LineReader {
   private long offset;
 
   public LineReader(InputStream in) {
+    this(in, MAX_LINE_BYTES);
+  }
+
+  /** Makes a reader that cuts lines to one byte more than a lower limit. */
+  public LineReader(InputStream in, int longestBytes) {
     this.in = in;
+    this.longestBytes = longestBytes;
   }
 
   /** The next line that has its newline; null if there is none yet. */
@@ -38,7 +45,7 @@ public final class LineReader {
       while (end < limit && buffer[end] != '\n') {
         end++;
       }
-      line.write(buffer, position, Math.min(end - position, MAX_LINE_BYTES + 1 - line.size()));
+      line.write(buffer, position, Math.min(end - position, longestBytes + 1 - line.size()));
       consumed += end - position;
       if (end < limit) {
         position = end + 1;
@@ -55,10 +62,9 @@ public final class LineReader {
     }
   }
 
-  /** For a stream that has ended: like {@link #next}, but the last line needs no newline. */
-  public @Nullable String nextOrRest() throws IOException {
-    String next = next();
-    return next == null && line.size() > 0 ? take() : next;
+  /** For a stream that has ended: its last line if that has no newline, and otherwise null. */
+  public @Nullable String rest() {
+    return line.size() > 0 ? take() : null;
   }
 
   /** The bytes of all the lines that have been returned. */
@@ -67,7 +73,7 @@ public final class LineReader {
   }
 
   private String take() {
-    boolean cut = line.size() > MAX_LINE_BYTES;
+    boolean cut = line.size() > longestBytes;
     String text = line.toString(cut ? ISO_8859_1 : UTF_8);
     line.reset();
     offset = consumed;

@@ -34,15 +34,19 @@ public final class MikroTikParser extends LineParser {
   private static final ImmutableSet<String> NAT_CHAINS = ImmutableSet.of("srcnat", "dstnat");
 
   private final LineOptions options;
+  private final SyslogTime times;
 
   public MikroTikParser(LineOptions options) {
     this.options = options;
+    times = new SyslogTime(options);
   }
 
   @Override
   void parse(String line, RecordSink sink) {
     Matcher chain = CHAIN.matcher(line).region(0, Math.min(line.length(), LONGEST_PREAMBLE));
-    if (!chain.find() || NAT_CHAINS.contains(chain.group(1))) {
+    if (!chain.find()
+        || NAT_CHAINS.contains(chain.group(1))
+        || SyslogTag.isQuotedByAProcess(line.substring(0, chain.start()))) {
       sink.skipped();
       return;
     }
@@ -56,7 +60,7 @@ public final class MikroTikParser extends LineParser {
     int protocol = Protocols.number(fields.text("protocol"));
     sink.row(
         new FirewallEvent(
-            SyslogTime.millis(line, options),
+            times.millis(line),
             fields.address("source"),
             fields.address("destination"),
             fields.port("from", protocol),

@@ -16,12 +16,17 @@ import org.muster.ingest.RecordSink;
 public final class NetfilterParser extends LineParser {
   private static final Pattern INTERFACES = Pattern.compile("IN=\\S{0,32} OUT=");
 
+  private static final Pattern PAST_THE_PORTS =
+      Pattern.compile(" DPT=(?:\\d{1,5}+ |\\d{5})| PROTO=(?!TCP|UDP|SCTP|DCCP)\\w{1,20}+ ");
+
   private static final int LONGEST_PREAMBLE = 1_000;
 
   private final LineOptions options;
+  private final SyslogTime times;
 
   public NetfilterParser(LineOptions options) {
     this.options = options;
+    times = new SyslogTime(options);
   }
 
   @Override
@@ -34,17 +39,28 @@ public final class NetfilterParser extends LineParser {
       sink.skipped();
       return;
     }
-    NetfilterPrefix prefix = NetfilterPrefix.of(line.substring(0, start.start()));
-    if (prefix.precedesTheDecision()) {
+    String preamble = line.substring(0, start.start());
+    NetfilterPrefix prefix = NetfilterPrefix.of(preamble);
+    if (prefix.precedesTheDecision() || SyslogTag.isQuotedByAProgram(preamble)) {
       sink.skipped();
       return;
     }
     sink.row(
         event(
-            SyslogTime.millis(line, options),
+            times.millis(line),
             line.substring(start.start()),
             prefix.action(options),
             prefix.rule()));
+  }
+
+  @Override
+  boolean mayBeCut(String line) {
+    return endsEarly(line);
+  }
+
+  /** Returns whether a line has a packet, and nothing after the last of its values that is read. */
+  static boolean endsEarly(String line) {
+    return line.contains(" SRC=") && !PAST_THE_PORTS.matcher(line).find();
   }
 
   /** Returns the event for a packet that is described by netfilter's key=value pairs. */

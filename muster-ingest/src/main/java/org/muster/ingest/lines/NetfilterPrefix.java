@@ -27,6 +27,10 @@ record NetfilterPrefix(String rule) {
       Pattern.compile(
           "(?:.*?(?:kernel(?::|(?: -)+)|ulogd\\[\\d+]:) *)?(?:.*?\\[ *\\d+\\.\\d+] *)?");
 
+  /** It is anchored and its parts are bounded, so that no line can make it slow. */
+  private static final Pattern TIME_AND_HOST =
+      Pattern.compile("^.{0,100}?:\\d\\d\\S{0,40}+ \\S{1,255}+ ");
+
   /** UniFi writes {@code [WAN_IN-D-2001]}, and EdgeOS and VyOS write {@code [WAN_IN-2001-D]}. */
   private static final Pattern MARKED =
       Pattern.compile("\\[([^\\[\\] ]+-(?:A|D|R|RET)(?:-\\d+)?)]");
@@ -60,7 +64,7 @@ record NetfilterPrefix(String rule) {
     boolean found = preamble.lookingAt() && preamble.end() > 0;
     // With no tag, as from some routers, the prefix is what follows the time and the host.
     String prefix =
-        found ? head.substring(preamble.end()) : head.replaceFirst(".*?:\\d\\d\\S* \\S+ ", "");
+        found ? head.substring(preamble.end()) : TIME_AND_HOST.matcher(head).replaceFirst("");
     return new NetfilterPrefix(CharMatcher.anyOf(" []:").trimFrom(prefix));
   }
 

@@ -46,6 +46,7 @@ public final class NfdumpParser extends LineParser {
   private static final long DAY_MILLIS = 86_400_000;
 
   private final ZoneId zone;
+  private final boolean twoWay;
 
   /** The lines so far of a JSON record. */
   private final StringBuilder object = new StringBuilder();
@@ -55,6 +56,7 @@ public final class NfdumpParser extends LineParser {
 
   public NfdumpParser(LineOptions options) {
     zone = options.clock().getZone();
+    twoWay = options.twoWay();
   }
 
   @Override
@@ -84,6 +86,7 @@ public final class NfdumpParser extends LineParser {
     if (ends) {
       String whole = object.toString();
       object.setLength(0);
+      sink.begin(whole);
       record(Fields.of(Fields.jsonObject(whole)), sink);
     }
   }
@@ -119,10 +122,10 @@ public final class NfdumpParser extends LineParser {
               "deny",
               null));
     } else if (time(fields, "last") != null) {
-      flows(fields, start, protocol, false).forEach(sink::row);
+      flows(fields, start, protocol, false, sink);
     } else if (event.equals("DELETE")) {
       // An ASA's events have no end time, and the one that deletes a connection has its total.
-      flows(fields, start, protocol, true).forEach(sink::row);
+      flows(fields, start, protocol, true, sink);
     } else if (!event.isEmpty()) {
       sink.skipped();
     } else if (fields.find("last") != null && time(fields, "first") != null) {
@@ -130,21 +133,21 @@ public final class NfdumpParser extends LineParser {
           DropReason.MISSING_FIELD,
           "a firewall's event, whose kind is not shown, may repeat another's bytes; use -o json");
     } else {
-      flows(fields, start, protocol, false).forEach(sink::row);
+      flows(fields, start, protocol, false, sink);
     }
   }
 
   /**
-   * Returns a record's rows. The "out" counters are those of the reply, but some exporters use them
-   * instead of the "in" counters, or repeat those in them.
+   * Passes on a record's rows. The "out" counters are those of the reply, but some exporters use
+   * them instead of the "in" counters, or repeat those in them.
    */
-  private List<Flow> flows(Fields fields, long start, int protocol, boolean teardown) {
+  private void flows(Fields fields, long start, int protocol, boolean teardown, RecordSink sink) {
     long packets = fields.numberOrZero("in_packets");
     long bytes = fields.number("in_bytes");
     long outPackets = fields.numberOrZero("out_packets");
     long outBytes = fields.numberOrZero("out_bytes");
     boolean onlyOut = !teardown && packets == 0 && bytes == 0;
-    boolean repeated = !teardown && packets == outPackets && bytes == outBytes;
+    boolean equal = !teardown && packets == outPackets && bytes == outBytes;
     Integer flags = teardown ? null : fields.tcpFlags("tcp_flags", protocol);
     Flow flow =
         new Flow(
@@ -161,7 +164,19 @@ public final class NfdumpParser extends LineParser {
             null,
             teardown ? Boolean.FALSE : TcpFlags.replyOfFlow(flags),
             null);
-    return onlyOut || repeated ? List.of(flow) : flow.withReply(outPackets, outBytes, null);
+    if (!onlyOut && !equal) {
+      flow.withReply(outPackets, outBytes, null).forEach(sink::row);
+      return;
+    }
+    sink.row(flow);
+    if (!onlyOut && twoWay) {
+      sink.supplement(flow.withReply(outPackets, outBytes, null).getLast());
+    } else if (!onlyOut) {
+      throw new MalformedException(
+          DropReason.AMBIGUOUS,
+          "equal counters may be a reply, or one direction twice, so only one row was stored;"
+              + " if they are replies, import the file again with --two-way");
+    }
   }
 
   /** Returns the start time, or the time of arrival if the exporter sent none. */

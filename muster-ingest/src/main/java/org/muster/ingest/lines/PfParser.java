@@ -22,22 +22,20 @@ public final class PfParser extends LineParser {
   private static final ImmutableMap<String, Integer> IPV6 =
       ImmutableMap.of("protocol", 13, "source", 15, "destination", 16, "from", 17, "to", 18);
 
-  private final LineOptions options;
+  private final SyslogTime times;
 
   public PfParser(LineOptions options) {
-    this.options = options;
+    times = new SyslogTime(options);
   }
 
   @Override
   void parse(String line, RecordSink sink) {
     int tag = line.indexOf("filterlog");
-    if (tag < 0) {
+    if (tag < 0 || SyslogTag.isQuotedByAProcess(line.substring(0, tag))) {
       sink.skipped();
       return;
     }
-    Matcher matcher = VALUES.matcher(line);
-    List<String> values =
-        matcher.find(tag) ? Splitter.on(',').splitToList(matcher.group(1)) : List.of();
+    List<String> values = values(line, tag);
     if (values.size() <= VERSION) {
       throw new MalformedException(DropReason.BAD_SYNTAX, "too few values after filterlog");
     }
@@ -59,7 +57,7 @@ public final class PfParser extends LineParser {
     String rule = values.get(TRACKER).isEmpty() ? values.getFirst() : values.get(TRACKER);
     sink.row(
         new FirewallEvent(
-            SyslogTime.millis(line, options),
+            times.millis(line),
             fields.address("source"),
             fields.address("destination"),
             fields.port("from", protocol),
@@ -67,6 +65,23 @@ public final class PfParser extends LineParser {
             protocol,
             action,
             rule.isEmpty() ? null : rule));
+  }
+
+  /** A whole line has the length of its data after the ports, or in their place. */
+  @Override
+  boolean mayBeCut(String line) {
+    List<String> values = values(line, Math.max(0, line.indexOf("filterlog")));
+    if (values.size() <= VERSION) {
+      return false;
+    }
+    ImmutableMap<String, Integer> layout = values.get(VERSION).equals("4") ? IPV4 : IPV6;
+    boolean hasPorts = line.matches("(?is).*,(tcp|udp|sctp),.*");
+    return values.size() <= layout.getOrDefault(hasPorts ? "to" : "destination", 0) + 1;
+  }
+
+  private static List<String> values(String line, int tag) {
+    Matcher matcher = VALUES.matcher(line);
+    return matcher.find(tag) ? Splitter.on(',').splitToList(matcher.group(1)) : List.of();
   }
 
   private static Fields fields(List<String> values) {

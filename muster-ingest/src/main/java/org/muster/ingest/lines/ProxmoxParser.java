@@ -46,6 +46,11 @@ public final class ProxmoxParser extends LineParser {
             start.group("chain")));
   }
 
+  @Override
+  boolean mayBeCut(String line) {
+    return NetfilterParser.endsEarly(line);
+  }
+
   private static long millis(String time) {
     try {
       return OffsetDateTime.parse(time, TIME).toInstant().toEpochMilli();

@@ -33,12 +33,19 @@ final class SyslogTime {
   /** How many years are searched for a date. It is enough to find any 29 February. */
   private static final int YEARS_BACK = 8;
 
-  private SyslogTime() {}
+  private final LineOptions options;
+  private final LocalTimes localTimes;
 
-  static long millis(String line, LineOptions options) {
+  /** Makes a reader for the lines of one log. */
+  SyslogTime(LineOptions options) {
+    this.options = options;
+    localTimes = new LocalTimes(options);
+  }
+
+  long millis(String line) {
     Matcher iso = ISO.matcher(line);
     if (iso.lookingAt()) {
-      return TimeValues.millis(iso.group(1), options.clock().getZone());
+      return ofField(iso.group(1));
     }
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
@@ -62,11 +69,16 @@ final class SyslogTime {
     }
   }
 
+  /** Reads a time that has a field of its own, as {@link TimeValues} does. */
+  long ofField(String text) {
+    return TimeValues.millis(text, local -> inZone(local, options.clock()));
+  }
+
   /**
    * Places a time without a year in the latest year that fits. A day of slack keeps a sender whose
    * clock or zone is ahead from landing in last year.
    */
-  private static long inLatestYear(MonthDay day, LocalTime time, Clock clock) {
+  private long inLatestYear(MonthDay day, LocalTime time, Clock clock) {
     LocalDateTime latest = LocalDateTime.now(clock).plusDays(1);
     for (int year = latest.getYear(); year >= latest.getYear() - YEARS_BACK; year--) {
       LocalDateTime candidate = day.atYear(year).atTime(time);
@@ -77,7 +89,7 @@ final class SyslogTime {
     throw new DateTimeException("no such day");
   }
 
-  private static long inZone(LocalDateTime local, Clock clock) {
-    return local.atZone(clock.getZone()).toInstant().toEpochMilli();
+  private long inZone(LocalDateTime local, Clock clock) {
+    return localTimes.millis(local, clock.getZone());
   }
 }

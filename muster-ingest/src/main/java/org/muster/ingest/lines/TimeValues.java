@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.muster.core.schema.Timestamps;
 
@@ -25,6 +26,13 @@ final class TimeValues {
    * @param zone the zone of a time that has no offset
    */
   static long millis(String text, ZoneId zone) {
+    return millis(text, local -> local.atZone(zone).toInstant().toEpochMilli());
+  }
+
+  /**
+   * @param place gives the time for one that has no offset
+   */
+  static long millis(String text, ToLongFunction<LocalDateTime> place) {
     if (NUMBER.matcher(text).matches()) {
       BigDecimal seconds = new BigDecimal(text);
       while (seconds.compareTo(TOO_MANY_SECONDS) >= 0) {
@@ -36,7 +44,6 @@ final class TimeValues {
     if (!LOCAL.matcher(text).matches()) {
       return millis;
     }
-    LocalDateTime local = LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), ZoneOffset.UTC);
-    return local.atZone(zone).toInstant().toEpochMilli();
+    return place.applyAsLong(LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), ZoneOffset.UTC));
   }
 }

@@ -36,14 +36,26 @@ public final class ZeekParser extends LineParser {
   /** As seconds this is the year 5138; as milliseconds, which Zeek can also write, 1973. */
   private static final long LATEST_MILLIS_IF_SECONDS = 100_000_000_000_000L;
 
+  private static final Pattern COLUMNS_READ =
+      Pattern.compile("ts|id\\..*|.*proto|duration|.*_bytes|.*_pkts|history|conn_state|local_.*");
+  private static final int MOST_COLUMNS = 500;
+
   private final Map<String, Integer> columns = new HashMap<>();
 
   /** The {@code #fields} line of a conn.log, or the {@code #path} line of another log. */
   private @Nullable String header;
 
   /** A JSON conn_long.log has no path in its records, and is known only by its name. */
+  private final boolean namedAsAnotherLog;
+
   public ZeekParser(String fileName) {
-    header = fileName.contains("conn_long") ? PATH + "conn_long" : null;
+    namedAsAnotherLog = fileName.contains("conn_long");
+    header = namedAsAnotherLog ? PATH + "conn_long" : null;
+  }
+
+  @Override
+  public boolean readsHeaders() {
+    return true;
   }
 
   @Override
@@ -51,23 +63,35 @@ public final class ZeekParser extends LineParser {
     return Optional.ofNullable(header);
   }
 
+  /** A header belongs to tab-separated lines, and says nothing about JSON records. */
   @Override
   void parse(String line, RecordSink sink) {
+    boolean inAnotherLog = header != null && header.startsWith(PATH);
     if (line.startsWith(PATH)) {
       header = isConn(line.substring(PATH.length())) ? null : line;
-    } else if (header != null && header.startsWith(PATH)) {
-      if (!line.startsWith("#")) {
-        sink.skipped();
-      }
-    } else if (line.startsWith(FIELDS)) {
+    } else if (line.startsWith(FIELDS) && !inAnotherLog) {
       header = line;
       columns.clear();
-      TABS.split(line.substring(FIELDS.length()))
+      TABS.splitToStream(line.substring(FIELDS.length()))
+          .limit(MOST_COLUMNS)
           .forEach(name -> columns.put(name, columns.size()));
     } else if (!line.startsWith("#")) {
       boolean json = line.indexOf('\t') < 0 && line.indexOf('{') >= 0;
-      emit(json ? Fields.of(Fields.jsonObject(line)) : tabSeparated(line), sink);
+      if (json ? namedAsAnotherLog : inAnotherLog) {
+        sink.skipped();
+      } else {
+        emit(json ? Fields.of(Fields.jsonObject(line)) : tabSeparated(line), sink);
+      }
     }
+  }
+
+  /** A cut shows in the count of the values or in the JSON, unless it is in the last value. */
+  @Override
+  boolean mayBeCut(String line) {
+    return header != null
+        && line.indexOf('\t') >= 0
+        && !line.startsWith("#")
+        && COLUMNS_READ.matcher(header.substring(header.lastIndexOf('\t') + 1)).matches();
   }
 
   private Fields tabSeparated(String line) {

@@ -70,7 +70,7 @@ final class DataRecord {
    * of range.
    */
   void emit(
-      Exporter exporter,
+      Header header,
       FlowTimes times,
       @Nullable Integer sampling,
       RunningTotals totals,
@@ -98,14 +98,14 @@ final class DataRecord {
     if (hasOnlyTotals() && FlowTimes.startAsSent(this) != 0) {
       FlowKey key =
           new FlowKey(
-              exporter,
+              header.exporter(),
               FlowTimes.startAsSent(this),
               source,
               destination,
               sourcePort,
               destinationPort,
               protocol);
-      volume = totals.increment(key, volume, hasEnded());
+      volume = totals.increment(key, start, header.exportMillis(), volume, hasEnded());
       if (volume.isEmpty() && !volume().isEmpty()) {
         sink.skipped();
         return;

@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,32 +10,49 @@ import org.jspecify.annotations.Nullable;
  * least recently used is forgotten.
  */
 final class ExporterTemplates {
-  private static final int MOST_TEMPLATE_BYTES = 1 << 20;
+  private static final int MOST_TEMPLATE_BYTES = 2 << 20;
   private static final int OVERHEAD_BYTES = 32;
   private static final int MOST_EXPORTERS = 10_000;
 
   record Key(Exporter exporter, int id) {}
 
-  private final Cache<Key, Template> templates =
+  /**
+   * Several exporters may share an address, and then only their ports differ. But a port changes
+   * when its exporter restarts, so the latest template from any port is kept too, under port 0.
+   */
+  private record PortKey(Key key, int port) {}
+
+  private final Cache<PortKey, Template> templates =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MOST_TEMPLATE_BYTES)
-          .<Key, Template>weigher((_, template) -> OVERHEAD_BYTES + template.record().size())
+          .<PortKey, Template>weigher((_, template) -> OVERHEAD_BYTES + template.record().size())
           .build();
   private final Cache<Exporter, Long> bootMillis =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_EXPORTERS).build();
   private long changes;
 
-  @Nullable Template find(Key key) {
-    return templates.getIfPresent(key);
+  @Nullable Template find(Key key, int port) {
+    Template latest = templates.getIfPresent(new PortKey(key, 0));
+    Template own = templates.getIfPresent(new PortKey(key, port));
+    return own != null ? own : latest;
   }
 
-  void learn(Exporter exporter, Template template) {
+  void learn(Exporter exporter, int port, Template template) {
     Key key = new Key(exporter, template.id());
-    if (!template.equals(find(key))) {
+    remember(new PortKey(key, port), template);
+    remember(new PortKey(key, 0), template);
+  }
+
+  private void remember(PortKey key, Template template) {
+    if (!template.equals(templates.getIfPresent(key))) {
       templates.put(key, template);
       changes++;
     }
+  }
+
+  Stream<Exporter> exporters() {
+    return templates.asMap().keySet().stream().map(known -> known.key().exporter());
   }
 
   long bootMillis(Exporter exporter) {
@@ -54,12 +72,13 @@ final class ExporterTemplates {
     templates
         .asMap()
         .forEach(
-            (key, template) ->
+            (known, template) ->
                 saved
                     .addEntriesBuilder()
-                    .setSender(key.exporter().sender())
-                    .setVersion(key.exporter().version())
-                    .setDomain(key.exporter().domain())
+                    .setSender(known.key().exporter().sender())
+                    .setVersion(known.key().exporter().version())
+                    .setDomain(known.key().exporter().domain())
+                    .setPort(known.port())
                     .setOptions(template.options())
                     .setRecord(template.record()));
   }
@@ -67,10 +86,10 @@ final class ExporterTemplates {
   void restore(SavedTemplates saved) {
     for (SavedTemplates.Entry entry : saved.getEntriesList()) {
       Exporter exporter = new Exporter(entry.getSender(), entry.getVersion(), entry.getDomain());
-      learn(
-          exporter,
+      Template template =
           Template.parse(
-              entry.getRecord().asReadOnlyByteBuffer(), exporter.isIpfix(), entry.getOptions()));
+              entry.getRecord().asReadOnlyByteBuffer(), exporter.isIpfix(), entry.getOptions());
+      remember(new PortKey(new Key(exporter, template.id()), entry.getPort()), template);
     }
   }
 }

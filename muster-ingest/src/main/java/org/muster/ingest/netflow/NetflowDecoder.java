@@ -58,15 +58,16 @@ public final class NetflowDecoder {
    * Decodes one message, or several back to back, and keeps no reference to the buffer.
    *
    * @param sender tells exporters apart
+   * @param port the sender's; 0 if it is not known
    * @param origin names the place of a problem
    * @param nowMillis by any clock that {@link #giveUpWaiting} also uses
    */
-  public void decode(String sender, String origin, ByteBuffer bytes, long nowMillis) {
+  public void decode(String sender, int port, String origin, ByteBuffer bytes, long nowMillis) {
     do {
       int start = bytes.position();
       Supplier<String> place = () -> origin + ", message at byte " + start;
       try {
-        message(sender, bytes, place, nowMillis);
+        message(sender, port, bytes, place, nowMillis);
       } catch (MalformedException e) {
         sink.malformed(place.get(), e);
         return;
@@ -94,9 +95,20 @@ public final class NetflowDecoder {
   public void restoreTemplates(SavedTemplates saved) {
     templates.restore(saved);
     rates.restore(saved);
+    if (saved.hasTotals()) {
+      totals.restore(saved.getTotals());
+    } else {
+      templates.exporters().forEach(totals::forget);
+    }
   }
 
-  private void message(String sender, ByteBuffer bytes, Supplier<String> place, long now) {
+  /** Like {@link #saveTemplates}, with the running totals. Nothing may be decoded afterwards. */
+  public SavedTemplates saveAll() {
+    return saveTemplates().toBuilder().setTotals(totals.save()).build();
+  }
+
+  private void message(
+      String sender, int port, ByteBuffer bytes, Supplier<String> place, long now) {
     int version = CheckedReads.unsigned16(bytes);
     int countOrLength = CheckedReads.unsigned16(bytes);
     switch (version) {
@@ -112,7 +124,8 @@ public final class NetflowDecoder {
         int length = countOrLength * V5_RECORD.shortestRecord();
         int present = Math.min(length, bytes.remaining());
         int sampling = fields.getShort(18) & V5_SAMPLING_MASK;
-        Header header = new Header(new Exporter(sender, version, 0), export, uptime, sampling);
+        Header header =
+            new Header(new Exporter(sender, version, 0), port, export, uptime, sampling);
         records(header, V5_RECORD, CheckedReads.take(bytes, present), place);
         CheckedReads.skip(bytes, length - present);
       }
@@ -121,13 +134,17 @@ public final class NetflowDecoder {
         long uptime = CheckedReads.unsigned(fields, 4);
         long export = CheckedReads.unsigned(fields, 4) * 1000;
         Exporter exporter = new Exporter(sender, version, fields.getInt(12));
-        sets(new Header(exporter, export, uptime, 0), bytes, place, now);
+        sets(new Header(exporter, port, export, uptime, 0), bytes, place, now);
       }
       case Exporter.IPFIX -> {
         ByteBuffer body = CheckedReads.take(bytes, countOrLength - 4);
         ByteBuffer fields = CheckedReads.take(body, 12);
         Exporter exporter = new Exporter(sender, version, fields.getInt(8));
-        sets(new Header(exporter, CheckedReads.unsigned(fields, 4) * 1000, 0, 0), body, place, now);
+        sets(
+            new Header(exporter, port, CheckedReads.unsigned(fields, 4) * 1000, 0, 0),
+            body,
+            place,
+            now);
       }
       default -> throw new MalformedException(DropReason.UNKNOWN_VERSION, "version " + version);
     }
@@ -146,7 +163,7 @@ public final class NetflowDecoder {
       ByteBuffer set = CheckedReads.take(bytes, CheckedReads.unsigned16(bytes) - SET_HEADER_BYTES);
       try {
         if (id == templateSet || id == templateSet + 1) {
-          templateRecords(header.exporter(), set, id != templateSet);
+          templateRecords(header, set, id != templateSet);
         } else if (id >= Template.FIRST_ID) {
           dataSet(header, id, set, place, now);
         } else {
@@ -159,12 +176,13 @@ public final class NetflowDecoder {
     }
   }
 
-  private void templateRecords(Exporter exporter, ByteBuffer set, boolean options) {
+  private void templateRecords(Header header, ByteBuffer set, boolean options) {
+    Exporter exporter = header.exporter();
     while (set.remaining() >= 4 && !CheckedReads.onlyZerosRemain(set)) {
       Template template = Template.parse(set, exporter.isIpfix(), options);
       // RFC 7011 has a collector ignore withdrawals over UDP, where they may be out of order.
       if (!template.fields().isEmpty()) {
-        templates.learn(exporter, template);
+        templates.learn(exporter, header.port(), template);
         for (Waiting early : waiting.take(new ExporterTemplates.Key(exporter, template.id()))) {
           records(early.header(), template, early.set().asReadOnlyByteBuffer(), early::place);
         }
@@ -173,7 +191,8 @@ public final class NetflowDecoder {
   }
 
   private void dataSet(Header header, int id, ByteBuffer set, Supplier<String> place, long now) {
-    Template template = templates.find(new ExporterTemplates.Key(header.exporter(), id));
+    Template template =
+        templates.find(new ExporterTemplates.Key(header.exporter(), id), header.port());
     if (template == null) {
       waiting.add(new Waiting(header, id, ByteString.copyFrom(set), place.get(), now));
     } else {
@@ -207,11 +226,10 @@ public final class NetflowDecoder {
       if (header.sampling() != 0) {
         record.set(Element.SAMPLING_INTERVAL, header.sampling());
       }
-      Exporter exporter = header.exporter();
       record.emit(
-          exporter,
+          header,
           FlowTimes.of(record, header, bootMillis),
-          rates.of(exporter, record),
+          rates.of(header.exporter(), record),
           totals,
           sink);
     } catch (MalformedException e) {

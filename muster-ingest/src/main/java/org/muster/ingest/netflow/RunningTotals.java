@@ -1,21 +1,43 @@
 package org.muster.ingest.netflow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hashing;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.IpAddress;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
 
 /**
  * Turns the running totals of a flow that is reported several times into increments, so that each
- * packet counts once. It remembers the last totals of a bounded number of flows, in memory only.
+ * packet counts once. It remembers the last totals of a bounded number of flows, and knows which
+ * flows it may have forgotten. The next report of such a flow only says where to count from.
  */
 final class RunningTotals {
   private static final int MOST_FLOWS = 65_536;
+  private static final int MOST_EXPORTERS = 10_000;
+  private static final int MOST_EVICTIONS_NOTED = 1 << 20;
+  private static final double FALSE_EVICTIONS = 0.001;
+
+  /** A start that is worked out from an uptime can differ by this much between reports. */
+  private static final long JITTER_MILLIS = 1_000;
+
+  /** Stands for the time of the exporter's next report, which its own clock must give. */
+  private static final long UNTIL_NEXT_REPORT = Long.MAX_VALUE;
 
   /** The counters of a record, in both directions. */
   record Volume(long packets, long bytes, long packetsBack, long bytesBack) {
+    static final Volume NONE = new Volume(0, 0, 0, 0);
+
     boolean isEmpty() {
-      return packets == 0 && bytes == 0 && packetsBack == 0 && bytesBack == 0;
+      return equals(NONE);
     }
   }
 
@@ -31,30 +53,140 @@ final class RunningTotals {
       IpAddress destination,
       @Nullable Integer sourcePort,
       @Nullable Integer destinationPort,
-      int protocol) {}
+      int protocol) {
 
-  private final Cache<FlowKey, Volume> reported =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_FLOWS).build();
+    long hash() {
+      return Hashing.farmHashFingerprint64()
+          .newHasher()
+          .putLong(hashOf(exporter))
+          .putLong(start)
+          .putBytes(source.toBytes())
+          .putBytes(destination.toBytes())
+          .putInt(Objects.requireNonNullElse(sourcePort, -1))
+          .putInt(Objects.requireNonNullElse(destinationPort, -1))
+          .putInt(protocol)
+          .hash()
+          .asLong();
+    }
+  }
+
+  /** The last report of each flow, with the flow that has been silent for longest first. */
+  private final LinkedHashMap<Long, SavedTotals.Report> reported = new LinkedHashMap<>();
+
+  /** For each exporter, a time by its clock. Any flow that began before may have been forgotten. */
+  private final Cache<Long, Long> forgottenBefore = forEachExporter();
+
+  /** Likewise, but only for the flows in {@link #evicted}. */
+  private final Cache<Long, Long> evictedBefore = forEachExporter();
+
+  private @Nullable BloomFilter<Long> evicted;
+  private int evictions;
 
   /**
-   * Returns what the totals add to the flow's last report. If any has fallen, the exporter has
-   * started counting again, and they all count in full.
+   * Returns what the totals add to the flow's last report. If any has fallen, this report is either
+   * the older one and adds nothing, or the exporter has started counting again.
    *
    * @param ended no further report will come, so the flow is forgotten
+   * @throws MalformedException if some of the totals may have been counted, and may not
    */
-  Volume increment(FlowKey flow, Volume totals, boolean ended) {
-    Volume last = ended ? reported.asMap().remove(flow) : reported.asMap().put(flow, totals);
-    if (last == null) {
-      return totals;
-    }
-    Volume added =
-        new Volume(
-            totals.packets - last.packets,
-            totals.bytes - last.bytes,
-            totals.packetsBack - last.packetsBack,
-            totals.bytesBack - last.bytesBack);
+  Volume increment(FlowKey key, long startMillis, long exportMillis, Volume totals, boolean ended) {
+    long flow = key.hash();
+    long exporter = hashOf(key.exporter());
+    forgottenBefore.asMap().replace(exporter, UNTIL_NEXT_REPORT, exportMillis);
+    SavedTotals.Report last = reported.get(flow);
+    Volume added = last == null ? totals : since(last, totals);
     boolean fallen =
         added.packets < 0 || added.bytes < 0 || added.packetsBack < 0 || added.bytesBack < 0;
+    if (last != null && fallen && exportMillis <= last.getExportMillis()) {
+      return Volume.NONE;
+    }
+    reported.remove(flow);
+    if (!ended) {
+      remember(
+          SavedTotals.Report.newBuilder()
+              .setFlow(flow)
+              .setExporter(exporter)
+              .setStartMillis(startMillis)
+              .setExportMillis(exportMillis)
+              .setPackets(totals.packets)
+              .setBytes(totals.bytes)
+              .setPacketsBack(totals.packetsBack)
+              .setBytesBack(totals.bytesBack)
+              .build());
+    }
+    if (last == null && mayBeForgotten(flow, exporter, startMillis)) {
+      throw new MalformedException(
+          DropReason.AMBIGUOUS, "a running total, of a flow whose earlier reports are not known");
+    }
     return fallen ? totals : added;
+  }
+
+  /** Notes that an exporter's earlier reports may have been counted, and are not known. */
+  void forget(Exporter exporter) {
+    forgottenBefore.put(hashOf(exporter), UNTIL_NEXT_REPORT);
+  }
+
+  SavedTotals save() {
+    dropEvictions();
+    return SavedTotals.newBuilder()
+        .addAllReports(reported.values())
+        .putAllForgottenBefore(forgottenBefore.asMap())
+        .build();
+  }
+
+  void restore(SavedTotals saved) {
+    saved.getReportsList().forEach(this::remember);
+    forgottenBefore.putAll(saved.getForgottenBeforeMap());
+  }
+
+  private boolean mayBeForgotten(long flow, long exporter, long startMillis) {
+    return startMillis < forgottenBefore.asMap().getOrDefault(exporter, Long.MIN_VALUE)
+        || (startMillis < evictedBefore.asMap().getOrDefault(exporter, Long.MIN_VALUE)
+            && evicted != null
+            && evicted.mightContain(flow));
+  }
+
+  private void remember(SavedTotals.Report report) {
+    reported.put(report.getFlow(), report);
+    if (reported.size() <= MOST_FLOWS) {
+      return;
+    }
+    if (evictions == MOST_EVICTIONS_NOTED) {
+      dropEvictions();
+    }
+    if (evicted == null) {
+      evicted = BloomFilter.create(Funnels.longFunnel(), MOST_EVICTIONS_NOTED, FALSE_EVICTIONS);
+    }
+    SavedTotals.Report oldest = reported.pollFirstEntry().getValue();
+    evicted.put(oldest.getFlow());
+    evictions++;
+    long began = Math.min(oldest.getStartMillis(), oldest.getExportMillis());
+    evictedBefore.asMap().merge(oldest.getExporter(), began + JITTER_MILLIS, Math::max);
+  }
+
+  private void dropEvictions() {
+    for (Map.Entry<Long, Long> exporter : evictedBefore.asMap().entrySet()) {
+      forgottenBefore.asMap().merge(exporter.getKey(), exporter.getValue(), Math::max);
+    }
+    evictedBefore.invalidateAll();
+    evicted = null;
+    evictions = 0;
+  }
+
+  private static Volume since(SavedTotals.Report last, Volume totals) {
+    return new Volume(
+        totals.packets - last.getPackets(),
+        totals.bytes - last.getBytes(),
+        totals.packetsBack - last.getPacketsBack(),
+        totals.bytesBack - last.getBytesBack());
+  }
+
+  private static long hashOf(Exporter exporter) {
+    String name = exporter.sender() + " " + exporter.version() + " " + exporter.domain();
+    return Hashing.farmHashFingerprint64().hashString(name, UTF_8).asLong();
+  }
+
+  private static Cache<Long, Long> forEachExporter() {
+    return CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_EXPORTERS).build();
   }
 }

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Optional;
-import org.muster.core.schema.IpAddress;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 import org.muster.ingest.RecordSink;
@@ -28,7 +27,7 @@ public final class PcapFile {
 
   /** Takes the payload of each UDP datagram. */
   public interface Receiver {
-    void received(IpAddress sender, String place, ByteBuffer payload, long timeMillis);
+    void received(IpPacket packet, String place, ByteBuffer payload, long timeMillis);
   }
 
   private PcapFile() {}
@@ -68,8 +67,7 @@ public final class PcapFile {
         packet(file.getInt(20), frame)
             .filter(ip -> ip.protocol() == Protocols.UDP && ip.transport().hasRemaining())
             .ifPresentOrElse(
-                ip -> receiver.received(ip.source(), place, payload(ip.transport()), millis),
-                sink::skipped);
+                ip -> receiver.received(ip, place, payload(ip.transport()), millis), sink::skipped);
       } catch (MalformedException e) {
         sink.malformed(place, e);
       }

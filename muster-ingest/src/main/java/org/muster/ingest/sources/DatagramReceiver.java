@@ -20,12 +20,15 @@ final class DatagramReceiver implements Closeable {
 
   private static final Duration TICK = Duration.ofMillis(500);
 
-  /** Handles the datagrams. It is always called on the same thread. */
+  /** Handles the datagrams. It is called by one thread at a time. */
   interface Handler {
     void received(InetSocketAddress sender, ByteBuffer datagram);
 
     /** Runs about twice a second, whether or not datagrams come. */
     default void tick() {}
+
+    /** Runs after the last datagram, if the receiver is closed in good order. */
+    default void stopped() {}
   }
 
   private final DatagramSocket socket;
@@ -69,5 +72,8 @@ final class DatagramReceiver implements Closeable {
   public void close() {
     poller.close();
     socket.close();
+    if (poller.hasEnded()) {
+      handler.stopped();
+    }
   }
 }

@@ -1,212 +1,361 @@
 package org.muster.ingest.sources;
 
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
-import org.muster.ingest.lines.LineParser;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.sources.Rotations.Rotated;
+import org.muster.store.Bookmark;
 import org.muster.store.SiteStore;
+import org.muster.store.StaleBookmarkException;
 
 /**
  * Reads a log as it grows, through rotations and restarts, and stores each line once.
  *
- * <p>Its {@link Position} is committed in the same transaction as the rows before it, and is its
- * only state. After any failure it starts again from there, just as it does after a crash.
+ * <p>This class chooses the file to read, and keeps that choice in a {@link Position}. Which of the
+ * file's lines are new is for {@link FollowedFile} to say, so choosing a file again does no harm.
+ * Their bookmarks are committed with the rows, and are their only state. After any failure they
+ * start again from there, just as they do after a crash.
  */
 final class FileFollower implements Closeable {
-  private static final int LINES_PER_BATCH = 25_000;
-  private static final int BYTES_PER_BATCH = 8 << 20;
+  private static final Duration LOSS_IS_REPORTED_FOR = Duration.ofDays(7);
 
   private final Path live;
-  private final Supplier<LineParser> parsers;
+  private final LogReading.Opener opener;
+  private final SiteStore store;
   private final SourceStatus status;
   private final Duration quietTime;
   private final Rotations rotations;
   private final Positions positions;
-  private @Nullable Reading reading;
-  private @Nullable Position betweenFiles;
-
-  private static final class Reading {
-    final OpenLog log;
-    final LineParser parser;
-    final Position.Builder position;
-    long busyAtNanos = System.nanoTime();
-
-    Reading(OpenLog log, LineParser parser, Position position) {
-      this.log = log;
-      this.parser = parser;
-      this.position = position.toBuilder();
-    }
-  }
+  private @Nullable FollowedFile current;
+  private Position position = Position.getDefaultInstance();
+  private boolean positionIsLoaded;
+  private long busyAtNanos;
 
   /**
+   * @param followed the files of all the site's sources
    * @param quietTime a renamed file is read on until it has not grown for this long, since its
    *     writer learns of a rotation only afterwards
    */
   FileFollower(
       Path live,
-      Supplier<LineParser> parsers,
+      Collection<Path> followed,
+      LogFormat format,
+      LineOptions options,
       SiteStore store,
       SourceStatus status,
       Duration quietTime) {
     this.live = live;
-    this.parsers = parsers;
+    this.store = store;
     this.status = status;
     this.quietTime = quietTime;
-    rotations = new Rotations(live);
-    positions = new Positions(live, rotations, store, status);
+    opener = new LogReading.Opener(format, String.valueOf(live.getFileName()), options);
+    rotations = new Rotations(live, followed);
+    positions = new Positions(live, format, rotations, store);
   }
 
   /** Stores one batch at most. Returns true if there may be more to read at once. */
   synchronized boolean step() throws IOException {
     try {
-      if (reading == null) {
-        reading = open();
+      if (!positionIsLoaded) {
+        position = positions.committed();
+        positionIsLoaded = true;
       }
-      return reading != null && read(reading);
+      if (current == null) {
+        current = open();
+        busyAtNanos = System.nanoTime();
+      }
+      return current != null && read(current);
+    } catch (StaleBookmarkException importedMeanwhile) {
+      close();
+      return true;
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
+    } finally {
+      status.missing(missing(), LOSS_IS_REPORTED_FOR);
     }
   }
 
   /** Closes the file that is being read. The next step continues from the committed position. */
   @Override
   public synchronized void close() throws IOException {
-    Reading last = reading;
-    reading = null;
-    betweenFiles = null;
+    FollowedFile last = current;
+    current = null;
+    positionIsLoaded = false;
     if (last != null) {
-      last.log.close();
+      last.close();
     }
   }
 
-  private @Nullable Reading open() throws IOException {
-    Position position = betweenFiles != null ? betweenFiles : positions.committed();
+  private @Nullable FollowedFile open() throws IOException {
     Optional<FileStart> liveStart =
         Files.exists(live) ? Optional.of(FileStart.of(live)) : Optional.empty();
     if (position.hasFile()) {
-      Fingerprint wanted = position.getFile();
-      Optional<Path> found =
-          liveStart.filter(start -> start.matches(wanted)).isPresent()
-                  && Files.size(live) >= position.getOffset()
-              ? Optional.of(live)
-              : rotations.find(wanted).map(Rotations.Rotated::path);
-      if (found.isPresent()) {
-        return open(found.get(), wanted, position);
+      FollowedFile found = findAgain(liveStart);
+      if (found != null) {
+        return found;
+      }
+      // The file may yet come back, with its folder or as the copy that is being written.
+      if (!hasContent(liveStart.orElseThrow(this::noFile))) {
+        return null;
       }
       status.malformed(
-          live + ":" + position.getLines(),
+          live.toString(),
           new MalformedException(DropReason.TRUNCATED, "the file is gone, with any later lines"));
-      position = positions.finished(position);
-      positions.commit(new RowList(status), position);
+      noteLoss("an earlier file was gone before its end had been seen");
+      commit(withoutFile().build());
     }
-    betweenFiles = position;
-    Optional<Rotations.Rotated> unread = rotations.nextUnread(position, liveStart);
-    if (unread.isPresent()) {
-      return open(unread.get().path(), unread.get().start().fingerprint(), position);
+    for (Rotated file : rotations.list()) {
+      Fingerprint start = file.start().fingerprint();
+      // The live file is read in the place of a copy of it.
+      if (isUnread(file) && liveStart.filter(now -> now.matches(start)).isEmpty()) {
+        return FollowedFile.fromStart(opener, file.path(), start);
+      }
     }
-    if (liveStart.isEmpty()) {
-      throw new IOException("there is no file " + live);
-    }
-    boolean empty = liveStart.get().bytes().isEmpty();
-    return empty ? null : open(live, liveStart.get().fingerprint(), position);
+    Fingerprint start = liveStart.orElseThrow(this::noFile).fingerprint();
+    return start.getLength() == 0 ? null : FollowedFile.fromStart(opener, live, start);
   }
 
-  private Reading open(Path file, Fingerprint expected, Position position) throws IOException {
-    OpenLog log = new OpenLog(file, position.getOffset());
-    if (!log.start().matches(expected)) {
-      log.close();
-      throw new IOException(file + " was rotated while it was being opened");
-    }
-    LineParser parser = parsers.get();
-    parser.accept(position.getHeader(), file::toString, new RowList(status));
-    return new Reading(log, parser, position);
+  private boolean isUnread(Rotated file) {
+    return !file.start().bytes().isEmpty()
+        && file.modifiedMillis() >= position.getHorizonMillis()
+        && !position.getLeftAloneList().contains(file.start().fingerprint())
+        && !position.getFinishedList().contains(finished(file));
   }
 
-  private boolean read(Reading current) throws IOException {
-    OpenLog log = current.log;
+  /**
+   * Finds the file that was being read. A copy that has the last stored line in its place comes
+   * first. The live file comes last if it begins otherwise, since it may have lost its beginning.
+   */
+  private @Nullable FollowedFile findAgain(Optional<FileStart> liveStart) throws IOException {
+    Fingerprint wanted = position.getFile();
+    boolean liveMatches = liveStart.filter(start -> start.matches(wanted)).isPresent();
+    if (position.getLog().isEmpty()) {
+      List<Path> copies = liveMatches ? List.of(live) : copiesOf(wanted);
+      return copies.isEmpty() ? null : upgrade(copies.getFirst());
+    }
+    String name = position.getLog();
+    KnownLog log = new KnownLog(name, store.position(name).orElse(""));
+    FollowedFile found = liveMatches ? FollowedFile.atItsPlace(opener, live, wanted, log) : null;
+    List<Path> copies = found == null ? copiesOf(wanted) : List.of();
+    for (Path copy : copies) {
+      found = found != null ? found : FollowedFile.atItsPlace(opener, copy, wanted, log);
+    }
+    for (Path copy : liveMatches ? List.of(live) : copies) {
+      found = found != null ? found : FollowedFile.atItsSeam(opener, copy, wanted, log);
+    }
+    Optional<Fingerprint> other =
+        liveStart.map(FileStart::fingerprint).filter(start -> start.getLength() > 0);
+    return found != null || other.isEmpty()
+        ? found
+        : FollowedFile.atItsSeam(opener, live, other.get(), log);
+  }
+
+  /** While a file is being compressed there are two copies, and the older is complete. */
+  private List<Path> copiesOf(Fingerprint wanted) throws IOException {
+    List<Rotated> copies = startingWith(wanted, rotations.list());
+    if (copies.isEmpty()) {
+      copies = startingWith(wanted, rotations.strays());
+      if (copies.stream().anyMatch(rotations::hasSuccessors)) {
+        noteLoss("it was rotated to an unknown name or folder, and later files there are not read");
+        commit(position);
+      }
+    }
+    return copies.stream().map(Rotated::path).toList();
+  }
+
+  private static List<Rotated> startingWith(Fingerprint wanted, List<Rotated> files) {
+    return files.stream().filter(file -> file.start().matches(wanted)).toList();
+  }
+
+  /** Gives a file that state format 2 was reading the progress that its offset stands for. */
+  private FollowedFile upgrade(Path file) throws IOException {
+    Fingerprint start = position.getFile();
+    Optional<Bookmark> progress =
+        FollowedFile.progressUpTo(opener, file, start, position.getOffset(), store::positions);
+    position = withoutFile().build();
+    List<Bookmark> bookmarks = new ArrayList<>(progress.stream().toList());
+    bookmarks.add(positions.bookmark(position));
+    positions.commit(List.of(), bookmarks);
+    return FollowedFile.fromStart(opener, file, start);
+  }
+
+  private boolean hasContent(FileStart start) throws IOException {
+    return start.bytes().size() == FileStart.LENGTH
+        || (!start.bytes().isEmpty() && FollowedFile.givesRows(opener, live, start.fingerprint()));
+  }
+
+  private boolean read(FollowedFile file) throws IOException {
+    OpenLog log = file.log();
     boolean isLive = log.isStillAt(live);
-    boolean ending = !isLive && isLeftBehind(current);
-    List<String> lines = new ArrayList<>();
-    boolean atEnd = readLines(log, ending, lines);
-    if (log.wasTruncated() || (isLive && log.isShorterThanRead())) {
+    if (log.wasRewritten() || (!isLive && log.path().equals(live) && file.goesOnIn(live))) {
       close();
       return true;
     }
-    RowList batch = parse(current, lines);
-    if (!lines.isEmpty() || isLive) {
-      current.busyAtNanos = System.nanoTime();
-    }
-    Position position =
-        current
-            .position
-            .setFile(log.start().fingerprint())
-            .setOffset(log.offset())
-            .setHeader(current.parser.header().orElse(""))
-            .build();
-    if (ending && atEnd) {
-      positions.commit(batch, positions.finished(position));
+    boolean ending = !isLive && isLeftBehind(log);
+    long offset = log.offset();
+    FollowedFile.Batch batch = file.read(ending, status, store::positions);
+    if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
       close();
       return true;
     }
-    if (!batch.rows.isEmpty()) {
-      positions.commit(batch, position);
+    if (log.offset() != offset || isLive) {
+      busyAtNanos = System.nanoTime();
     }
-    return !atEnd;
+    Position before = position;
+    if (batch.known() != null) {
+      return switchTo(file, batch.known());
+    }
+    boolean finished = ending && batch.atEnd();
+    if (!batch.rows().isEmpty() || (finished && !wasFinishedBefore(log))) {
+      file.takeRowsInDoubt().ifPresent(rows -> noteLoss(doubt(rows)));
+    }
+    if (finished) {
+      position = finish(log);
+    } else if (!batch.rows().isEmpty() && !isAt(file.name(), log)) {
+      position = at(file.name(), log);
+    }
+    List<Bookmark> bookmarks = new ArrayList<>();
+    if (!position.equals(before)) {
+      bookmarks.add(positions.bookmark(position));
+    }
+    if (!batch.rows().isEmpty()) {
+      bookmarks.add(file.moveBookmark());
+    }
+    if (!bookmarks.isEmpty()) {
+      positions.commit(batch.rows(), bookmarks);
+      status.stored(batch.rows().size());
+    }
+    if (finished) {
+      close();
+    }
+    return finished || !batch.atEnd();
+  }
+
+  /** Leaves a file that was being read from its start for the place where its log has got to. */
+  private boolean switchTo(FollowedFile file, KnownLog known) throws IOException {
+    OpenLog log = file.log();
+    Fingerprint start = log.start().fingerprint();
+    if (known.progress().getUnfinished() && !log.path().equals(live)) {
+      noteLoss("an import of " + log.path() + " was cut short, and must be run again");
+      commit(finish(log));
+      close();
+      return true;
+    }
+    FollowedFile resumed = FollowedFile.atItsPlace(opener, log.path(), start, known);
+    resumed = resumed != null ? resumed : FollowedFile.atItsSeam(opener, log.path(), start, known);
+    if (resumed == null) {
+      noteLoss("a file began like a stored one, but its place in that could not be found");
+      resumed = FollowedFile.atItsEnd(opener, log.path(), start, known);
+    }
+    current = resumed;
+    file.close();
+    if (resumed.log().isStillAt(live) || !wasFinishedBefore(log)) {
+      commit(at(known.name(), log));
+    }
+    return true;
   }
 
   /**
    * Returns whether the writer has moved on, which means that it has written to the new file and
    * leaves this one alone.
    */
-  private boolean isLeftBehind(Reading current) throws IOException {
-    boolean quiet = System.nanoTime() - current.busyAtNanos >= quietTime.toNanos();
-    long idleMillis = System.currentTimeMillis() - current.log.modifiedMillis();
-    boolean old = !current.log.path().equals(live) && idleMillis > quietTime.toMillis();
+  private boolean isLeftBehind(OpenLog log) throws IOException {
+    boolean quiet = System.nanoTime() - busyAtNanos >= quietTime.toNanos();
+    long idleMillis = System.currentTimeMillis() - log.modifiedMillis();
+    boolean old = !log.path().equals(live) && idleMillis > quietTime.toMillis();
     return (quiet || old) && Files.exists(live) && Files.size(live) > 0;
   }
 
-  /** Returns whether it came to the end of what has been written. */
-  private boolean readLines(OpenLog log, boolean ending, List<String> lines) throws IOException {
-    long limit = log.offset() + BYTES_PER_BATCH;
-    while (lines.size() < LINES_PER_BATCH && log.offset() < limit) {
-      String line;
-      try {
-        line = ending ? log.lines().nextOrRest() : log.lines().next();
-      } catch (EOFException cutShort) {
-        if (!ending || !Rotations.isSettled(log.modifiedMillis())) {
-          throw cutShort;
-        }
-        status.malformed(
-            log.path().toString(),
-            new MalformedException(DropReason.TRUNCATED, "a broken archive"));
-        return true;
-      }
-      if (line == null) {
-        return true;
-      }
-      lines.add(line);
-    }
-    return false;
+  private boolean isAt(String name, OpenLog log) {
+    return position.getLog().equals(name) && log.start().matches(position.getFile());
   }
 
-  private RowList parse(Reading current, List<String> lines) {
-    RowList batch = new RowList(status);
-    Supplier<String> place = () -> current.log.path() + ":" + current.position.getLines();
-    for (String line : lines) {
-      current.position.setLines(current.position.getLines() + 1);
-      current.parser.accept(line, place, batch);
+  private Position at(String name, OpenLog log) {
+    return withoutFile().setFile(log.start().fingerprint()).setLog(name).build();
+  }
+
+  private Position.Builder withoutFile() {
+    return position.toBuilder().clearFile().clearLog().clearOffset();
+  }
+
+  private boolean wasFinishedBefore(OpenLog log) {
+    Fingerprint start = log.start().fingerprint();
+    return !position.hasFile()
+        && position.getFinishedList().stream().anyMatch(file -> file.getFile().equals(start));
+  }
+
+  /**
+   * Lists the file as finished, with its time, so that it is looked at again if it changes. Files
+   * that are no longer there are dropped from the list: their logs' progress still speaks for them.
+   */
+  private Position finish(OpenLog log) throws IOException {
+    List<Rotated> rotated = rotations.list();
+    Set<Fingerprint> present =
+        rotated.stream().map(file -> file.start().fingerprint()).collect(Collectors.toSet());
+    Position.Builder next = withoutFile().clearFinished();
+    position.getFinishedList().stream()
+        .filter(file -> present.contains(file.getFile()))
+        .forEach(next::addFinished);
+    for (Rotated file : rotated) {
+      if (log.isStillAt(file.path()) && log.hasBeenReadWhole()) {
+        next.addFinished(finished(file));
+      }
     }
-    return batch;
+    return next.build();
+  }
+
+  private static FinishedFile finished(Rotated file) {
+    return FinishedFile.newBuilder()
+        .setFile(file.start().fingerprint())
+        .setModifiedMillis(file.modifiedMillis())
+        .build();
+  }
+
+  private void commit(Position next) throws IOException {
+    position = next;
+    positions.commit(List.of(), List.of(positions.bookmark(next)));
+  }
+
+  private void noteLoss(String loss) {
+    position = position.toBuilder().setLoss(loss).setLossMillis(System.currentTimeMillis()).build();
+  }
+
+  private static String doubt(long rows) {
+    return "the file had been cut or rewritten, and %d rows that may have been stored were left out"
+        .formatted(rows);
+  }
+
+  /** Says why lines may be missing, if they may. */
+  private @Nullable String missing() {
+    if (current != null && current.rowsInDoubt() > 0) {
+      return doubt(current.rowsInDoubt());
+    }
+    long sinceLoss = System.currentTimeMillis() - position.getLossMillis();
+    if (!position.getLoss().isEmpty() && sinceLoss < LOSS_IS_REPORTED_FOR.toMillis()) {
+      return position.getLoss();
+    }
+    return rotations
+        .unreadable(position.getHorizonMillis())
+        .map(file -> file + " cannot be read")
+        .orElse(null);
+  }
+
+  private IOException noFile() {
+    return new IOException("there is no file " + live);
   }
 }

@@ -14,7 +14,7 @@ import org.muster.ingest.netflow.SavedTemplates;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decodes exporters' datagrams, and keeps their templates across restarts. */
+/** Decodes exporters' datagrams, and keeps their templates and running totals across restarts. */
 final class NetflowCollector implements DatagramReceiver.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(NetflowCollector.class);
 
@@ -35,7 +35,10 @@ final class NetflowCollector implements DatagramReceiver.Handler {
     try {
       Optional<ByteString> saved = disk.read(fileName);
       if (saved.isPresent()) {
-        decoder.restoreTemplates(SavedTemplates.parseFrom(saved.get()));
+        SavedTemplates known = SavedTemplates.parseFrom(saved.get());
+        // The totals will be out of date after a crash, so they are used only once they are erased.
+        SavedTemplates withoutTotals = known.toBuilder().clearTotals().build();
+        decoder.restoreTemplates(known.hasTotals() && save(withoutTotals) ? known : withoutTotals);
       }
     } catch (IOException | MalformedException e) {
       LOG.warn(
@@ -44,14 +47,10 @@ final class NetflowCollector implements DatagramReceiver.Handler {
     savedChanges = decoder.templateChanges();
   }
 
-  /**
-   * Decodes a datagram. The port is left out of the sender's name, because an exporter's port
-   * changes when it restarts.
-   */
   @Override
   public void received(InetSocketAddress sender, ByteBuffer datagram) {
     String address = sender.getAddress().getHostAddress();
-    decoder.decode(address, address, datagram, nowMillis());
+    decoder.decode(address, sender.getPort(), address, datagram, nowMillis());
   }
 
   @Override
@@ -59,11 +58,22 @@ final class NetflowCollector implements DatagramReceiver.Handler {
     decoder.giveUpWaiting(nowMillis() - TEMPLATE_PATIENCE.toMillis());
     if (savedChanges != decoder.templateChanges()) {
       savedChanges = decoder.templateChanges();
-      try {
-        disk.write(fileName, decoder.saveTemplates().toByteString());
-      } catch (IOException e) {
-        LOG.warn("Cannot save the NetFlow templates: {}", e.toString());
-      }
+      save(decoder.saveTemplates());
+    }
+  }
+
+  @Override
+  public void stopped() {
+    save(decoder.saveAll());
+  }
+
+  private boolean save(SavedTemplates saved) {
+    try {
+      disk.write(fileName, saved.toByteString());
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot save the NetFlow templates: {}", e.toString());
+      return false;
     }
   }
 

@@ -28,6 +28,8 @@ final class OpenLog implements Closeable {
   private final long skipped;
   private final LineReader lines;
   private FileStart start;
+  private ByteString lastBytes = ByteString.EMPTY;
+  private long lastBytesOffset;
 
   OpenLog(Path path, long offset) throws IOException {
     this.path = path;
@@ -88,19 +90,28 @@ final class OpenLog implements Closeable {
   }
 
   /**
-   * Returns whether the file has been emptied, and perhaps filled again. If so, what was just read
-   * cannot be trusted.
+   * Returns whether the file's start, or the last bytes that had been read at the call before, have
+   * changed. If so, what was just read cannot be trusted.
    */
-  boolean wasTruncated() throws IOException {
+  boolean wasRewritten() throws IOException {
     if (compressed) {
       return false;
     }
-    FileStart now = readStart();
-    boolean same = now.bytes().startsWith(start.bytes());
+    FileStart now = new FileStart(bytesAt(0, FileStart.LENGTH));
+    boolean same =
+        now.bytes().startsWith(start.bytes())
+            && bytesAt(lastBytesOffset, lastBytes.size()).equals(lastBytes);
     if (same) {
       start = now;
+      long end = channel.position();
+      lastBytesOffset = Math.max(0, end - FileStart.LENGTH);
+      lastBytes = bytesAt(lastBytesOffset, (int) (end - lastBytesOffset));
     }
     return !same;
+  }
+
+  boolean hasBeenReadWhole() throws IOException {
+    return compressed || channel.size() <= channel.position();
   }
 
   boolean isShorterThanRead() throws IOException {
@@ -112,9 +123,9 @@ final class OpenLog implements Closeable {
     content.close();
   }
 
-  private FileStart readStart() throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(FileStart.LENGTH);
-    channel.read(bytes, 0);
-    return new FileStart(ByteString.copyFrom(bytes.flip()));
+  private ByteString bytesAt(long offset, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    channel.read(bytes, offset);
+    return ByteString.copyFrom(bytes.flip());
   }
 }

@@ -37,6 +37,10 @@ final class Poller implements Closeable {
     } while (!Uninterruptibles.awaitUninterruptibly(stop, more ? Duration.ZERO : pause));
   }
 
+  boolean hasEnded() {
+    return !thread.isAlive();
+  }
+
   /**
    * Stops the thread. It lets the step end by itself, because an interrupt would close any file
    * that the step is using.

@@ -2,59 +2,105 @@ package org.muster.ingest.sources;
 
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.sources.Rotations.Rotated;
 import org.muster.store.Bookmark;
 import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
 
-/** Keeps a {@link FileFollower}'s position in the store, in one transaction with its rows. */
-record Positions(Path live, Rotations rotations, SiteStore store, SourceStatus status) {
-  private static final int FINISHED_FILES_REMEMBERED = 8;
-
-  /**
-   * Marks the current file as finished. Files that are dropped from the list fall behind the
-   * horizon, so they are still never read again.
-   */
-  Position finished(Position position) throws IOException {
-    List<Fingerprint> finished = new ArrayList<>(position.getFinishedList());
-    finished.add(position.getFile());
-    long horizon = position.getHorizonMillis();
-    if (finished.size() > FINISHED_FILES_REMEMBERED) {
-      Optional<Rotations.Rotated> forgotten = rotations.find(finished.removeFirst());
-      horizon = Math.max(horizon, forgotten.map(file -> file.modifiedMillis() + 1).orElse(0L));
-    }
-    return Position.newBuilder().addAllFinished(finished).setHorizonMillis(horizon).build();
-  }
-
+/** Keeps a {@link FileFollower}'s bookmarks in the store, in one transaction with its rows. */
+record Positions(Path live, LogFormat format, Rotations rotations, SiteStore store) {
+  /** Returns the source's position. A new source has none until its file is there. */
   Position committed() throws IOException {
     Optional<String> saved = store.position(sourceName());
     if (saved.isPresent()) {
-      return Position.parseFrom(Base64.getDecoder().decode(saved.get()));
+      return parse(saved.get());
     }
-    Position first = Position.newBuilder().setHorizonMillis(rotations.horizonMillis()).build();
-    commit(new RowList(status), first);
+    if (!Files.exists(live)) {
+      throw new IOException("there is no file " + live);
+    }
+    Optional<String> ofFormat2 = store.position("file " + live);
+    List<Rotated> rotated = rotations.list();
+    Position first =
+        ofFormat2.isEmpty() ? first(rotated) : upgrade(parse(ofFormat2.get()), rotated);
+    commit(List.of(), List.of(bookmark(first)));
     return first;
   }
 
-  void commit(RowList batch, Position position) throws IOException {
+  Bookmark bookmark(Position position) {
+    return new Bookmark(sourceName(), Base64.getEncoder().encodeToString(position.toByteArray()));
+  }
+
+  /** A batch holds the rows of one table and one bookmark, so this may take several. */
+  void commit(List<Row> rows, List<Bookmark> bookmarks) throws IOException {
     List<LogBatch> batches = new ArrayList<>();
-    Multimaps.index(batch.rows, Row::table)
+    Multimaps.index(rows, Row::table)
         .asMap()
-        .forEach((table, rows) -> batches.add(LogBatch.of(table, rows)));
-    LogBatch last = batches.isEmpty() ? LogBatch.of(Table.FLOWS, List.of()) : batches.removeLast();
-    String text = Base64.getEncoder().encodeToString(position.toByteArray());
-    batches.add(last.withBookmark(new Bookmark(sourceName(), text)));
+        .forEach((table, some) -> batches.add(LogBatch.of(table, some)));
+    while (batches.size() < bookmarks.size()) {
+      batches.addFirst(LogBatch.of(Table.FLOWS, List.of()));
+    }
+    for (int i = 0; i < bookmarks.size(); i++) {
+      batches.set(i, batches.get(i).withBookmark(bookmarks.get(i)));
+    }
     store.appendTogether(batches);
-    status.stored(batch.rows.size());
+  }
+
+  private Position first(List<Rotated> rotated) throws IOException {
+    long afterAll = rotated.isEmpty() ? 0 : rotated.getLast().modifiedMillis() + 1;
+    long horizon = Math.min(afterAll, modifiedMillis());
+    return leaveAlone(Position.newBuilder().setHorizonMillis(horizon), rotated);
+  }
+
+  /**
+   * Format 2 named only the last files that it had finished, and did not see all the archives that
+   * are seen now. Those that are older than the files that it names are not to be read.
+   */
+  private Position upgrade(Position old, List<Rotated> rotated) throws IOException {
+    Rotated present = new Rotated(live, modifiedMillis(), FileStart.of(live));
+    long oldestNamed =
+        Stream.concat(rotated.stream(), Stream.of(present))
+            .filter(
+                file ->
+                    file.start().matches(old.getFile())
+                        || old.getLeftAloneList().contains(file.start().fingerprint()))
+            .mapToLong(Rotated::modifiedMillis)
+            .min()
+            .orElse(0);
+    long horizon = Math.max(old.getHorizonMillis(), oldestNamed);
+    return leaveAlone(
+        old.toBuilder().setHorizonMillis(horizon),
+        rotated.stream().filter(file -> file.modifiedMillis() < horizon).toList());
+  }
+
+  /** Names the files, so that they stay unread even if compression gives them a new time. */
+  private Position leaveAlone(Position.Builder position, List<Rotated> files) throws IOException {
+    FileStart liveStart = FileStart.of(live);
+    files.stream()
+        .map(file -> file.start().fingerprint())
+        .filter(file -> !liveStart.matches(file))
+        .forEach(position::addLeftAlone);
+    return position.build();
+  }
+
+  private long modifiedMillis() throws IOException {
+    return Files.getLastModifiedTime(live).toMillis();
+  }
+
+  private static Position parse(String text) throws IOException {
+    return Position.parseFrom(Base64.getDecoder().decode(text));
   }
 
   private String sourceName() {
-    return "file " + live;
+    return "follow " + format + " " + live.toAbsolutePath().normalize();
   }
 }

@@ -1,78 +1,96 @@
 package org.muster.ingest.sources;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The files that a log has been rotated into: conn.log.1, conn.log-20270104.gz, conn.2027.log. */
+/**
+ * The files that a log has been rotated into, such as conn.log.1, conn.1.log and
+ * conn.log-20270104.gz. They lie in its own folder, or in dated folders beside that one.
+ */
 final class Rotations {
   /** A file that cannot be unpacked is assumed to be still under compression for this long. */
   private static final Duration TIME_TO_COMPRESS = Duration.ofMinutes(1);
 
+  private static final Pattern DATED_FOLDER = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final int DATED_FOLDERS_READ = 31;
+  private static final int STARTS_CACHED = 4_096;
+
   record Rotated(Path path, long modifiedMillis, FileStart start) {}
 
+  private record Version(Path path, @Nullable Object inode, long size, FileTime modified) {}
+
   private final Path live;
+  private final Path folder;
   private final Pattern names;
+  private final List<Path> otherLogs;
 
-  Rotations(Path live) {
-    this.live = live.toAbsolutePath();
-    String name = Pattern.quote(String.valueOf(live.getFileName()));
-    String stem = Pattern.quote(MoreFiles.getNameWithoutExtension(live));
-    names =
-        Pattern.compile(
-            name + "[-._](\\d.*|old|bak|gz)|" + stem + "[-.]\\d{4}.*|" + stem + "\\.\\d\\d?[-:].*");
-  }
+  /** The rotations of fw-2 look like those of fw too, and belong to the longer name. */
+  private final List<Pattern> otherNames;
 
-  /** Returns a time that is later than that of every rotated file that exists now. */
-  long horizonMillis() throws IOException {
-    return list(0).stream().mapToLong(file -> file.modifiedMillis() + 1).max().orElse(0);
-  }
+  private final Cache<Version, FileStart> starts =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(STARTS_CACHED).build();
+  private @Nullable Path unreadable;
+  private long unreadableMillis;
 
   /**
-   * Finds where a file has been rotated to. While it is being compressed there are two copies, and
-   * the older is complete.
+   * @param followed the files of all the site's sources
    */
-  Optional<Rotated> find(Fingerprint file) throws IOException {
-    return list(0).stream().filter(rotated -> rotated.start().matches(file)).findFirst();
+  Rotations(Path log, Collection<Path> followed) {
+    live = log.toAbsolutePath().normalize();
+    folder = live.resolveSibling(".").normalize();
+    names = rotatedNames(live);
+    otherLogs =
+        followed.stream()
+            .map(other -> other.toAbsolutePath().normalize())
+            .filter(other -> !other.equals(live))
+            .toList();
+    otherNames =
+        otherLogs.stream()
+            .filter(other -> folder.equals(other.getParent()))
+            .filter(other -> nameOf(other).length() > nameOf(live).length())
+            .map(Rotations::rotatedNames)
+            .toList();
   }
 
-  /**
-   * Returns the oldest rotated file that has not been read. It skips a copy of the live file,
-   * because the live file is read instead.
-   */
-  Optional<Rotated> nextUnread(Position position, Optional<FileStart> liveStart)
-      throws IOException {
-    return list(position.getHorizonMillis()).stream()
-        .filter(rotated -> !rotated.start().bytes().isEmpty())
-        .filter(rotated -> !isFinished(rotated.start(), position))
-        .filter(
-            rotated ->
-                liveStart.filter(now -> now.matches(rotated.start().fingerprint())).isEmpty())
-        .findFirst();
-  }
-
-  private static boolean isFinished(FileStart start, Position position) {
-    return position.getFinishedList().stream().anyMatch(start::matches);
-  }
-
-  private List<Rotated> list(long sinceMillis) throws IOException {
+  /** Returns the rotated files, with the oldest first. */
+  List<Rotated> list() throws IOException {
+    List<Path> files = new ArrayList<>(MoreFiles.listFiles(folder));
+    entries(folder.resolveSibling("."))
+        .filter(sibling -> DATED_FOLDER.matcher(nameOf(sibling)).matches())
+        .filter(sibling -> !sibling.normalize().equals(folder))
+        .sorted(Comparator.reverseOrder())
+        .limit(DATED_FOLDERS_READ)
+        .flatMap(Rotations::entries)
+        .forEach(files::add);
+    unreadable = null;
     List<Rotated> found = new ArrayList<>();
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(
-            live.resolveSibling("."),
-            file -> names.matcher(String.valueOf(file.getFileName())).matches())) {
-      for (Path file : files) {
+    for (Path file : files.stream().filter(this::isRotation).toList()) {
+      try {
+        describe(file).ifPresent(found::add);
+      } catch (IOException e) {
         long modified = Files.getLastModifiedTime(file).toMillis();
-        if (modified >= sinceMillis && Files.isRegularFile(file)) {
-          startOf(file, modified).ifPresent(start -> found.add(new Rotated(file, modified, start)));
+        if (!isSettled(modified)) {
+          throw e;
+        }
+        if (unreadable == null || modified > unreadableMillis) {
+          unreadable = file;
+          unreadableMillis = modified;
         }
       }
     }
@@ -80,18 +98,95 @@ final class Rotations {
     return found;
   }
 
-  private static Optional<FileStart> startOf(Path file, long modifiedMillis) throws IOException {
-    try {
-      return Optional.of(FileStart.of(file));
-    } catch (IOException e) {
-      if (Files.exists(file) && isSettled(modifiedMillis)) {
-        return Optional.empty();
+  /**
+   * Returns a rotated file, of this time or later, that the last {@link #list} had to leave out.
+   */
+  Optional<Path> unreadable(long sinceMillis) {
+    return Optional.ofNullable(unreadable)
+        .filter(file -> unreadableMillis >= sinceMillis && Files.exists(file));
+  }
+
+  /**
+   * Returns the other files that the log could have become: any in its folder, and those with its
+   * names in the folders below and beside. They may as well be another log's.
+   */
+  List<Rotated> strays() {
+    Predicate<Path> named = file -> isRotation(file) || nameOf(file).equals(nameOf(live));
+    Stream<Path> nearby =
+        Stream.concat(entries(folder), entries(folder.resolveSibling(".")))
+            .filter(Files::isDirectory)
+            .flatMap(Rotations::entries)
+            .filter(named);
+    List<Rotated> found = new ArrayList<>();
+    for (Path file : Stream.concat(entries(folder), nearby).distinct().toList()) {
+      try {
+        if (!file.equals(live) && !otherLogs.contains(file)) {
+          describe(file).ifPresent(found::add);
+        }
+      } catch (IOException notOursToRead) {
+        // If it was the file that is sought, that is reported as gone.
       }
-      throw e;
     }
+    return found;
+  }
+
+  /** Returns whether a stray has later files beside it that may be rotations of the same log. */
+  boolean hasSuccessors(Rotated stray) {
+    String stem = MoreFiles.getNameWithoutExtension(live);
+    return strays().stream()
+        .filter(other -> other.path().resolveSibling(nameOf(stray.path())).equals(stray.path()))
+        .filter(other -> nameOf(other.path()).contains(stem))
+        .anyMatch(other -> other.modifiedMillis() > stray.modifiedMillis());
   }
 
   static boolean isSettled(long modifiedMillis) {
     return System.currentTimeMillis() - modifiedMillis > TIME_TO_COMPRESS.toMillis();
+  }
+
+  private boolean isRotation(Path file) {
+    String name = nameOf(file);
+    return names.matcher(name).matches()
+        && !otherLogs.contains(file)
+        && otherNames.stream().noneMatch(other -> other.matcher(name).matches());
+  }
+
+  private Optional<Rotated> describe(Path file) throws IOException {
+    BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
+    if (!now.isRegularFile()) {
+      return Optional.empty();
+    }
+    Version version = new Version(file, now.fileKey(), now.size(), now.lastModifiedTime());
+    FileStart start = starts.getIfPresent(version);
+    if (start == null) {
+      start = FileStart.of(file);
+      starts.put(version, start);
+    }
+    return Optional.of(new Rotated(file, now.lastModifiedTime().toMillis(), start));
+  }
+
+  /** Between the stem and the extension, only a date, an hour or a small count is a rotation's. */
+  private static Pattern rotatedNames(Path log) {
+    String stem = MoreFiles.getNameWithoutExtension(log);
+    String extension = Pattern.quote(nameOf(log).substring(stem.length()));
+    return Pattern.compile(
+        Pattern.quote(nameOf(log))
+            + "[-._](\\d.*|old|bak|gz)|"
+            + Pattern.quote(stem)
+            + "([-.](20\\d\\d|\\d{6}|\\d{4}[-.]\\d\\d).*|\\.\\d\\d?[-:].*|\\.\\d{1,3}"
+            + extension
+            + "(\\.(gz|bz2|xz|zst))?)");
+  }
+
+  /** A folder that cannot be listed has none. */
+  private static Stream<Path> entries(Path folder) {
+    try {
+      return MoreFiles.listFiles(folder).stream().map(Path::normalize);
+    } catch (IOException notOursToList) {
+      return Stream.empty();
+    }
+  }
+
+  private static String nameOf(Path file) {
+    return String.valueOf(file.getFileName());
   }
 }

@@ -2,6 +2,7 @@ package org.muster.ingest.sources;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -9,9 +10,12 @@ import org.muster.ingest.RecordSink;
 /** Gathers one batch's rows, and counts the other records. */
 final class RowList implements RecordSink {
   final List<Row> rows = new ArrayList<>();
-  private final SourceStatus status;
+  private final @Nullable SourceStatus status;
 
-  RowList(SourceStatus status) {
+  /**
+   * @param status null if nothing is to be counted
+   */
+  RowList(@Nullable SourceStatus status) {
     this.status = status;
   }
 
@@ -22,11 +26,15 @@ final class RowList implements RecordSink {
 
   @Override
   public void skipped() {
-    status.tally().addSkipped();
+    if (status != null) {
+      status.tally().addSkipped();
+    }
   }
 
   @Override
   public void malformed(String place, MalformedException problem) {
-    status.malformed(place, problem);
+    if (status != null) {
+      status.malformed(place, problem);
+    }
   }
 }

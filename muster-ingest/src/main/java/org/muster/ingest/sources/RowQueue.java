@@ -67,6 +67,10 @@ final class RowQueue implements RecordSink, Closeable {
     status.malformed(place, problem);
   }
 
+  SourceStatus status() {
+    return status;
+  }
+
   /** Returns whether the queue is filling up, so that senders which can wait should do so. */
   boolean isCrowded() {
     return queue.size() > CAPACITY / 2;

@@ -26,6 +26,8 @@ public final class SourceStatus {
   private final Ticker ticker;
   private final RecordTally tally = new RecordTally();
   private volatile @Nullable String trouble;
+  private @Nullable String missing;
+  private long missingUntilNanos;
   private long storedAtNanos;
   private long periodStartNanos;
   private long storedInPeriod;
@@ -58,7 +60,15 @@ public final class SourceStatus {
 
   /** Returns what keeps the source from working at present. It quotes no log line. */
   public Optional<String> trouble() {
-    return Optional.ofNullable(trouble).or(() -> continuous ? lackOfRows() : Optional.empty());
+    return Optional.ofNullable(trouble)
+        .or(this::missingRecords)
+        .or(() -> continuous ? lackOfRows() : Optional.empty());
+  }
+
+  private synchronized Optional<String> missingRecords() {
+    return Optional.ofNullable(missing)
+        .filter(_ -> missingUntilNanos - ticker.read() > 0)
+        .map(why -> "records may be missing, since " + why);
   }
 
   private synchronized Optional<String> lackOfRows() {
@@ -107,6 +117,15 @@ public final class SourceStatus {
       LOG.warn("{} is held up, and keeps trying: {}", name, why);
     }
     trouble = why;
+  }
+
+  /** Says, for some time, why records may be missing though the source works. Null unsays it. */
+  synchronized void missing(@Nullable String why, Duration reportedFor) {
+    if (why != null && missingRecords().isEmpty()) {
+      LOG.warn("{}: records may be missing, since {}", name, why);
+    }
+    missing = why;
+    missingUntilNanos = ticker.read() + reportedFor.toNanos();
   }
 
   void working() {

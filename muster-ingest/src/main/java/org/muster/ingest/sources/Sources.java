@@ -26,11 +26,21 @@ public final class Sources implements Closeable {
   }
 
   private final SiteStore store;
+  private final List<Path> followed;
   private final Closer closer = Closer.create();
   private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
 
   public Sources(SiteStore store) {
+    this(store, List.of());
+  }
+
+  /**
+   * @param followed all the files that will be followed, so that no source takes another's file for
+   *     a rotation of its own
+   */
+  public Sources(SiteStore store, List<Path> followed) {
     this.store = store;
+    this.followed = followed;
   }
 
   /**
@@ -41,12 +51,7 @@ public final class Sources implements Closeable {
     SourceStatus status = add(format + " " + file, true);
     FileFollower follower =
         closer.register(
-            new FileFollower(
-                file,
-                () -> format.newParser(String.valueOf(file.getFileName()), options),
-                store,
-                status,
-                QUIET_TIME));
+            new FileFollower(file, followed, format, options, store, status, QUIET_TIME));
     closer.register(new Poller(status, LOOK_EVERY, follower::step));
   }
 

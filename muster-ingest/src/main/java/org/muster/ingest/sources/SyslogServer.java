@@ -1,6 +1,8 @@
 package org.muster.ingest.sources;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Map.Entry.comparingByValue;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -13,7 +15,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +27,14 @@ import org.muster.ingest.lines.LineReader;
 
 /** Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. */
 final class SyslogServer implements Closeable {
-  private static final int MOST_CONNECTIONS = 64;
-  private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
+  private static final int MOST_CONNECTIONS = 512;
+
+  /** Each connection may hold one message that is this long. */
+  private static final int LONGEST_MESSAGE_BYTES = 128 << 10;
+
+  /** For so long after a connection has had to make room, the source reports it. */
+  private static final Duration CROWDING_IS_REPORTED_FOR = Duration.ofHours(1);
+
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   /**
@@ -35,23 +44,22 @@ final class SyslogServer implements Closeable {
   private static final int COUNTED_FRAME_START = 9;
 
   private final ListeningAddress listener;
-  private final Supplier<LineParser> parsers;
+  private final SyslogParsers parsers;
   private final RowQueue queue;
   private final Closer closer = Closer.create();
-  private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
+
+  /** The open connections, with the {@link System#nanoTime} of each one's last message. */
+  private final Map<Socket, Long> connections = new ConcurrentHashMap<>();
 
   SyslogServer(ListeningAddress listener, String name, Supplier<LineParser> parsers, RowQueue queue)
       throws IOException {
     this.listener = listener;
-    this.parsers = parsers;
+    this.parsers = new SyslogParsers(parsers);
     this.queue = queue;
-    LineParser datagramParser = parsers.get();
     try {
-      closer.register(
-          new DatagramReceiver(
-              listener, name, queue, (sender, bytes) -> read(sender, bytes, datagramParser)));
+      closer.register(new DatagramReceiver(listener, name, queue, this::read));
       ServerSocket server = closer.register(new ServerSocket());
-      server.bind(listener.address());
+      server.bind(listener.address(), MOST_CONNECTIONS);
       Thread.ofVirtual().name(name).start(() -> acceptAll(server));
     } catch (IOException e) {
       closer.close();
@@ -61,26 +69,26 @@ final class SyslogServer implements Closeable {
 
   @Override
   public void close() throws IOException {
-    connections.forEach(closer::register);
+    connections.keySet().forEach(closer::register);
     closer.close();
   }
 
-  private void read(InetSocketAddress sender, ByteBuffer datagram, LineParser parser) {
+  private void read(InetSocketAddress sender, ByteBuffer datagram) {
     UTF_8
         .decode(datagram)
         .toString()
         .replace("\0", "")
         .lines()
-        .forEach(line -> parser.accept(line, () -> sender.getAddress().getHostAddress(), queue));
+        .forEach(line -> parsers.acceptDatagramLine(sender, line, queue));
   }
 
   private void acceptAll(ServerSocket server) {
     while (!server.isClosed()) {
       try {
         Socket socket = server.accept();
-        if (listener.admits(socket.getInetAddress(), queue)
-            && connections.size() < MOST_CONNECTIONS) {
-          connections.add(socket);
+        if (listener.admits(socket.getInetAddress(), queue)) {
+          makeRoom();
+          connections.put(socket, System.nanoTime());
           Thread.ofVirtual().start(() -> serve(socket));
         } else {
           socket.close();
@@ -91,18 +99,41 @@ final class SyslogServer implements Closeable {
     }
   }
 
+  /** Closes the connection that has been silent for longest, if there are too many. */
+  private void makeRoom() throws IOException {
+    Optional<Socket> idle =
+        connections.size() < MOST_CONNECTIONS
+            ? Optional.empty()
+            : connections.entrySet().stream().min(comparingByValue()).map(Map.Entry::getKey);
+    if (idle.isPresent()) {
+      String why = "more than " + MOST_CONNECTIONS + " senders were connected";
+      queue.malformed(
+          idle.get().getInetAddress().getHostAddress(),
+          new MalformedException(DropReason.TOO_MANY_SENDERS, why));
+      queue.status().missing(why, CROWDING_IS_REPORTED_FOR);
+      connections.remove(idle.get());
+      idle.get().close();
+    }
+  }
+
   private void serve(Socket socket) {
     String sender = socket.getInetAddress().getHostAddress();
-    LineParser parser = parsers.get();
+    LineParser parser = parsers.forConnection();
+    LineReader lines = null;
     try (socket) {
-      socket.setSoTimeout((int) IDLE_TIMEOUT.toMillis());
+      // A quiet sender is not hung up on, since its next message would be lost. A dead one is
+      // found.
+      socket.setKeepAlive(true);
       BufferedInputStream in = new BufferedInputStream(socket.getInputStream());
-      LineReader lines = startsWithCount(in) ? null : new LineReader(in);
+      lines = startsWithCount(in) ? null : new LineReader(in, LONGEST_MESSAGE_BYTES);
       for (String message = next(in, lines); message != null; message = next(in, lines)) {
+        connections.replace(socket, System.nanoTime());
         while (queue.isCrowded() && !socket.isClosed()) {
           Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
-        parser.accept(message, () -> sender, queue);
+        if (fits(message, sender)) {
+          parser.accept(message, () -> sender, queue);
+        }
       }
     } catch (MalformedException e) {
       queue.malformed(sender, e);
@@ -111,11 +142,23 @@ final class SyslogServer implements Closeable {
     } finally {
       connections.remove(socket);
     }
+    String rest = lines == null ? null : lines.rest();
+    if (rest != null && fits(rest, sender)) {
+      parser.acceptUnterminated(rest, () -> sender, queue);
+    }
+  }
+
+  private boolean fits(String message, String sender) {
+    if (message.length() > LONGEST_MESSAGE_BYTES) {
+      queue.malformed(
+          sender, new MalformedException(DropReason.TOO_LONG, "the message is longer than 128 KB"));
+    }
+    return message.length() <= LONGEST_MESSAGE_BYTES;
   }
 
   private static @Nullable String next(InputStream in, @Nullable LineReader lines)
       throws IOException {
-    return lines != null ? lines.nextOrRest() : countedFrame(in);
+    return lines != null ? lines.next() : countedFrame(in);
   }
 
   private static boolean startsWithCount(BufferedInputStream in) throws IOException {
@@ -137,7 +180,11 @@ final class SyslogServer implements Closeable {
             DropReason.BAD_SYNTAX, "a frame does not start with its length");
       }
     }
-    byte[] frame = in.readNBytes(length);
+    byte[] frame = in.readNBytes(Math.min(length, LONGEST_MESSAGE_BYTES + 1));
+    if (frame.length > LONGEST_MESSAGE_BYTES) {
+      in.skipNBytes(length - frame.length);
+      return new String(frame, ISO_8859_1);
+    }
     if (frame.length < length) {
       throw new MalformedException(DropReason.TRUNCATED, "the connection ended inside a frame");
     }

@@ -1,10 +1,13 @@
 package org.muster.ingest.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.count;
 
+import com.google.common.hash.Hashing;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,9 +16,13 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.time.Clock;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,11 +31,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
+import org.muster.ingest.LocalSite;
 import org.muster.ingest.ZeekLog;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
+import org.muster.store.StaleBookmarkException;
 
 class ImporterTest {
   @TempDir Path folder;
@@ -91,6 +102,122 @@ class ImporterTest {
   }
 
   @Test
+  void aFileThatHasGrownOrBeenCompressedAddsOnlyItsNewRows() throws Exception {
+    for (int lines : new int[] {1, 2, 999, 1_000, 1_001, 3_000}) {
+      load(LogFormat.NETFILTER, file(packets(0, lines)));
+      load(LogFormat.NETFILTER, compressed("gz", packets(0, lines)));
+      assertThat(count(store, Table.FIREWALL)).isEqualTo(lines);
+    }
+  }
+
+  @Test
+  void aGrownLogOfBothTablesAddsOnlyItsNewRows() throws Exception {
+    List<String> lines = Files.readAllLines(Findings.SAMPLES.resolve("asa/asa_raw.log"));
+    load(LogFormat.ASA, Files.write(folder.resolve("asa"), lines.subList(0, 60)));
+    load(LogFormat.ASA, Files.write(folder.resolve("asa"), lines));
+    assertThat(count(store, Table.FLOWS) + count(store, Table.FIREWALL))
+        .isEqualTo(Findings.of(LogFormat.ASA, "asa/asa_raw.log").rows.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 500})
+  void anImportThatWouldGiveOtherRowsIsRefusedWithAdviceThatWorks(int odd) throws Exception {
+    String line = packets(odd, odd + 1).replace("DROP", "portscan");
+    String log = packets(0, odd) + line + packets(odd + 1, 2_000);
+    load(LogFormat.NETFILTER, new LineOptions(Findings.OPTIONS.clock(), null), file(log));
+
+    for (String changed : List.of(log, packets(0, 2_000), packets(0, 2_000).substring(0, 70_000))) {
+      assertThatThrownBy(() -> load(LogFormat.NETFILTER, file(changed)))
+          .hasMessageContaining("a file of their own");
+    }
+    assertThat(count(store, Table.FIREWALL)).isEqualTo(1_999);
+    load(LogFormat.NETFILTER, file(line));
+    assertThat(count(store, Table.FIREWALL)).isEqualTo(2_000);
+  }
+
+  @Test
+  void anotherZoneOrDateStoresNothingAgain() throws Exception {
+    LineOptions other = new LineOptions(Clock.system(ZoneId.of("Asia/Tokyo")), "deny");
+    Path samples = Findings.SAMPLES.resolve("sflow/sflow_flow_sample.dat");
+    load(LogFormat.NETFILTER, file(packets(0, 10)));
+    load(LogFormat.SFLOW, samples);
+    long sequence = store.head().sequence();
+    load(LogFormat.NETFILTER, other, file(packets(0, 10)));
+    load(LogFormat.SFLOW, other, samples);
+    assertThat(store.head().sequence()).isEqualTo(sequence);
+  }
+
+  @Test
+  void ofTwoImportsOfOneLogAtOnceTheSecondIsRefused() throws Exception {
+    load(LogFormat.NETFILTER, file(packets(0, 1_500)));
+    Path longer = Files.writeString(folder.resolve("longer"), packets(0, 2_001));
+    Importer slow =
+        new Importer(
+            LogFormat.NETFILTER,
+            new LocalSite(store),
+            _ ->
+                assertThatCode(() -> load(LogFormat.NETFILTER, longer)).doesNotThrowAnyException());
+    Path reported = file(packets(0, 2_000) + "a malformed line with SRC=\n");
+    assertThatThrownBy(() -> slow.read(reported, Findings.OPTIONS))
+        .isInstanceOf(StaleBookmarkException.class);
+    assertThat(count(store, Table.FIREWALL)).isEqualTo(2_001);
+  }
+
+  @Test
+  void filesWithOneRecordInCommonAreDifferentLogs() throws Exception {
+    for (int round = 0; round < 2; round++) {
+      load(LogFormat.NETFILTER, file(packets(0, 10)));
+      load(LogFormat.NETFILTER, file(packets(0, 1) + packets(20, 30)));
+    }
+    assertThat(count(store, Table.FIREWALL)).isEqualTo(21);
+  }
+
+  @Test
+  void aFileThatAnEarlierReleaseImportedIsKnownByItsKey() throws Exception {
+    importFirstPacketAsFormat2Did();
+    load(LogFormat.NETFILTER, file(packets(0, 1)));
+    load(LogFormat.NETFILTER, file(packets(0, 2)));
+    assertThat(count(store, Table.FIREWALL)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure("import-run-again-stored-twice")
+  void aFileThatHasGrownSinceAnEarlierReleaseImportedItAddsOnlyItsNewRows() throws Exception {
+    importFirstPacketAsFormat2Did();
+    load(LogFormat.NETFILTER, file(packets(0, 2)));
+    assertThat(count(store, Table.FIREWALL)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure("running-totals-counted-again")
+  void runningTotalsGoOnFromOneImportToTheNext() throws Exception {
+    // An IPFIX message with a template and a record: two addresses, a start, and a total of bytes.
+    String message =
+        "000a003c6b3a00000000000000000000000200180100000400080004000c00040096000400550004"
+            + "0100001400000001000000026b390000%08x";
+    for (int total : new int[] {1_000, 1_100}) {
+      byte[] bytes = HexFormat.of().parseHex(message.formatted(total));
+      load(LogFormat.NETFLOW, Files.write(folder.resolve("capture"), bytes));
+    }
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "sum(bytes)", Table.FLOWS)).containsExactly("1100");
+    }
+  }
+
+  @Test
+  void aReplyAsLargeAsItsRequestIsReportedAndCanBeAdded() throws Exception {
+    Path file =
+        file("ts,te,sa,da,pr,ipkt,ibyt,opkt,obyt\n1799000000,1799000001,::1,::2,58,4,336,4,336\n");
+    load(LogFormat.NFDUMP, file);
+    assertThat(problems).singleElement().asString().contains("--two-way");
+    assertThat(count(store, Table.FLOWS)).isEqualTo(1);
+
+    load(LogFormat.NFDUMP, Findings.OPTIONS.withTwoWay(true), file);
+    load(LogFormat.NFDUMP, Findings.OPTIONS.withTwoWay(true), file);
+    assertThat(count(store, Table.FLOWS)).isEqualTo(2);
+  }
+
+  @Test
   void blocklistsReplaceTheOldListWithTheirUnion() throws Exception {
     Path one = Files.writeString(folder.resolve("one"), "192.0.2.1\n");
     Path two = Files.writeString(folder.resolve("two"), "192.0.2.2\n192.0.2.3");
@@ -115,17 +242,33 @@ class ImporterTest {
     return file;
   }
 
+  private void importFirstPacketAsFormat2Did() throws IOException {
+    String csv =
+        "ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule,direction\r\n"
+            + "2027-01-01T01:00:00.000Z,::,::1,,,47,drop,DROP,\r\n";
+    String key = "import-" + Hashing.sha256().hashString("\0\0\0\0" + csv, UTF_8);
+    store.appendCsv(Table.FIREWALL, new ByteArrayInputStream(csv.getBytes(UTF_8)), key);
+  }
+
+  private static String packets(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(
+            "Jan  1 01:00:00 gate kernel: DROP IN= OUT= SRC=::%x DST=::1 PROTO=47\n"::formatted)
+        .collect(joining());
+  }
+
+  private Path file(String text) throws IOException {
+    return Files.writeString(folder.resolve("input"), text);
+  }
+
   private void load(LogFormat format, Path... files) throws IOException {
-    Importer importer =
-        new Importer(
-            format,
-            (table, csv, key) -> {
-              long before = store.head().sequence();
-              return store.appendCsv(table, new ByteArrayInputStream(csv), key).sequence() > before;
-            },
-            problems::add);
+    load(format, Findings.OPTIONS, files);
+  }
+
+  private void load(LogFormat format, LineOptions options, Path... files) throws IOException {
+    Importer importer = new Importer(format, new LocalSite(store), problems::add);
     for (Path file : files) {
-      importer.read(file, Findings.OPTIONS);
+      importer.read(file, options);
     }
     importer.finish();
   }

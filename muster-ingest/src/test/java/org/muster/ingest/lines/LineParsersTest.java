@@ -2,8 +2,18 @@ package org.muster.ingest.lines;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,5 +94,79 @@ class LineParsersTest {
     resumed.accept(ZeekLog.line(1).strip(), () -> "here", found);
     assertThat(found.rows).hasSize(rows);
     assertThat(found.problems).isEmpty();
+  }
+
+  @Test
+  void aZeekHeaderSaysNothingAboutJsonRecords() throws IOException {
+    LineParser parser = new ZeekParser("syslog");
+    Findings found = new Findings();
+    parser.accept("#path\tdns", () -> "here", found);
+    String record = Files.readAllLines(Findings.SAMPLES.resolve("zeek-json/conn.log")).getFirst();
+    parser.accept(record, () -> "here", found);
+    assertThat(found.rows).isNotEmpty();
+  }
+
+  /** A pattern that takes cubic time needs over an hour for these. */
+  @Test
+  @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+  void aLineFullOfTimesIsReadQuickly() {
+    LineParser parser = new NetfilterParser(Findings.OPTIONS);
+    Findings found = new Findings();
+    for (int line = 0; line < 5_000; line++) {
+      parser.accept(":11".repeat(333) + "IN= OUT=", () -> "here", found);
+    }
+    assertThat(found.problems).hasSize(5_000);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "ufw, iptables/iptables-logs.log",
+    "pf, pf-filterlog/pf-logs.log",
+    "asa, asa/asa_raw.log",
+    "fortigate, fortigate/fortios-syslog.log",
+    "mikrotik, mikrotik/mikrotik-logs.log",
+    "proxmox, proxmox/proxmox-iptables.log",
+    "zeek, zeek-json/corelight-excerpt.json"
+  })
+  void aLastLineThatIsCutAnywhereGivesItsRightRowsOrNone(String format, String sample)
+      throws IOException {
+    int kept = 0;
+    for (String line : Files.readAllLines(Findings.SAMPLES.resolve(sample))) {
+      Findings whole = new Findings();
+      LogFormat.named(format).newParser("log", Findings.OPTIONS).accept(line, () -> "", whole);
+      for (int length = 0; length <= line.length() && !whole.rows.isEmpty(); length++) {
+        Findings cut = new Findings();
+        LogFormat.named(format)
+            .newParser("log", Findings.OPTIONS)
+            .acceptUnterminated(line.substring(0, length), () -> "", cut);
+        assertThat(cut.lines()).as(line.substring(0, length)).isIn(List.of(), whole.lines());
+        kept += cut.rows.size();
+      }
+    }
+    assertThat(kept).isPositive();
+  }
+
+  /** In Paris, 02:00 to 03:00 comes twice on that day: at 00:00 and at 01:00 in UTC. */
+  @ParameterizedTest(name = "{0} at {1}: {2}")
+  @CsvSource({
+    "true, 01:30, 02:30, 01:30",
+    "true, 00:30, 02:30, 00:30",
+    "false, 01:30, 01:10 02:30, 23:10 01:30",
+    "false, 09:00, 02:10 02:58 02:57 02:05 02:50, 00:10 00:58 00:57 01:05 01:50"
+  })
+  void theHourThatComesTwiceIsToldByTheClockOrTheLineBefore(
+      boolean live, String now, String local, String expected) {
+    Clock clock = Clock.fixed(Instant.parse("2027-10-31T" + now + ":00Z"), ZoneId.of("CET"));
+    LineOptions options = new LineOptions(clock, "drop");
+    for (String day : List.of("Oct 31 ", "2027-10-31T")) {
+      LineParser parser = new NetfilterParser(live ? options.asLive() : options);
+      Findings found = new Findings();
+      for (String time : Splitter.on(' ').split(local)) {
+        String line = day + time + ":00 gate kernel: IN= OUT= SRC=::1 DST=::2 PROTO=47";
+        parser.accept(line, () -> "here", found);
+      }
+      assertThat(found.lines().stream().map(row -> row.substring(11, 16)))
+          .containsExactly(expected.split(" ", -1));
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.schema.Direction;
@@ -35,6 +36,7 @@ class NetflowDecoderTest {
 
   private final Findings found = new Findings();
   private NetflowDecoder decoder = new NetflowDecoder(found);
+  private int exportSeconds = START + 60;
 
   @Test
   void runningTotalsCountEachByteOnce() {
@@ -44,6 +46,60 @@ class NetflowDecoderTest {
     flow(Map.of(TOTAL_BYTES, 250, END_REASON, 2));
     flow(Map.of(TOTAL_BYTES, 300, END_REASON, 3));
     assertThat(flows().map(Flow::bytes)).containsExactly(100L, 7L, 150L, 50L);
+  }
+
+  @Test
+  void runningTotalsGoOnAfterAnOrderlyStop() {
+    flow(Map.of(TOTAL_BYTES, 1000));
+    restartFrom(decoder.saveAll());
+    flow(Map.of(TOTAL_BYTES, 1100));
+    assertThat(flows().map(Flow::bytes)).containsExactly(1000L, 100L);
+  }
+
+  @Test
+  void afterACrashAnOlderFlowsFirstTotalIsReportedAndNotCounted() {
+    flow(Map.of(TOTAL_BYTES, 1000));
+    restartFrom(decoder.saveTemplates());
+    restartFrom(decoder.saveAll());
+    flow(Map.of(TOTAL_BYTES, 1100));
+    flow(Map.of(TOTAL_BYTES, 1120));
+    flow(Map.of(TOTAL_BYTES, 3, START_SECONDS, exportSeconds));
+    assertThat(found.sum(Flow::bytes)).isEqualTo(1000 + 20 + 3);
+    assertThat(found.problems).singleElement().asString().endsWith("(ambiguous)");
+  }
+
+  @Test
+  void aFlowThatAFloodPushedOutIsNotCountedAgain() {
+    flow(Map.of(TOTAL_BYTES, 1000));
+    for (int other = 0; other < 70_000; other++) {
+      flow(Map.of(TOTAL_BYTES, 1, SOURCE, 100 + other));
+    }
+    flow(Map.of(TOTAL_BYTES, 1100));
+    assertThat(found.sum(Flow::bytes)).isEqualTo(1000 + 70_000);
+    assertThat(found.problems).hasSize(1);
+  }
+
+  @Test
+  void aTotalThatComesOutOfOrderAddsNothing() {
+    flow(Map.of(TOTAL_BYTES, 1100));
+    exportSeconds--;
+    flow(Map.of(TOTAL_BYTES, 1000));
+    exportSeconds += 2;
+    flow(Map.of(TOTAL_BYTES, 1200));
+    assertThat(flows().map(Flow::bytes)).containsExactly(1100L, 100L);
+  }
+
+  @Test
+  void exportersAtOneAddressKeepTheirOwnTemplates() {
+    decoder.decode(
+        "router", 1, "test", message(2, 256 << 16 | 3, 8 << 16 | 4, 12 << 16 | 4, 1 << 16 | 4), 0);
+    decoder.decode(
+        "router", 2, "test", message(2, 256 << 16 | 3, 1 << 16 | 4, 8 << 16 | 4, 12 << 16 | 4), 0);
+    restartFrom(decoder.saveTemplates());
+    for (int from = 1; from <= 3; from++) {
+      decoder.decode("router", from, "test", message(256, 10, 20, 30), 0);
+    }
+    assertThat(flows().map(Flow::bytes)).containsExactly(30L, 10L, 10L);
   }
 
   @Test
@@ -60,9 +116,7 @@ class NetflowDecoderTest {
     send(true, Map.of(DOMAIN, 0, SAMPLING_INTERVAL, 10));
     send(true, Map.of(INTERFACE, 3, SAMPLING_INTERVAL, 100));
     send(true, Map.of(SELECTOR, 7, PACKETS_SAMPLED, 1, PACKETS_PASSED_OVER, 999));
-    SavedTemplates saved = decoder.saveTemplates();
-    decoder = new NetflowDecoder(found);
-    decoder.restoreTemplates(saved);
+    restartFrom(decoder.saveTemplates());
 
     flow(Map.of(BYTES, 1, INTERFACE, 4));
     flow(Map.of(BYTES, 1, INTERFACE, 3));
@@ -84,6 +138,20 @@ class NetflowDecoderTest {
         .containsExactly(null, null, null, null, Direction.INBOUND);
   }
 
+  private void restartFrom(SavedTemplates saved) {
+    decoder = new NetflowDecoder(found);
+    decoder.restoreTemplates(saved);
+  }
+
+  /** One message with one set, of words that have four bytes. */
+  private static ByteBuffer message(int set, int... words) {
+    ByteBuffer message = ByteBuffer.allocate(20 + 4 * words.length);
+    message.putShort((short) 10).putShort((short) message.capacity()).putInt(START).putLong(0);
+    message.putShort((short) set).putShort((short) (4 + 4 * words.length));
+    IntStream.of(words).forEach(message::putInt);
+    return message.flip();
+  }
+
   private Stream<Flow> flows() {
     assertThat(found.problems).isEmpty();
     return found.rows.stream().map(Flow.class::cast);
@@ -100,7 +168,7 @@ class NetflowDecoderTest {
   private void send(boolean options, Map<Integer, Integer> fields) {
     int count = fields.size();
     ByteBuffer message = ByteBuffer.allocate(200);
-    message.putShort((short) 10).putShort((short) 0).putInt(START + 60).putLong(0);
+    message.putShort((short) 10).putShort((short) 0).putInt(exportSeconds).putLong(0);
     message.putShort((short) (options ? 3 : 2)).putShort((short) ((options ? 10 : 8) + 4 * count));
     message.putShort((short) 256).putShort((short) count);
     if (options) {
@@ -110,6 +178,6 @@ class NetflowDecoderTest {
     message.putShort((short) 256).putShort((short) (4 + 4 * count));
     fields.keySet().forEach(element -> message.putInt(fields.getOrDefault(element, 0)));
     message.putShort(2, (short) message.position());
-    decoder.decode("router", "test", message.flip(), 0);
+    decoder.decode("router", 1, "test", message.flip(), 0);
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
@@ -21,8 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.ingest.DropReason;
+import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
-import org.muster.ingest.lines.ZeekParser;
+import org.muster.ingest.files.LogFormat;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -42,7 +44,8 @@ class FileFollowerTest {
     Files.writeString(live, ZeekLog.header(0));
     store = SiteStore.open(folder.resolve("store"), "site");
     follower =
-        new FileFollower(live, () -> new ZeekParser("conn.log"), store, status, Duration.ZERO);
+        new FileFollower(
+            live, List.of(), LogFormat.ZEEK, Findings.OPTIONS, store, status, Duration.ZERO);
   }
 
   @AfterEach

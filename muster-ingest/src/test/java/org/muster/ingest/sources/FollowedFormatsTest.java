@@ -49,12 +49,10 @@ class FollowedFormatsTest {
   private static void follow(Path live, LogFormat format, SiteStore store) throws IOException {
     try (FileFollower follower =
         new FileFollower(
-            live,
-            () -> format.newParser("live.log", OPTIONS),
-            store,
-            new SourceStatus("test"),
-            Duration.ZERO)) {
-      assertThat(follower.step()).isFalse();
+            live, List.of(), format, OPTIONS, store, new SourceStatus("test"), Duration.ZERO)) {
+      for (boolean more = true; more; ) {
+        more = follower.step();
+      }
     }
   }
 

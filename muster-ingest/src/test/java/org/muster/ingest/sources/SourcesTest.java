@@ -7,6 +7,7 @@ import static org.muster.ingest.Findings.OPTIONS;
 import static org.muster.ingest.Findings.SAMPLES;
 import static org.muster.store.SampleRows.count;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -27,13 +28,18 @@ import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.IpNetwork;
 import org.muster.ingest.DropReason;
+import org.muster.ingest.Findings;
 import org.muster.ingest.RecordTally;
+import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.SiteStore;
 
 @Timeout(60)
 class SourcesTest {
+  private static final String PACKET =
+      "kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=1 DPT=44";
+
   @TempDir Path folder;
   private SiteStore store;
   private Sources sources;
@@ -96,6 +102,46 @@ class SourcesTest {
     await(() -> tally().stored() == 1 + 9 + 3 && tally().malformedInAll() == 2);
     assertThat(count(store, Table.FIREWALL)).isEqualTo(13);
     assertThat(tally().malformed()).containsOnlyKeys(DropReason.TOO_LONG, DropReason.BAD_SYNTAX);
+  }
+
+  @Test
+  void aConnectionThatEndsInsideALineGivesNoRow() throws Exception {
+    sources.serveSyslog(new ListeningAddress(address, List.of()), LogFormat.NETFILTER, OPTIONS);
+    stream(PACKET + "3 SYN\n" + PACKET);
+    await(() -> tally().stored() + tally().malformedInAll() == 2);
+    assertThat(tally().malformed()).containsOnlyKeys(DropReason.TRUNCATED);
+  }
+
+  @Test
+  void manySendersAreHeardAndOneTooManyIsReported() throws Exception {
+    sources.serveSyslog(new ListeningAddress(address, List.of()), LogFormat.NETFILTER, OPTIONS);
+    try (Closer closer = Closer.create()) {
+      for (int sender = 1; sender <= 513; sender++) {
+        Socket socket = closer.register(new Socket(address.getAddress(), address.getPort()));
+        socket.getOutputStream().write((PACKET + "\n").getBytes(UTF_8));
+        if (sender == 512) {
+          await(() -> tally().stored() == 512);
+          assertThat(sources.statuses().getFirst().trouble()).isEmpty();
+        }
+      }
+      await(() -> tally().stored() == 513);
+    }
+    assertThat(tally().malformed()).containsOnlyKeys(DropReason.TOO_MANY_SENDERS);
+    assertThat(sources.statuses().getFirst().trouble()).get().asString().contains("senders");
+  }
+
+  @Test
+  void oneSendersHeaderDoesNotSpoilAnothersRecords() {
+    SyslogParsers parsers = new SyslogParsers(() -> LogFormat.ZEEK.newParser("syslog", OPTIONS));
+    Findings found = new Findings();
+    InetSocketAddress sensor = new InetSocketAddress("192.0.2.1", 1);
+    ZeekLog.header(0).lines().forEach(line -> parsers.acceptDatagramLine(sensor, line, found));
+    parsers.acceptDatagramLine(new InetSocketAddress("192.0.2.2", 1), "#path\tdns", found);
+    parsers.acceptDatagramLine(
+        new InetSocketAddress("192.0.2.1", 2), ZeekLog.line(1).strip(), found);
+    parsers.acceptDatagramLine(new InetSocketAddress("192.0.2.1", 3), "#path\tdns", found);
+    parsers.acceptDatagramLine(sensor, ZeekLog.line(2).strip(), found);
+    assertThat(found.rows).hasSize(2);
   }
 
   @Test

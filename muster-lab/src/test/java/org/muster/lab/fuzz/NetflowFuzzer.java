@@ -35,11 +35,11 @@ public final class NetflowFuzzer {
   /** Twice, so that data meets templates that came after it, and again from saved templates. */
   public static void fuzzerTestOneInput(byte[] input) {
     NetflowDecoder decoder = new NetflowDecoder(NOWHERE);
-    decoder.decode("exporter", "first", ByteBuffer.wrap(input), 0);
+    decoder.decode("exporter", 0, "first", ByteBuffer.wrap(input), 0);
     decoder.giveUpWaiting(1);
     NetflowDecoder restarted = new NetflowDecoder(NOWHERE);
     restarted.restoreTemplates(decoder.saveTemplates());
-    restarted.decode("exporter", "second", ByteBuffer.wrap(input), 0);
+    restarted.decode("exporter", 0, "second", ByteBuffer.wrap(input), 0);
   }
 
   /** Real exporters' messages, each also behind the one before it, which is often its template. */

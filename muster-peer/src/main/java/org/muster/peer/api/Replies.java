@@ -15,6 +15,7 @@ import org.muster.core.query.MissingSites;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.store.BadRowException;
+import org.muster.store.StaleBookmarkException;
 
 /** Helpers that the HTTP calls share for making their replies. */
 public final class Replies {
@@ -43,6 +44,10 @@ public final class Replies {
       case BadRowException bad ->
           exchange.reply(
               new HttpException(400, "bad_row", "Nothing was stored: " + bad.getMessage()));
+      case StaleBookmarkException stale ->
+          exchange.reply(
+              new HttpException(
+                  409, "conflict", stale.getMessage() + " Try again when that has ended."));
       case RejectedExecutionException _ ->
           exchange.reply(new HttpException(429, "overloaded", "The peer is busy. Try again soon."));
       case CancellationException _ ->

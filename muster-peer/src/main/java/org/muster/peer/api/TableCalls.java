@@ -21,6 +21,8 @@ import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 import org.muster.sql.bind.FunctionNames;
 import org.muster.store.BadRowException;
+import org.muster.store.Bookmark;
+import org.muster.store.LogBatch;
 import org.muster.store.Receipt;
 
 /** The HTTP calls that describe the tables and take in batches. */
@@ -38,7 +40,7 @@ public final class TableCalls {
   /** Stores batches. Its method never blocks. */
   public interface Intake {
     /** Completes when the batch may be acknowledged, or with a {@link BadRowException}. */
-    CompletableFuture<Outcome> append(Table table, ByteSource csv, Optional<String> key);
+    CompletableFuture<Outcome> append(LogBatch batch);
   }
 
   private TableCalls() {}
@@ -65,9 +67,11 @@ public final class TableCalls {
       throw HttpException.badRequest(
           "An Idempotency-Key may have " + MAX_KEY_LENGTH + " characters at most.");
     }
+    Bookmark bookmark = ImportCalls.bookmark(exchange).orElse(null);
+    LogBatch batch = LogBatch.ofCsv(table, bodyOf(exchange));
     whenDone(
         exchange,
-        intake.append(table, bodyOf(exchange), key),
+        intake.append(batch.withKey(key.orElse(null)).withBookmark(bookmark)),
         outcome -> acknowledge(exchange, outcome));
   }
 

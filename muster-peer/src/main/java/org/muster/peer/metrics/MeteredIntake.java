@@ -3,20 +3,18 @@ package org.muster.peer.metrics;
 import static io.prometheus.metrics.model.snapshots.Unit.nanosToSeconds;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.ByteSource;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Table;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.peer.api.TableCalls;
 import org.muster.store.BadRowException;
+import org.muster.store.LogBatch;
 
 /**
  * Times the batches that arrive over HTTP, and exports what became of the records of every source.
@@ -49,11 +47,10 @@ final class MeteredIntake implements TableCalls.Intake {
   }
 
   @Override
-  public CompletableFuture<TableCalls.Outcome> append(
-      Table table, ByteSource csv, Optional<String> key) {
+  public CompletableFuture<TableCalls.Outcome> append(LogBatch batch) {
     long startNanos = System.nanoTime();
     return intake
-        .append(table, csv, key)
+        .append(batch)
         .whenComplete(
             (outcome, problem) ->
                 durations

@@ -21,6 +21,7 @@ import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.access.TokenFile;
 import org.muster.peer.api.ExportCalls;
+import org.muster.peer.api.ImportCalls;
 import org.muster.peer.api.LargeRequests;
 import org.muster.peer.api.ListCalls;
 import org.muster.peer.api.Pages;
@@ -263,6 +264,7 @@ final class Peer implements Closeable {
     TableCalls.addTo(
         routes,
         metrics.measure(new PeerIntake(store, loop, stack.recovery(), resources), logs.statuses()));
+    ImportCalls.addTo(routes, store::positions, resources.ingestThreads);
     SourceCalls.addTo(routes, logs.statuses());
 
     new Replays(configuration.site(), configuration.stateDir(), questions, engine, resources)

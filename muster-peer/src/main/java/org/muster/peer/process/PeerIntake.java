@@ -1,14 +1,12 @@
 package org.muster.peer.process;
 
-import com.google.common.io.ByteSource;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.muster.core.plan.Table;
 import org.muster.core.runtime.Loop;
 import org.muster.peer.api.TableCalls;
 import org.muster.peer.api.TableCalls.Outcome;
 import org.muster.protocol.recovery.Recovery;
+import org.muster.store.LogBatch;
 import org.muster.store.Receipt;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
@@ -28,9 +26,9 @@ final class PeerIntake implements TableCalls.Intake {
   }
 
   @Override
-  public CompletableFuture<Outcome> append(Table table, ByteSource csv, Optional<String> key) {
-    return CompletableFuture.completedFuture(csv)
-        .thenApplyAsync(text -> write(table, text, key), resources.ingestThreads)
+  public CompletableFuture<Outcome> append(LogBatch batch) {
+    return CompletableFuture.completedFuture(batch)
+        .thenApplyAsync(this::write, resources.ingestThreads)
         .thenCompose(this::whenNoted);
   }
 
@@ -40,10 +38,10 @@ final class PeerIntake implements TableCalls.Intake {
     return noted;
   }
 
-  private Outcome write(Table table, ByteSource csv, Optional<String> key) {
+  private Outcome write(LogBatch batch) {
     try {
       long before = store.head().sequence();
-      Receipt receipt = store.appendCsv(table, csv, key.orElse(null));
+      Receipt receipt = store.append(batch);
       return new Outcome(receipt, receipt.sequence() <= before);
     } catch (StoreException failure) {
       throw new CompletionException(failure);

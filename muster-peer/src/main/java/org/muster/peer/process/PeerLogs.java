@@ -18,6 +18,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -56,9 +57,11 @@ final class PeerLogs implements Closeable {
     retention = retention(store, configuration.retention());
     compaction = new Compaction(store);
     logKeeping = resources.logKeeping;
-    sources = closer.register(new Sources(store));
+    List<LogSource> configured = requireNonNullElse(configuration.sources(), List.of());
+    List<Path> files = configured.stream().flatMap(each -> Stream.ofNullable(each.path())).toList();
+    sources = closer.register(new Sources(store, files));
     try {
-      startSources(configuration);
+      startSources(configured, configuration.stateDir());
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -94,17 +97,16 @@ final class PeerLogs implements Closeable {
     closer.close();
   }
 
-  private void startSources(SiteConfiguration configuration) throws IOException {
+  private void startSources(List<LogSource> configured, Path stateFolder) throws IOException {
     List<Path> blocklists = new ArrayList<>();
-    for (LogSource source : requireNonNullElse(configuration.sources(), List.<LogSource>of())) {
+    for (LogSource source : configured) {
       LogFormat format = LogFormat.named(source.format());
       LineOptions options = options(source.timeZone(), source.defaultAction());
       if (source.listen() != null) {
         ListeningAddress listener =
             new ListeningAddress(SiteConfiguration.socket(source.listen()), source.allowed());
         if (format == LogFormat.NETFLOW) {
-          sources.collectFlows(
-              listener, new FileDisk(configuration.stateDir().resolve("templates")));
+          sources.collectFlows(listener, new FileDisk(stateFolder.resolve("templates")));
         } else if (format == LogFormat.SFLOW) {
           sources.collectSamples(listener, options.clock());
         } else {

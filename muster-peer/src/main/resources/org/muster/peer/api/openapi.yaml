@@ -251,7 +251,7 @@ paths:
   /v1/tables/flows:
     post:
       summary: Append one batch of flows.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/ImportProgress"}]
       requestBody: {$ref: "#/components/requestBodies/Batch"}
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
@@ -259,7 +259,7 @@ paths:
   /v1/tables/firewall:
     post:
       summary: Append one batch of firewall events.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/ImportProgress"}]
       requestBody: {$ref: "#/components/requestBodies/Batch"}
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
@@ -271,6 +271,24 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Batch"}
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/imports/progress:
+    post:
+      summary: For `muster import`. Says how much of some logs this site has stored.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, properties: {logs: {type: array, items: {type: string}}}}
+      responses:
+        "200":
+          description: The progress of each log that the site knows, in a form that only Muster reads.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [logs]
+                properties: {logs: {type: object, additionalProperties: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/queries:
@@ -577,6 +595,11 @@ components:
       in: header
       schema: {type: string, maxLength: 256}
       description: A key that was seen before stores nothing, and gives the first reply again.
+    ImportProgress:
+      name: Import-Progress
+      in: header
+      schema: {type: string}
+      description: For `muster import`. The log's progress, which is committed with the batch. The reply is 409 if another reader has moved it on.
 
   requestBodies:
     Batch:

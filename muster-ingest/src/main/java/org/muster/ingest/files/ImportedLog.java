@@ -1,0 +1,163 @@
+package org.muster.ingest.files;
+
+import com.google.common.collect.ImmutableList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Row;
+import org.muster.ingest.RecordTally;
+import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.Opening;
+import org.muster.ingest.progress.Progress;
+import org.muster.ingest.progress.StoredRows;
+import org.muster.ingest.progress.Trail;
+import org.muster.store.Bookmark;
+
+/**
+ * The rows of one file that is being imported. Those that the site has already are passed over, and
+ * must come from the very records that they came from before. The rest are sent.
+ */
+final class ImportedLog {
+  private static final ImmutableList<Table> TABLES = ImmutableList.of(Table.FLOWS, Table.FIREWALL);
+  private static final String CHANGED =
+      "other records give rows now, so the file or the options have changed";
+
+  private record Early(long hash, Row row) {}
+
+  private final Path file;
+  private final Importer.Site site;
+  private final RecordTally tally;
+  private final Opening opening;
+  private final Trail trail = new Trail(Progress.getDefaultInstance());
+  private final Map<Table, Upload> uploads = new EnumMap<>(Table.class);
+
+  /** The rows that wait until there are enough to tell which log this is. */
+  private final List<Early> early = new ArrayList<>();
+
+  private KnownLog log = KnownLog.UNNAMED;
+
+  /** What the site had before this import. */
+  private Progress before = Progress.getDefaultInstance();
+
+  /** What it has now. Its bookmark lags behind that if it knew the last batch by its key. */
+  private Progress stored = before;
+
+  ImportedLog(Path file, String kind, Importer.Site site, RecordTally tally) {
+    this.file = file;
+    this.site = site;
+    this.tally = tally;
+    opening = new Opening(kind);
+  }
+
+  void addRecord(long hash) {
+    opening.addRecord(hash);
+  }
+
+  void addRow(long hash, Row row) throws IOException {
+    if (opening.isFull()) {
+      take(hash, row);
+      return;
+    }
+    opening.addRow(hash);
+    early.add(new Early(hash, row));
+    if (opening.isFull()) {
+      identify();
+    }
+  }
+
+  /** Sends the rest. The last batch tells the site that nothing more is to come. */
+  void finish() throws IOException {
+    if (!early.isEmpty()) {
+      identify();
+    }
+    if (isBehind()) {
+      throw refusal("it gives fewer rows than were stored then");
+    }
+    List<Table> waiting =
+        uploads.keySet().stream().filter(table -> !upload(table).isEmpty()).toList();
+    for (Table table : waiting) {
+      send(table, table != waiting.getLast());
+    }
+    if (stored.getUnfinished() || !stored.equals(log.progress())) {
+      Bookmark bookmark = log.movedTo(trail.toProgress().build());
+      Upload.unique(Table.FLOWS, site, tally).send(bookmark);
+    }
+  }
+
+  private void identify() throws IOException {
+    log = opening.identify(site);
+    before = log.progress();
+    stored = before;
+    for (Early waiting : early) {
+      take(waiting.hash(), waiting.row());
+    }
+    early.clear();
+  }
+
+  private void take(long hash, Row row) throws IOException {
+    Table table = row.table();
+    trail.add(hash, row);
+    StoredRows read = trail.of(table);
+    StoredRows had = storedBefore(table);
+    if (read.getCount() > had.getCount()) {
+      if (!before.getUnfinished() && isBehind()) {
+        throw refusal(CHANGED);
+      }
+      Upload upload = upload(table);
+      upload.add(row);
+      if (upload.isFull()) {
+        send(table, true);
+      }
+    } else if (read.getCount() == had.getCount() && !read.equals(had)) {
+      throw refusal(CHANGED);
+    } else {
+      tally.addAlreadyStored(1);
+    }
+  }
+
+  private void send(Table table, boolean unfinished) throws IOException {
+    stored =
+        trail
+            .toProgress()
+            .clearTables()
+            .putAllTables(stored.getTablesMap())
+            .putTables(table.getNumber(), trail.of(table))
+            .setUnfinished(unfinished)
+            .build();
+    Bookmark bookmark = log.movedTo(stored);
+    if (upload(table).send(bookmark)) {
+      log = new KnownLog(log.name(), bookmark.position());
+    }
+  }
+
+  /** Returns whether the site has rows of this log that the file has not given yet. */
+  private boolean isBehind() {
+    return TABLES.stream()
+        .anyMatch(table -> trail.of(table).getCount() < storedBefore(table).getCount());
+  }
+
+  private StoredRows storedBefore(Table table) {
+    return before.getTablesOrDefault(table.getNumber(), StoredRows.getDefaultInstance());
+  }
+
+  private Upload upload(Table table) {
+    return uploads.computeIfAbsent(
+        table,
+        _ ->
+            storedBefore(table).getCount() == 0
+                ? new Upload(table, Upload.FROM_THE_START, site, tally)
+                : Upload.unique(table, site, tally));
+  }
+
+  private IOException refusal(String why) {
+    return new IOException(
+        ("The site has stored %s before, but %s. The import was stopped, so that no row counts"
+                + " twice. Put the records that are still missing, and a header if the format has"
+                + " one, into a file of their own, and import that.")
+            .formatted(file, why));
+  }
+}

@@ -1,0 +1,78 @@
+package org.muster.ingest.lines;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Tells a firewall's message from the same words in another program's. Programs such as sshd log
+ * text that a stranger chose, and all of a machine's syslog may go to one source.
+ */
+final class SyslogTag {
+  private static final Pattern TAG =
+      Pattern.compile("(?:<\\d{1,3}>)?([A-Za-z][\\w./@-]{0,63}+)(\\[\\d{1,10}])?:");
+  private static final Pattern RFC_5424 =
+      Pattern.compile("<\\d{1,3}>1 \\S++ \\S++ ([^\\s-]\\S*+) \\S++ \\S++ (?:- )?");
+  private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
+
+  /** A priority, a time with its year and zone, a host and a facility may come before the tag. */
+  private static final int LAST_PLACE_OF_TAG = 10;
+
+  private static final ImmutableSet<String> PACKET_LOGGERS =
+      ImmutableSet.of(
+          "kernel",
+          "klogd",
+          "ulogd",
+          "ulogd2",
+          "iptables",
+          "ip6tables",
+          "nftables",
+          "nft",
+          "netfilter",
+          "firewall",
+          "ufw");
+
+  private SyslogTag() {}
+
+  /**
+   * Returns whether a process other than a packet logger has put words of its own before a message.
+   *
+   * @param start the line up to what looks like the firewall's message
+   */
+  static boolean isQuotedByAProcess(String start) {
+    return isQuoted(start, true);
+  }
+
+  /**
+   * Likewise, for a format whose own tag is known. So a tag needs no process ID to be another's.
+   */
+  static boolean isQuotedByAProgram(String start) {
+    Matcher header = RFC_5424.matcher(start);
+    return header.lookingAt()
+        ? isAnothers(header.group(1), start.substring(header.end()))
+        : isQuoted(start, false);
+  }
+
+  private static boolean isQuoted(String start, boolean needsProcessId) {
+    int end = 0;
+    for (String word : WORDS.splitToStream(start).limit(LAST_PLACE_OF_TAG).toList()) {
+      end = start.indexOf(word, end) + word.length();
+      Matcher tag = TAG.matcher(word);
+      if (word.startsWith("[")) {
+        return false;
+      }
+      // A word in capitals, such as DROP: or UTC:, is a rule's prefix or a zone.
+      if (tag.matches()
+          && (tag.group(2) != null || Character.isLowerCase(tag.group(1).charAt(0)))) {
+        return (tag.group(2) != null || !needsProcessId)
+            && isAnothers(tag.group(1), start.substring(end));
+      }
+    }
+    return false;
+  }
+
+  private static boolean isAnothers(String program, String words) {
+    return !PACKET_LOGGERS.contains(program) && !words.isBlank();
+  }
+}

@@ -1,0 +1,81 @@
+package org.muster.ingest.progress;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The first records of a file, by which the site is asked whether it knows the log.
+ *
+ * <p>A log is named after the first record that gave a row. A mended line or another option can
+ * change which record that is, so the site is asked about all the early ones.
+ */
+public final class Opening {
+  private static final int RECORDS_ASKED_ABOUT = 1_000;
+
+  /** Two logs may well have one record in common, but not so many of their first few. */
+  private static final int RECORDS_AS_PROOF = 3;
+
+  private final String kind;
+  private final Set<Long> records = new LinkedHashSet<>();
+  private final Set<Long> fruitful = new LinkedHashSet<>();
+  private int rows;
+
+  /**
+   * @param kind logs of different kinds are never the same, though they may share a file
+   */
+  public Opening(String kind) {
+    this.kind = kind;
+  }
+
+  /** Adds the hash of any record, whether or not it gives a row. */
+  public void addRecord(long hash) {
+    if (records.size() < RECORDS_ASKED_ABOUT) {
+      records.add(hash);
+    }
+  }
+
+  /** Adds a row, by the hash of its record. */
+  public void addRow(long hash) {
+    if (!isFull()) {
+      rows++;
+      records.add(hash);
+      fruitful.add(hash);
+    }
+  }
+
+  public boolean isFull() {
+    return rows == RECORDS_ASKED_ABOUT;
+  }
+
+  /** Returns the log that opens in this way, or else a new one. It needs a row at least. */
+  public KnownLog identify(KnownLog.Finder site) throws IOException {
+    List<String> names = records.stream().map(this::name).toList();
+    Map<String, String> known = site.positions(names);
+    for (String name : names) {
+      KnownLog log = new KnownLog(name, known.getOrDefault(name, ""));
+      if (!log.isNew() && agreesWith(log.progress().getOpeningList())) {
+        return log;
+      }
+    }
+    String name =
+        fruitful.stream()
+            .map(this::name)
+            .filter(free -> !known.containsKey(free))
+            .findFirst()
+            .orElse(name(fruitful.iterator().next()));
+    return new KnownLog(name, known.getOrDefault(name, ""));
+  }
+
+  private boolean agreesWith(List<Long> opening) {
+    long shared = opening.stream().filter(records::contains).count();
+    return shared >= Math.min(RECORDS_AS_PROOF, opening.size()) || opening.containsAll(fruitful);
+  }
+
+  private String name(long hash) {
+    return KnownLog.PREFIX + kind + ":" + HexFormat.of().toHexDigits(hash);
+  }
+}

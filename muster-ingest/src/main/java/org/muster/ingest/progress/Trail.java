@@ -1,0 +1,140 @@
+package org.muster.ingest.progress;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.Row;
+
+/**
+ * A log's {@link Progress} while rows are being added to it.
+ *
+ * <p>Its landmarks are the last sixteen rows, and before them one row for each doubling of the
+ * distance from the end. So they take little room, and the less of a file has been cut off, the
+ * more exactly the place can be found.
+ */
+public final class Trail {
+  private static final HashFunction HASH = Hashing.farmHashFingerprint64();
+  private static final int OPENING_RECORDS = 6;
+  private static final int LAST_ROWS = 16;
+  private static final int THIN_OUT_AT = 256;
+
+  private final Set<Long> opening;
+  private final Map<Long, Long> landmarks = new HashMap<>();
+  private final Map<Table, StoredRows> tables = new EnumMap<>(Table.class);
+  private long rows;
+  private long newestMillis;
+
+  public Trail(Progress progress) {
+    opening = new LinkedHashSet<>(progress.getOpeningList());
+    rows = progress.getRows();
+    newestMillis = progress.getNewestMillis();
+    progress.getTablesMap().forEach((table, stored) -> tables.put(Table.forNumber(table), stored));
+    Iterator<Long> hashes = progress.getLandmarksList().iterator();
+    landmarkRows().forEach(row -> landmarks.put(row, hashes.next()));
+  }
+
+  /** Returns the hash of a record. Stored progress depends on it, so it must never change. */
+  public static long hash(String record) {
+    return HASH.hashBytes(record.getBytes(UTF_8)).asLong();
+  }
+
+  /** Adds a row, with the hash of the record that gave it. */
+  public void add(long hash, Row row) {
+    if (opening.size() < OPENING_RECORDS) {
+      opening.add(hash);
+    }
+    landmarks.put(rows++, hash);
+    if (landmarks.size() > THIN_OUT_AT) {
+      landmarks.keySet().retainAll(landmarkRows());
+    }
+    newestMillis = Math.max(newestMillis, timeOf(row));
+    StoredRows before = of(row.table());
+    long chain = HASH.hashLong(31 * before.getChain() + hash).asLong();
+    tables.put(
+        row.table(),
+        StoredRows.newBuilder().setCount(before.getCount() + 1).setChain(chain).build());
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  public StoredRows of(Table table) {
+    return tables.getOrDefault(table, StoredRows.getDefaultInstance());
+  }
+
+  public boolean isNewerThanAll(Row row) {
+    return timeOf(row) > newestMillis;
+  }
+
+  /** Returns whether the last row came from a record with this hash. */
+  public boolean endsWith(long hash) {
+    return Long.valueOf(hash).equals(landmarks.get(rows - 1));
+  }
+
+  /**
+   * A row whose record is remembered.
+   *
+   * @param rowsUpToIt how many rows the log has up to this one, which is counted
+   * @param unknownAfter how many rows follow before the next landmark
+   */
+  public record Landmark(long rowsUpToIt, long unknownAfter) {}
+
+  /**
+   * Returns the landmarks by their hashes. Equal records count as one, with the largest numbers.
+   */
+  public Map<Long, Landmark> landmarks() {
+    Map<Long, Landmark> byHash = new HashMap<>();
+    long next = rows;
+    for (long row : landmarkRows().descendingSet()) {
+      byHash.merge(
+          landmarks.get(row),
+          new Landmark(row + 1, next - row - 1),
+          (later, earlier) ->
+              new Landmark(
+                  later.rowsUpToIt(), Math.max(later.unknownAfter(), earlier.unknownAfter())));
+      next = row;
+    }
+    return byHash;
+  }
+
+  public Progress.Builder toProgress() {
+    Progress.Builder progress =
+        Progress.newBuilder().addAllOpening(opening).setRows(rows).setNewestMillis(newestMillis);
+    landmarkRows().stream().map(landmarks::get).forEach(progress::addLandmarks);
+    tables.forEach((table, stored) -> progress.putTables(table.getNumber(), stored));
+    return progress;
+  }
+
+  /** A row that is once left out of these is never among them again. */
+  private ImmutableSortedSet<Long> landmarkRows() {
+    ImmutableSortedSet.Builder<Long> kept = ImmutableSortedSet.naturalOrder();
+    for (long row = Math.max(0, rows - LAST_ROWS); row < rows; row++) {
+      kept.add(row);
+    }
+    for (long step = LAST_ROWS; step > 0 && step < rows; step *= 2) {
+      kept.add((rows - 1 - step) / step * step);
+    }
+    return kept.build();
+  }
+
+  private static long timeOf(Row row) {
+    return switch (row) {
+      case Flow flow -> flow.timeMillis();
+      case FirewallEvent event -> event.timeMillis();
+      case BlockedNetwork _ -> 0;
+    };
+  }
+}

@@ -1,0 +1,88 @@
+package org.muster.ingest.sources;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import org.muster.ingest.progress.Place;
+import org.muster.ingest.progress.Trail;
+import org.muster.ingest.progress.Trail.Landmark;
+import org.muster.ingest.sources.LogReading.Line;
+
+/**
+ * Where a file passes from the lines that have been stored to new ones.
+ *
+ * <p>If the file has the last stored line, the new ones follow that. If its end was lost, the seam
+ * lies after the last landmark that it still has, and before the next. A line in between is new if
+ * it is later than every stored one. Otherwise it is in doubt, and is left out.
+ */
+final class Seam {
+  private final Trail trail;
+  private final Map<Long, Landmark> landmarks;
+  private final Place place;
+
+  /** The rows before the landmark that the log did not have there. */
+  private final long strangeRows;
+
+  private long unknownRows;
+  private long doubtfulRows;
+  private boolean passedTheEnd;
+
+  Seam(Trail trail, Place place, long strangeRows) {
+    this.trail = trail;
+    this.place = place;
+    this.strangeRows = strangeRows;
+    landmarks = trail.landmarks();
+  }
+
+  /** Searches a whole file for the last landmark that it has. */
+  static Optional<Seam> find(LogReading file, Trail trail) throws IOException {
+    Map<Long, Landmark> landmarks = trail.landmarks();
+    Place last = null;
+    long strangeRows = 0;
+    long rows = 0;
+    for (Line line = file.nextUncounted(true); line != null; line = file.nextUncounted(true)) {
+      rows += line.rows().size();
+      Landmark landmark = landmarks.get(line.hash());
+      if (landmark != null) {
+        last = line.place();
+        strangeRows = rows - line.rows().size() - landmark.rowsUpToIt() + 1;
+        if (rows == trail.rows() && trail.endsWith(line.hash())) {
+          break; // Equal lines may follow, and are new.
+        }
+      }
+    }
+    return last == null
+        ? Optional.empty()
+        : Optional.of(new Seam(trail, last, Math.max(0, strangeRows)));
+  }
+
+  /** The landmark's line. It and the lines after it must be given to {@link #isNew}, in order. */
+  Place place() {
+    return place;
+  }
+
+  /** Returns whether the line is the first new one. */
+  boolean isNew(Line line) {
+    Landmark landmark = landmarks.get(line.hash());
+    boolean first = line.place().getOffset() == place.getOffset();
+    if (landmark != null && (first || !passedTheEnd)) {
+      passedTheEnd = trail.endsWith(line.hash());
+      unknownRows = passedTheEnd ? 0 : landmark.unknownAfter();
+      doubtfulRows = 0;
+      return false;
+    }
+    if (line.rows().isEmpty()) {
+      return false;
+    }
+    if (doubtfulRows >= unknownRows || line.rows().stream().anyMatch(trail::isNewerThanAll)) {
+      return true;
+    }
+    doubtfulRows += line.rows().size();
+    return false;
+  }
+
+  /** Returns how many rows have been left out that may not have been stored. */
+  long rowsInDoubt() {
+    return strangeRows + doubtfulRows;
+  }
+}

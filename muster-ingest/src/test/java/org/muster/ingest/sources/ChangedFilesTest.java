@@ -1,0 +1,405 @@
+package org.muster.ingest.sources;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Table;
+import org.muster.ingest.Findings;
+import org.muster.ingest.LocalSite;
+import org.muster.ingest.files.Importer;
+import org.muster.ingest.files.LogFormat;
+import org.muster.store.Bookmark;
+import org.muster.store.LogBatch;
+import org.muster.store.SampleRows;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+
+/** Each line is stored once, whatever is done to its file. A line's number is its source port. */
+@Timeout(120)
+class ChangedFilesTest {
+  @TempDir Path top;
+  private final List<Path> followed = new ArrayList<>();
+  private SourceStatus status = new SourceStatus("test");
+  private Path live;
+  private SiteStore store;
+  private FileFollower follower;
+  private int written;
+  private long fileMillis;
+
+  @BeforeEach
+  void start() throws IOException {
+    live = Files.createDirectory(top.resolve("current")).resolve("fw.log");
+    store = SiteStore.open(top.resolve("store"), "site");
+    follower = follower(live, LogFormat.NETFILTER);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    follower.close();
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1_000})
+  void aFileIsReplacedByALongerCopy(int lines) throws Exception {
+    write(lines);
+    for (int turn = 0; turn < 3; turn++) {
+      assertEachLineOnce();
+      written += 10;
+      Files.move(
+          Files.writeString(top.resolve("draft"), lines(0, written)), live, REPLACE_EXISTING);
+    }
+    assertEachLineOnce();
+  }
+
+  @Test
+  void aCopyIsWrittenOverTheFileBitByBit() throws Exception {
+    write(1_000);
+    assertEachLineOnce();
+    written += 10;
+    String copy = lines(0, written);
+    for (int length = 0; length < copy.length(); length = 3 * length + 10) {
+      Files.writeString(live, copy.substring(0, length));
+      drain();
+    }
+    Files.writeString(live, copy);
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "{0} lines are kept, and {1} more are written before the start")
+  @CsvSource({"995, 0, false", "995, 50, false", "700, 0, true", "700, 900, true", "2, 50, true"})
+  void aFileLosesItsEnd(int kept, int refilled, boolean inDoubt) throws Exception {
+    write(1_000);
+    assertEachLineOnce();
+    restart();
+    Files.writeString(live, lines(0, kept));
+    write(refilled);
+    drain();
+    write(2);
+    drain();
+    restart();
+    drain();
+    assertStored(IntStream.range(0, written));
+    assertThat(status.trouble().isPresent()).isEqualTo(inDoubt);
+  }
+
+  @Test
+  void aFileIsCutAndRefilledBetweenTwoLooks() throws Exception {
+    write(100);
+    assertEachLineOnce();
+    Files.writeString(live, lines(0, 95));
+    write(50);
+    assertEachLineOnce();
+  }
+
+  @Test
+  void aFileLosesItsBeginning() throws Exception {
+    write(100);
+    assertEachLineOnce();
+    Files.writeString(live, lines(60, 100));
+    write(5);
+    assertEachLineOnce();
+  }
+
+  @Test
+  void aFolderIsMountedLate() throws Exception {
+    Files.writeString(live.resolveSibling("fw.log.1"), lines(5_000, 5_010));
+    for (int start = 0; start < 2; start++) {
+      write(100);
+      restart();
+      Path disk = Files.createTempDirectory(top, "disk");
+      Path away = Files.move(top.resolve("current"), disk.resolve("logs"));
+      Files.createDirectory(top.resolve("current"));
+      assertThatThrownBy(follower::step).hasMessageContaining("there is no file");
+      Files.move(away, top.resolve("current"), REPLACE_EXISTING);
+      assertEachLineOnce();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"fw.%d.log", "../2027-01-05/fw.1%d:00:00-19:00:00.log", "fw-2027010%d.log"})
+  void filesAreRotatedWhileThePeerIsDown(String name) throws Exception {
+    write(100);
+    assertEachLineOnce();
+    restart();
+    for (int turn = 1; turn <= 3; turn++) {
+      write(100);
+      compress(rotate(name.formatted(turn)));
+    }
+    write(100);
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"before-%d.fw, 1, false", "old/fw.log.%d, 1, false", "old/fw.log.%d, 2, true"})
+  void aFileIsFoundUnderAnUnknownNameAndItsSuccessorsAreReported(
+      String name, int rotations, boolean reported) throws Exception {
+    write(100);
+    assertEachLineOnce();
+    restart();
+    for (int turn = 0; turn < rotations; turn++) {
+      write(100);
+      rotate(name.formatted(turn));
+    }
+    Files.writeString(live, lines(200, 300));
+    drain();
+    assertStored(IntStream.range(0, 300));
+    assertThat(status.trouble().isPresent()).isEqualTo(reported);
+  }
+
+  @Test
+  void aFileThatIsGoneIsReportedAfterARestartToo() throws Exception {
+    write(100);
+    assertEachLineOnce();
+    restart();
+    Files.delete(live);
+    write(100);
+    drain();
+    restart();
+    drain();
+    assertStored(IntStream.range(0, written));
+    assertThat(status.trouble()).get().asString().contains("was gone");
+  }
+
+  @Test
+  void oldArchivesAreCompressed() throws Exception {
+    Path foreign = Files.writeString(live.resolveSibling("fw.log.99"), lines(5_000, 5_010));
+    for (int turn = 0; turn < 12; turn++) {
+      write(20);
+      assertEachLineOnce();
+      rotate("fw.log." + turn);
+    }
+    compress(foreign);
+    compress(live.resolveSibling("fw.log.0"));
+    write(20);
+    assertEachLineOnce();
+  }
+
+  @Test
+  void aNewFileBeginsLikeTheLast() throws Exception {
+    write(100);
+    assertEachLineOnce();
+    restart();
+    write(10);
+    Path old = rotate("fw.log.1");
+    Files.writeString(live, lines(0, 20));
+    write(100);
+    drain();
+    compress(old);
+    rotate("fw.log.2");
+    write(5);
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fw.log, fw-2110.log, false", "fw.log, fw-2027.log, true", "fw, fw-2, true"})
+  void anotherDevicesFilesAreLeftAlone(String own, String other, boolean isSource)
+      throws Exception {
+    live = live.resolveSibling(own);
+    followed.addAll(isSource ? List.of(live, live.resolveSibling(other)) : List.of());
+    restart();
+    write(20);
+    assertEachLineOnce();
+    Files.writeString(live.resolveSibling(other), lines(5_000, 5_010));
+    Files.writeString(live.resolveSibling(other + ".1"), lines(6_000, 6_010));
+    rotate(own + ".1");
+    write(20);
+    assertEachLineOnce();
+  }
+
+  @Test
+  void sourcesThatShareAFileEachStoreTheirOwnLinesOnce() throws Exception {
+    write(20);
+    Files.write(
+        live, Files.readAllLines(Findings.SAMPLES.resolve("pf-filterlog/pf-logs.log")), APPEND);
+    drain();
+    Path link = Files.createSymbolicLink(top.resolve("link"), live);
+    try (FileFollower pf = follower(live, LogFormat.PF);
+        FileFollower twin = follower(link, LogFormat.NETFILTER)) {
+      for (int turn = 0; turn < 3; turn++) {
+        drain(twin);
+        drain(pf);
+        drain(follower);
+        write(turn == 2 ? 0 : 5);
+      }
+    }
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(written + 9);
+  }
+
+  @Test
+  void aFileIsImportedAndFollowedInTurn() throws Exception {
+    for (int turn = 0; turn < 3; turn++) {
+      write(100);
+      importFile(live);
+      write(100);
+      assertEachLineOnce();
+    }
+    importFile(compress(rotate("fw.log.1")));
+    write(1);
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBookmarkOfStateFormat2IsGoneOnFrom(boolean rotated) throws Exception {
+    write(20);
+    rotate("../2027-01-04/fw.10:00:00-11:00:00.log");
+    write(20);
+    Fingerprint finished = FileStart.of(rotate("fw.log.2")).fingerprint();
+    write(20);
+    Position old =
+        Position.newBuilder()
+            .setFile(FileStart.of(live).fingerprint())
+            .setOffset(Files.size(live))
+            .addLeftAlone(finished)
+            .build();
+    ByteString withLines = old.toByteString().concat(ByteString.copyFrom(new byte[] {3 << 3, 20}));
+    String text = Base64.getEncoder().encodeToString(withLines.toByteArray());
+    store.append(
+        LogBatch.of(Table.FLOWS, List.of()).withBookmark(new Bookmark("file " + live, text)));
+    write(20);
+    if (rotated) {
+      rotate("fw.log.1");
+    }
+    write(20);
+    drain();
+    compress(live.resolveSibling("fw.log.2"));
+    rotate("fw.log.3");
+    write(20);
+    drain();
+    assertStored(IntStream.range(60, written));
+    assertThat(status.trouble()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anyMixOfTheseStoresEachLineOnce(long seed) throws Exception {
+    Random random = new Random(seed);
+    write(1);
+    drain();
+    for (int action = 0; action < 150; action++) {
+      write(1 + random.nextInt(30));
+      switch (random.nextInt(9)) {
+        case 0, 1, 2 -> follower.step();
+        case 3 -> restart();
+        case 4 -> rotate("fw.log." + action);
+        case 5 -> compress(rotate("fw.log." + action));
+        case 6 -> importFile(live);
+        case 7 -> Files.move(Files.copy(live, top.resolve("draft")), live, REPLACE_EXISTING);
+        default -> {
+          drain();
+          List<String> lines = Files.readAllLines(live);
+          Files.write(live, lines.subList(0, Math.max(1, lines.size() - random.nextInt(5))));
+          write(1);
+          drain();
+          rotate("fw.log." + action);
+        }
+      }
+    }
+    write(1);
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  private FileFollower follower(Path file, LogFormat format) {
+    return new FileFollower(file, followed, format, Findings.OPTIONS, store, status, Duration.ZERO);
+  }
+
+  private void restart() throws IOException {
+    follower.close();
+    status = new SourceStatus("test");
+    follower = follower(live, LogFormat.NETFILTER);
+  }
+
+  private void importFile(Path file) throws IOException {
+    new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {}).read(file, Findings.OPTIONS);
+  }
+
+  private static String lines(int from, int to) {
+    String form = "%s gate kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n";
+    return IntStream.range(from, to)
+        .mapToObj(line -> form.formatted(Instant.ofEpochSecond(1_799_000_000 + line), line))
+        .collect(joining());
+  }
+
+  private void write(int count) throws IOException {
+    Files.writeString(live, lines(written, written + count), UTF_8, CREATE, APPEND);
+    written += count;
+    dated(live);
+  }
+
+  private Path rotate(String name) throws IOException {
+    Path rotated = live.resolveSibling(name).normalize();
+    Files.createDirectories(rotated.getParent());
+    return Files.move(live, rotated);
+  }
+
+  /** As {@code gzip <FILE >FILE.gz} does, this gives the archive a new time. */
+  private Path compress(Path file) throws IOException {
+    Path packed = file.resolveSibling(file.getFileName() + ".gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+      Files.copy(file, out);
+    }
+    Files.delete(file);
+    return dated(packed);
+  }
+
+  /** Real changes are not within one tick of the file system's clock. */
+  private Path dated(Path file) throws IOException {
+    fileMillis += 1_000;
+    return Files.setLastModifiedTime(file, FileTime.fromMillis(fileMillis));
+  }
+
+  private void drain() throws IOException {
+    drain(follower);
+  }
+
+  private static void drain(FileFollower some) throws IOException {
+    for (int idle = 0; idle < 2; ) {
+      idle = some.step() ? 0 : idle + 1;
+    }
+  }
+
+  private void assertEachLineOnce() throws Exception {
+    drain();
+    assertStored(IntStream.range(0, written));
+    assertThat(status.trouble()).isEmpty();
+  }
+
+  private void assertStored(IntStream lines) throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      List<String> ports = SampleRows.select(snapshot, "src_port", Table.FIREWALL);
+      assertThat(ports.stream().mapToInt(Integer::parseInt).sorted().toArray())
+          .isEqualTo(lines.toArray());
+    }
+  }
+}

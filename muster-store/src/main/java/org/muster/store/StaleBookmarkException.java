@@ -1,0 +1,10 @@
+package org.muster.store;
+
+/** Says that a batch was not stored, because another reader of its source has got there first. */
+public final class StaleBookmarkException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  StaleBookmarkException() {
+    super("Another import, or a source that follows the file, is storing the same log.");
+  }
+}
