@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.plan.Table;
 import org.muster.store.ConnectionPool.SqlWork;
 import org.slf4j.Logger;
@@ -84,7 +85,7 @@ final class Database {
     }
     if (Files.exists(folder.writeAheadLog())) {
       // A killed process may have written a batch and not synced it. It is about to be served.
-      StoreFolder.sync(folder.writeAheadLog());
+      DurableFiles.sync(folder.writeAheadLog());
     }
     Database database;
     try {

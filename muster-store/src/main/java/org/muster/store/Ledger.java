@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
@@ -122,6 +123,10 @@ final class Ledger {
     return firstHead("WHERE sequence = " + sequence);
   }
 
+  OptionalLong lastCommitMillis() throws SQLException {
+    return Database.number(connection, "SELECT arg_max(committed_at, sequence) FROM ledger");
+  }
+
   /** The batch of the oldest among the last so many blocklists. */
   long oldestBlocklist(int last) throws SQLException {
     String newest =
@@ -222,13 +227,13 @@ final class Ledger {
     database.commit(connection);
   }
 
-  /** Forgets older batches and their keys, but never the head or a source's last bookmark. */
-  int trim(Head head, long beforeMillis) throws SQLException {
+  /** Forgets older batches and their keys, but never a source's last bookmark. */
+  int trim(long beforeSequence, long beforeMillis) throws SQLException {
     return database.change(
         """
         DELETE FROM ledger WHERE committed_at < %d AND sequence < %d AND sequence NOT IN
           (SELECT max(sequence) FROM ledger WHERE source IS NOT NULL GROUP BY source)"""
-            .formatted(beforeMillis, head.sequence()));
+            .formatted(beforeMillis, beforeSequence));
   }
 
   private Optional<Head> firstHead(String clauses) throws SQLException {

@@ -32,6 +32,7 @@ public final class Retention {
   private final Duration maxAge;
   private final OptionalLong maxBytes;
   private long checkedCutoff = Head.NEVER;
+  private long forgottenBefore;
   private volatile double shareOfLimit;
 
   public Retention(SiteStore store, Duration maxAge, OptionalLong maxBytes) {
@@ -43,7 +44,8 @@ public final class Retention {
   /**
    * To be called about once a minute, by one thread at a time. Mostly it finds nothing to do.
    *
-   * @param nowMillis must not be ahead: what it makes look old is gone for good
+   * @param nowMillis must not be ahead: what it makes look old is gone for good. See {@link
+   *     RetentionClock}
    */
   public void apply(long nowMillis) throws StoreException {
     long cutoff = Math.floorDiv(nowMillis - maxAge.toMillis(), STEP_MILLIS) * STEP_MILLIS;
@@ -54,10 +56,20 @@ public final class Retention {
       } catch (SQLException e) {
         throw failure(e);
       }
-      store.forgetBatchesBefore(Math.min(cutoff, nowMillis - DEFAULT_AGE.toMillis()));
       checkedCutoff = cutoff;
     }
     applySizeLimit(nowMillis);
+  }
+
+  /**
+   * Forgets the batches before that one, with their idempotency keys, if they are also older than
+   * the logs that are kept. Their dates alone cannot be trusted: a slow clock may have given them.
+   */
+  public void forgetBatchesBefore(long sequence, long nowMillis) throws StoreException {
+    if (sequence != forgottenBefore) {
+      store.forgetBatchesBefore(sequence, nowMillis - maxAge.toMillis() - STEP_MILLIS);
+      forgottenBefore = sequence;
+    }
   }
 
   /** The part that is safe under a clock that may be wrong. */
@@ -126,7 +138,8 @@ public final class Retention {
               .isPresent();
     }
     if (any) {
-      store.retainFrom(millis);
+      // A mark beyond the newest record would drop no more, and hide records yet to come.
+      store.retainFrom(Math.min(millis, store.head().newestRecordMillis() + 1));
     }
   }
 

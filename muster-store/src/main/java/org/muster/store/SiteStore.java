@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -253,6 +254,15 @@ public final class SiteStore implements Closeable {
     return storage.trouble();
   }
 
+  /** Reads every value of every table, and so throws if a block in use fails its checksum. */
+  public void readEverything() throws StoreException {
+    try (Snapshot snapshot = pin()) {
+      snapshot.read(TableReader::readEverything);
+    } catch (SQLException e) {
+      throw storage.failure(e);
+    }
+  }
+
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
   public Optional<ByteString> chainAt(long sequence) throws StoreException {
     return storage.exclusively(open -> open.ledger().headAt(sequence).map(Head::chain));
@@ -354,9 +364,17 @@ public final class SiteStore implements Closeable {
     return limits;
   }
 
-  /** Their idempotency keys go with them. */
-  void forgetBatchesBefore(long millis) throws StoreException {
-    storage.exclusively(open -> open.ledger().trim(head(), millis));
+  /** Those that are before both, and never the head. Their idempotency keys go with them. */
+  void forgetBatchesBefore(long sequence, long millis) throws StoreException {
+    storage.exclusively(open -> open.ledger().trim(Math.min(sequence, head().sequence()), millis));
+  }
+
+  OptionalLong lastCommitMillis() throws StoreException {
+    return storage.exclusively(open -> open.ledger().lastCommitMillis());
+  }
+
+  Path clockFile() {
+    return folder.clock();
   }
 
   long createdAtMillis() throws StoreException {

@@ -1,7 +1,6 @@
 package org.muster.store;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,6 +138,11 @@ final class StoreFolder implements Closeable {
     return path.resolve(WRITE_AHEAD_LOG);
   }
 
+  /** See {@link RetentionClock}. */
+  Path clock() {
+    return path.resolve("clock");
+  }
+
   /** Returns null while a backup is copying the files. */
   @Nullable FileLock tryLockForCheckpoints() throws IOException {
     try {
@@ -153,13 +158,7 @@ final class StoreFolder implements Closeable {
 
   /** Makes the names of the files durable, which DuckDB leaves to the file system. */
   void syncNames() throws IOException {
-    sync(path);
-  }
-
-  static void sync(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, READ)) {
-      channel.force(true);
-    }
+    DurableFiles.sync(path);
   }
 
   @Override

@@ -127,6 +127,16 @@ public final class TableReader {
         : OptionalLong.of(all.getFirst().firstMicros() / 1000);
   }
 
+  /** Statistics cannot answer for a hash, so DuckDB has to read the blocks. */
+  void readEverything() throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement("SHOW TABLES");
+        ResultSet table = statement.executeQuery()) {
+      while (table.next()) {
+        Database.execute(connection, "SELECT max(hash(COLUMNS(*))) FROM " + table.getString(1));
+      }
+    }
+  }
+
   List<Segment> segments(Table table) throws SQLException {
     List<Segment> known = segments.get(table);
     if (known == null) {

@@ -42,6 +42,7 @@ class RetentionTest {
       assertThat(store.head()).isEqualTo(dropped);
 
       retention.apply(now + 20 * DAY);
+      retention.forgetBatchesBefore(Long.MAX_VALUE, now + 20 * DAY);
       assertThat(count(store, Table.FLOWS)).isZero();
       assertThat(store.head().newestRecord()).isEmpty();
     }
@@ -49,6 +50,21 @@ class RetentionTest {
       assertThat(store.head().sequence()).isEqualTo(3);
       assertThat(store.position("file")).contains("here");
       assertThat(count(store, Table.BLOCKLIST)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void theMarkStopsAtTheNewestRecordAndAReceiptCountsTheRowsBehindIt() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      long now = System.currentTimeMillis();
+      store.append(flows(now, 10));
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty()).apply(now + 365 * DAY);
+
+      Receipt receipt = store.append(flows(now + 7, 10).withKey("partly late"));
+
+      assertThat(count(store, Table.FLOWS)).isEqualTo(7);
+      assertThat(receipt.expiredRows()).isEqualTo(3);
+      assertThat(store.append(flows(now + 7, 10).withKey("partly late"))).isEqualTo(receipt);
     }
   }
 

@@ -200,6 +200,21 @@ class SiteStoreTest {
   }
 
   @Test
+  void aRecordFromTheFutureDoesNotCountAsTimely() throws Exception {
+    long future = System.currentTimeMillis() + 86_400_000;
+    store.append(flows(5, 1));
+    assertThat(store.recentlyDatedAhead()).isEmpty();
+    store.append(flows(future, 1));
+    store.append(flows(7, 1));
+    assertThat(store.recentlyDatedAhead()).isPresent();
+    close();
+    open();
+
+    assertThat(store.head().newestRecord()).contains(future);
+    assertThat(store.head().newestTimelyRecord()).contains(7L);
+  }
+
+  @Test
   void refusesAFolderThatIsInUseOrAnotherSites() {
     assertThatThrownBy(() -> SiteStore.open(folder, "site"))
         .hasMessageStartingWith("Another peer is using");

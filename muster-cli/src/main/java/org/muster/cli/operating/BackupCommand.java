@@ -8,6 +8,7 @@ import org.muster.peer.backup.Backup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -23,9 +24,14 @@ public final class BackupCommand implements Callable<Integer> {
   @Parameters(index = "1", paramLabel = "ARCHIVE", description = "The zip file to write.")
   private Path archive;
 
+  @Option(
+      names = "--force",
+      description = "Write it even if the logs are damaged, or lack some that ARCHIVE holds.")
+  private boolean force;
+
   @Override
   public Integer call() throws IOException {
-    Backup.write(configuration, archive);
+    Backup.write(configuration, archive, force);
     spec.commandLine()
         .getOut()
         .printf(

@@ -9,6 +9,7 @@ import org.muster.peer.backup.Restoration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -27,9 +28,14 @@ public final class RestoreCommand implements Callable<Integer> {
   @Parameters(index = "1", paramLabel = "ARCHIVE", description = "What `muster backup` wrote.")
   private Path archive;
 
+  @Option(
+      names = "--trust-paths",
+      description = "If CONFIGURATION is missing, write wherever the one in ARCHIVE says.")
+  private boolean trustPaths;
+
   @Override
   public Integer call() throws IOException {
-    List<Path> siteFiles = Restoration.run(archive, configuration);
+    List<Path> siteFiles = Restoration.run(archive, configuration, trustPaths);
     PrintWriter out = spec.commandLine().getOut();
     siteFiles.forEach(file -> out.println("Restored " + file + "."));
     if (!siteFiles.isEmpty()) {

@@ -1,13 +1,9 @@
 package org.muster.peer.backup;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -19,6 +15,7 @@ import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.muster.core.files.DurableFiles;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.store.HotCopy;
@@ -41,31 +38,35 @@ public final class Backup {
   /**
    * The archive appears, or replaces an earlier one, only when it is whole and on disk. Only its
    * owner can read it.
+   *
+   * @param force whether to write it even if the logs are damaged, or lack some that it holds now
    */
-  public static void write(Path configurationFile, Path archive) throws IOException {
+  public static void write(Path configurationFile, Path archive, boolean force) throws IOException {
     SiteConfiguration site = ConfigurationFile.read(configurationFile);
     Path folder = archive.toAbsolutePath().resolveSibling(".").toRealPath();
     if (Files.notExists(site.stateDir().resolve(Layout.LOGS))) {
       throw new IOException(
           "No peer has run in " + site.stateDir() + " yet, so there is no state to back up.");
     }
+    if (Files.exists(site.stateDir().resolve(Layout.UNPACKING))) {
+      throw new IOException("A restore into " + site.stateDir() + " has not finished.");
+    }
     if (folder.startsWith(site.stateDir().toRealPath())) {
       throw new IOException("Write the backup outside the state folder.");
     }
-    Path partial = Files.createTempFile(folder, archive.getFileName() + ".", ".partial");
-    try {
-      try (FileChannel file = FileChannel.open(partial, WRITE);
-          ZipOutputStream zip =
-              new ZipOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)))) {
-        new Backup(zip).addSite(configurationFile, site);
-        zip.finish();
-        zip.flush();
-        file.force(true);
+    try (Draft draft = Draft.begin(folder, archive.getFileName().toString());
+        ZipOutputStream zip =
+            new ZipOutputStream(
+                new BufferedOutputStream(Channels.newOutputStream(draft.channel())))) {
+      if (!force) {
+        Path logs = site.stateDir().resolve(Layout.LOGS);
+        zip.setComment(new Inspection(site.site(), draft).check(logs, archive).text());
       }
-      Files.move(partial, archive, ATOMIC_MOVE);
-      Restoration.sync(folder);
-    } finally {
-      Files.deleteIfExists(partial);
+      new Backup(zip).addSite(configurationFile, site);
+      zip.finish();
+      zip.flush();
+      draft.channel().force(true);
+      DurableFiles.move(draft.file(), archive);
     }
   }
 

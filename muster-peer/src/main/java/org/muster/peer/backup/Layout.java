@@ -1,8 +1,12 @@
 package org.muster.peer.backup;
 
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.muster.peer.access.TokenFile;
 import org.muster.peer.configuration.SiteConfiguration;
@@ -14,6 +18,12 @@ final class Layout {
   static final String CHARTER = "site/charter";
   static final String STATE = "state/";
   static final String LOGS = "logs";
+
+  /** Exists in the state folder from the start of a restore to its end. */
+  static final String UNPACKING = ".unpacking";
+
+  static final FileAttribute<Set<PosixFilePermission>> PRIVATE_FOLDER =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
   private Layout() {}
 

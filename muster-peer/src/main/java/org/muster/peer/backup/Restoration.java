@@ -1,12 +1,12 @@
 package org.muster.peer.backup;
 
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,16 +17,19 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import org.muster.core.files.DurableFiles;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.Ownership;
 import org.muster.peer.configuration.SiteConfiguration;
@@ -34,9 +37,12 @@ import org.muster.peer.configuration.SiteConfiguration;
 /**
  * Puts a site back from a {@link Backup}. It replaces nothing: the state folder must be empty, and
  * a key, a configuration or a list of tokens that still exists is kept, since it may be newer.
+ *
+ * <p>A restore that was cut short can be run again, and no peer starts in the folder until then.
  */
 public final class Restoration {
-  private static final String UNPACKING = ".restoring";
+  /** What `muster init` and the package call the state folder. No system reads such a folder. */
+  private static final Set<String> USUAL_STATE_NAMES = Set.of("state", "muster");
 
   private final ZipFile zip;
 
@@ -44,21 +50,26 @@ public final class Restoration {
     this.zip = zip;
   }
 
-  /** Returns the files outside the state folder that were missing, and have been put back. */
-  public static List<Path> run(Path archive, Path configurationFile) throws IOException {
+  /**
+   * Returns the files outside the state folder that were missing, and have been put back.
+   *
+   * @param trustPaths whether to write wherever the archive's own configuration says
+   */
+  public static List<Path> run(Path archive, Path configurationFile, boolean trustPaths)
+      throws IOException {
     try (ZipFile zip = new ZipFile(archive.toFile())) {
-      return new Restoration(zip).restore(configurationFile.toAbsolutePath());
+      return new Restoration(zip).restore(configurationFile.toAbsolutePath(), trustPaths);
     } catch (ZipException damaged) {
       throw new IOException(
           archive + " is not a backup, or is damaged: " + damaged.getMessage() + ".", damaged);
     }
   }
 
-  private List<Path> restore(Path configurationFile) throws IOException {
+  private List<Path> restore(Path configurationFile, boolean trustPaths) throws IOException {
     SiteConfiguration saved =
         ConfigurationFile.parse(new String(read(Layout.CONFIGURATION), UTF_8), configurationFile);
-    SiteConfiguration site =
-        Files.exists(configurationFile) ? ConfigurationFile.read(configurationFile) : saved;
+    boolean configured = Files.exists(configurationFile);
+    SiteConfiguration site = configured ? ConfigurationFile.read(configurationFile) : saved;
     Path charter = site.identity().charter();
     if (!site.site().equals(saved.site())
         || (Files.exists(charter)
@@ -68,50 +79,111 @@ public final class Restoration {
               + configurationFile
               + ".");
     }
-    if (Files.exists(site.stateDir()) && !Backup.list(site.stateDir()).isEmpty()) {
-      throw new IOException(
-          site.stateDir()
-              + " is not empty, and may hold more than the backup. Stop the peer, and move the contents away first.");
+    Path state = site.stateDir();
+    Map<String, Path> missing = new TreeMap<>(Layout.siteFiles(configurationFile, site));
+    missing
+        .entrySet()
+        .removeIf(file -> zip.getEntry(file.getKey()) == null || Files.exists(file.getValue()));
+    if (!configured && !trustPaths) {
+      checkPlaces(configurationFile, state, missing.values());
     }
-    restoreState(site.stateDir());
-    List<Path> restored = new ArrayList<>();
-    for (Map.Entry<String, Path> file : Layout.siteFiles(configurationFile, site).entrySet()) {
-      ZipEntry entry = zip.getEntry(file.getKey());
-      if (entry != null && Files.notExists(file.getValue())) {
-        extract(entry, file.getValue());
-        sync(file.getValue().resolveSibling("."));
-        restored.add(file.getValue());
-      }
+    List<Path> inPlace = partsInPlace(state);
+    Path unpacked = unpackState(state, inPlace);
+    // Nothing is moved into place until every file of the state has passed its checksum.
+    for (Map.Entry<String, Path> file : missing.entrySet()) {
+      Path draft = file.getValue().resolveSibling("." + file.getValue().getFileName() + ".draft");
+      Files.deleteIfExists(draft);
+      extract(zip.getEntry(file.getKey()), draft);
+      DurableFiles.move(draft, file.getValue());
     }
-    return restored;
+    for (Path part : Backup.list(unpacked)) {
+      DurableFiles.move(part, state.resolve(part.getFileName()));
+    }
+    MoreFiles.deleteRecursively(unpacked, ALLOW_INSECURE);
+    DurableFiles.sync(state);
+    return List.copyOf(missing.values());
   }
 
-  /** Nothing is moved into place until every file has passed its checksum. */
-  private void restoreState(Path state) throws IOException {
-    Path unpacked = state.resolve(UNPACKING);
-    if (Files.exists(unpacked)) {
-      MoreFiles.deleteRecursively(unpacked);
+  /** Whoever can change an archive must not be able to choose which files are created. */
+  private static void checkPlaces(Path configurationFile, Path state, Collection<Path> siteFiles)
+      throws IOException {
+    List<Path> elsewhere = new ArrayList<>(siteFiles);
+    if (!USUAL_STATE_NAMES.contains(String.valueOf(state.getFileName()))) {
+      elsewhere.add(state);
     }
-    for (ZipEntry entry : Collections.list(zip.entries())) {
-      if (entry.getName().startsWith(Layout.STATE)) {
-        Path target =
-            unpacked.resolve(entry.getName().substring(Layout.STATE.length())).normalize();
-        if (!target.startsWith(unpacked)) {
-          throw new ZipException(entry.getName() + " leads out of the state folder");
+    Path folder = configurationFile.normalize().getParent();
+    elsewhere.removeIf(path -> Objects.equals(path.normalize().getParent(), folder));
+    if (!elsewhere.isEmpty()) {
+      throw new IOException(
+          ("The configuration in the backup would have %s written, away from %s. If that is"
+                  + " right, add --trust-paths.")
+              .formatted(elsewhere, configurationFile));
+    }
+  }
+
+  /** The folder may hold only what an unfinished restore of this same backup has moved there. */
+  private List<Path> partsInPlace(Path state) throws IOException {
+    List<Path> parts = Files.exists(state) ? Backup.list(state) : List.of();
+    for (Path part : parts) {
+      if (Files.notExists(state.resolve(Layout.UNPACKING)) || !isAsArchived(state, part)) {
+        throw new IOException(
+            state
+                + " is not empty, and may hold more than the backup. Stop the peer, and move the contents away first.");
+      }
+    }
+    return parts;
+  }
+
+  private boolean isAsArchived(Path state, Path part) throws IOException {
+    boolean any = false;
+    for (ZipEntry entry : stateEntries()) {
+      Path file = state.resolve(placeOf(entry));
+      if (file.startsWith(part)) {
+        if (Files.notExists(file)
+            || MoreFiles.asByteSource(file).hash(Hashing.crc32()).padToLong() != entry.getCrc()) {
+          return false;
         }
-        extract(entry, target);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** Unpacks the other parts than those, and returns the folder that holds them. */
+  private Path unpackState(Path state, List<Path> inPlace) throws IOException {
+    if (Files.notExists(state)) {
+      makeFolder(state);
+      Files.setPosixFilePermissions(state, Layout.PRIVATE_FOLDER.value());
+    }
+    StateFolder.closeToOthers(state);
+    Path unpacked = state.resolve(Layout.UNPACKING);
+    makeFolder(unpacked);
+    MoreFiles.deleteDirectoryContents(unpacked, ALLOW_INSECURE);
+    for (ZipEntry entry : stateEntries()) {
+      Path place = placeOf(entry);
+      if (!inPlace.contains(state.resolve(place.getName(0)))) {
+        extract(entry, unpacked.resolve(place));
       }
     }
     try (Stream<Path> paths = Files.walk(unpacked)) {
       for (Path folder : paths.filter(Files::isDirectory).toList()) {
-        sync(folder);
+        DurableFiles.sync(folder);
       }
     }
-    for (Path part : Backup.list(unpacked)) {
-      Files.move(part, state.resolve(part.getFileName()), ATOMIC_MOVE);
+    return unpacked;
+  }
+
+  private List<? extends ZipEntry> stateEntries() {
+    return zip.stream().filter(entry -> entry.getName().startsWith(Layout.STATE)).toList();
+  }
+
+  /** Where a file belongs, counted from the state folder. */
+  private static Path placeOf(ZipEntry entry) throws ZipException {
+    Path place = Path.of(entry.getName().substring(Layout.STATE.length())).normalize();
+    if (place.isAbsolute() || place.startsWith("..")) {
+      throw new ZipException(entry.getName() + " leads out of the state folder");
     }
-    Files.delete(unpacked);
-    sync(state);
+    return place;
   }
 
   private void extract(ZipEntry entry, Path target) throws IOException {
@@ -147,14 +219,8 @@ public final class Restoration {
   private static void makeFolder(Path folder) throws IOException {
     if (Files.notExists(folder)) {
       makeFolder(requireNonNull(folder.getParent()));
-      Ownership.inherit(Files.createDirectory(folder));
-    }
-  }
-
-  /** Makes the names in a folder durable. */
-  static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
+      DurableFiles.createFolders(folder);
+      Ownership.inherit(folder);
     }
   }
 }

@@ -2,6 +2,7 @@ package org.muster.peer.process;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.Compaction;
 import org.muster.store.Retention;
+import org.muster.store.RetentionClock;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 import org.slf4j.Logger;
@@ -43,6 +45,7 @@ final class PeerLogs implements Closeable {
   private final Closer closer = Closer.create();
   private final SiteStore store;
   private final Retention retention;
+  private final RetentionClock clock;
   private final Compaction compaction;
   private final ScheduledExecutorService logKeeping;
   private final Sources sources;
@@ -53,7 +56,10 @@ final class PeerLogs implements Closeable {
   PeerLogs(SiteConfiguration configuration, SiteStore store, SharedResources resources)
       throws IOException {
     this.store = store;
-    retention = retention(store, configuration.retention());
+    LogRetention settings =
+        requireNonNullElse(configuration.retention(), new LogRetention(null, null, null));
+    retention = new Retention(store, maxAge(settings), maxBytes(settings));
+    clock = new RetentionClock(store, maxAge(settings), Ticker.systemTicker());
     compaction = new Compaction(store);
     logKeeping = resources.logKeeping;
     sources = closer.register(new Sources(store));
@@ -126,20 +132,22 @@ final class PeerLogs implements Closeable {
         Clock.system(zone == null ? ZoneId.systemDefault() : ZoneId.of(zone)), defaultAction);
   }
 
-  private static Retention retention(SiteStore store, @Nullable LogRetention configured) {
-    LogRetention settings = requireNonNullElse(configured, new LogRetention(null, null, null));
+  private static Duration maxAge(LogRetention settings) {
     Double days = settings.days();
+    return days == null ? Retention.DEFAULT_AGE : Duration.ofSeconds((long) (days * 86_400));
+  }
+
+  private static OptionalLong maxBytes(LogRetention settings) {
     Double gigabytes = settings.gigabytes();
-    return new Retention(
-        store,
-        days == null ? Retention.DEFAULT_AGE : Duration.ofSeconds((long) (days * 86_400)),
-        gigabytes == null ? OptionalLong.empty() : OptionalLong.of((long) (gigabytes * 1e9)));
+    return gigabytes == null ? OptionalLong.empty() : OptionalLong.of((long) (gigabytes * 1e9));
   }
 
   private void tidy(OptionalLong confirmedTime) {
     try {
       if (confirmedTime.isPresent()) {
-        retention.apply(confirmedTime.getAsLong());
+        long now = clock.believe(confirmedTime.getAsLong());
+        retention.apply(now);
+        retention.forgetBatchesBefore(clock.sequenceAWeekAgo(), now);
       } else {
         retention.applySizeLimit(System.currentTimeMillis());
       }

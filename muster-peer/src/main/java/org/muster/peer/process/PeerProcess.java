@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.muster.peer.backup.StateFolder;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.store.SiteStore;
 
@@ -54,6 +55,7 @@ public final class PeerProcess implements Closeable {
     List<SiteStore> stores = new ArrayList<>();
     for (SiteConfiguration site : sites) {
       StateFormat.check(site.stateDir());
+      StateFolder.prepare(site.stateDir());
       stores.add(
           closer.register(
               SiteStore.open(

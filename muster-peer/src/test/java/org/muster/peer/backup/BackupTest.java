@@ -4,14 +4,22 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,13 +50,13 @@ class BackupTest {
           store
               .appendCsv(Table.FLOWS, new ByteArrayInputStream(FLOWS.getBytes(ISO_8859_1)), null)
               .snapshot();
-      Backup.write(root.resolve("old/muster.toml"), archive);
+      Backup.write(root.resolve("old/muster.toml"), archive, false);
     }
   }
 
   @Test
   void aBareMachineGetsTheKeyAndTheStateBack() throws IOException {
-    Restoration.run(archive, root.resolve("new/muster.toml"));
+    Restoration.run(archive, root.resolve("new/muster.toml"), false);
 
     for (String file :
         List.of(
@@ -74,7 +82,7 @@ class BackupTest {
     Path configuration = create("clinic", root.resolve("new"));
     byte[] key = Files.readAllBytes(root.resolve("new/site.key"));
 
-    assertThat(Restoration.run(archive, configuration)).isEmpty();
+    assertThat(Restoration.run(archive, configuration, false)).isEmpty();
     assertThat(root.resolve("new/site.key")).hasBinaryContent(key);
   }
 
@@ -82,7 +90,7 @@ class BackupTest {
   void anotherSiteIsRefused() throws IOException {
     Path configuration = create("college", root.resolve("new"));
 
-    assertThatThrownBy(() -> Restoration.run(archive, configuration))
+    assertThatThrownBy(() -> Restoration.run(archive, configuration, false))
         .hasMessageContaining("another site");
   }
 
@@ -94,12 +102,146 @@ class BackupTest {
         Files.readString(archive, ISO_8859_1).replace("content of audit", "CONTENT of audit"),
         ISO_8859_1);
 
-    assertThatThrownBy(() -> Restoration.run(damaged, root.resolve("new/muster.toml")))
+    assertThatThrownBy(() -> Restoration.run(damaged, root.resolve("new/muster.toml"), false))
         .hasMessageContaining("fails its checksum");
     assertThat(root.resolve("new/state/logs")).doesNotExist();
 
-    Restoration.run(archive, root.resolve("new/muster.toml"));
+    Restoration.run(archive, root.resolve("new/muster.toml"), false);
     assertThat(root.resolve("new/state/logs")).exists();
+  }
+
+  @Test
+  void aStoreThatLacksTheArchivesBatchesReplacesItOnlyByForce() throws IOException {
+    Path logs = root.resolve("old/state/logs");
+    for (boolean fromEarlierRelease : List.of(false, true)) {
+      if (fromEarlierRelease) {
+        rewrite(Map.of());
+      }
+      byte[] good = Files.readAllBytes(archive);
+      MoreFiles.deleteRecursively(logs);
+      append(logs, FLOWS);
+      append(logs, FLOWS);
+
+      assertThatThrownBy(() -> backUpAgain(false)).hasMessageContaining("no longer has");
+      assertThat(archive).hasBinaryContent(good);
+    }
+    backUpAgain(true);
+    append(logs, FLOWS);
+    backUpAgain(false);
+  }
+
+  @Test
+  void aDamagedStoreDoesNotReplaceTheArchive() throws IOException {
+    Path logs = root.resolve("old/state/logs");
+    StringBuilder many = new StringBuilder(FLOWS);
+    for (long row = 0; row < 100_000; row++) {
+      many.append("2027-01-04T13:00:00Z,::1,::2,6,1,").append(row * row * row).append('\n');
+    }
+    append(logs, many.toString());
+    backUpAgain(false);
+    byte[] good = Files.readAllBytes(archive);
+    try (RandomAccessFile file = new RandomAccessFile(logs.resolve("logs.duckdb").toFile(), "rw")) {
+      // The last column of the rows fills most of the file.
+      file.seek(file.length() * 2 / 3);
+      file.writeLong(-7);
+    }
+
+    assertThatThrownBy(() -> backUpAgain(false)).hasMessageContaining("Corrupt database file");
+    assertThat(archive).hasBinaryContent(good);
+  }
+
+  @Test
+  void aBackupDeletesWhatStoppedOnesHaveLeft() throws IOException {
+    Files.createFile(root.resolve("backup.zip.123.partial"));
+    Files.createFile(root.resolve("monday.zip.456.muster.partial"));
+    Files.createDirectories(root.resolve("monday.zip.456.muster.partial.logs/part"));
+    Path anothers = Files.createFile(root.resolve("film.789.partial"));
+
+    backUpAgain(false);
+
+    assertThat(Backup.list(root)).containsExactly(archive, anothers, root.resolve("old"));
+  }
+
+  @Test
+  void aRestoreThatWasCutShortKeepsThePeerAwayAndCanBeRunAgain() throws IOException {
+    Path state = root.resolve("new/state");
+    Restoration.run(archive, root.resolve("new/muster.toml"), false);
+    Path unpacking = Files.createDirectory(state.resolve(Layout.UNPACKING));
+    Files.move(state.resolve("audit"), unpacking.resolve("audit"));
+
+    assertThatThrownBy(() -> StateFolder.prepare(state)).hasMessageContaining("not finished");
+    Restoration.run(archive, root.resolve("new/muster.toml"), false);
+
+    StateFolder.prepare(state);
+    assertThat(state.resolve("audit/2027-01-04T13.jsonl")).exists();
+  }
+
+  @Test
+  void aRestoreThatFailsAtTheKeyCanBeRunAgain() throws IOException {
+    Path configuration = create("clinic", root.resolve("new"));
+    Files.delete(root.resolve("new/site.key"));
+    Path obstacle = Files.createDirectories(root.resolve("new/.site.key.draft/obstacle"));
+
+    assertThatThrownBy(() -> Restoration.run(archive, configuration, false))
+        .isInstanceOf(IOException.class);
+    Files.delete(obstacle);
+    Restoration.run(archive, configuration, false);
+
+    assertThat(root.resolve("new/site.key")).hasSameBinaryContentAs(root.resolve("old/site.key"));
+  }
+
+  @Test
+  void anArchiveCannotChooseWhereFilesAreWritten() throws IOException {
+    String honest = Files.readString(root.resolve("old/muster.toml"));
+    Path victim = root.resolve("cron.d/job");
+    for (String setting : List.of("key", "state_dir")) {
+      String line = setting + " = \"" + victim + "\"";
+      rewrite(Map.of(Layout.CONFIGURATION, honest.replaceAll("(?m)^" + setting + " =.*", line)));
+
+      assertThatThrownBy(() -> Restoration.run(archive, root.resolve("new/muster.toml"), false))
+          .hasMessageContaining("--trust-paths");
+      assertThat(victim.getParent()).doesNotExist();
+    }
+    Restoration.run(archive, root.resolve("new/muster.toml"), true);
+    assertThat(victim.resolve("logs")).exists();
+  }
+
+  @Test
+  void otherUsersCannotEnterTheStateFolder() throws IOException {
+    Path wide = root.resolve("old/state");
+    Files.setPosixFilePermissions(wide, PosixFilePermissions.fromString("rwxr-xr-x"));
+    StateFolder.prepare(wide);
+    StateFolder.prepare(root.resolve("fresh"));
+    Restoration.run(archive, root.resolve("new/muster.toml"), false);
+
+    assertThat(Stream.of(wide, root.resolve("fresh"), root.resolve("new/state")))
+        .extracting(folder -> PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+        .containsExactly("rwxr-x---", "rwx------", "rwx------");
+  }
+
+  private void backUpAgain(boolean force) throws IOException {
+    Backup.write(root.resolve("old/muster.toml"), archive, force);
+  }
+
+  private static void append(Path logs, String csv) throws IOException {
+    try (SiteStore store = SiteStore.open(logs, "clinic")) {
+      store.appendCsv(Table.FLOWS, new ByteArrayInputStream(csv.getBytes(ISO_8859_1)), null);
+    }
+  }
+
+  /** Writes the archive anew, without its comment, and with other content for some entries. */
+  private void rewrite(Map<String, String> changed) throws IOException {
+    Path before = Files.move(archive, root.resolve("before.zip"));
+    try (ZipFile source = new ZipFile(before.toFile());
+        ZipOutputStream target = new ZipOutputStream(Files.newOutputStream(archive))) {
+      for (ZipEntry entry : Collections.list(source.entries())) {
+        target.putNextEntry(new ZipEntry(entry.getName()));
+        String text = changed.get(entry.getName());
+        target.write(
+            text == null ? source.getInputStream(entry).readAllBytes() : text.getBytes(ISO_8859_1));
+      }
+    }
+    Files.delete(before);
   }
 
   private static Path create(String name, Path folder) throws IOException {

@@ -1,0 +1,79 @@
+package org.muster.peer.backup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import org.muster.store.HotCopy;
+import org.muster.store.Lineage;
+import org.muster.store.SiteStore;
+import org.muster.store.StoreException;
+import org.muster.store.StoreLimits;
+
+/**
+ * Makes sure that a site's logs are fit to replace an archive: that they are sound, and have every
+ * batch that the archive has. Only the peer can open its store, so this opens a copy.
+ */
+record Inspection(String site, Draft draft) {
+  private static final StoreLimits LIMITS = new StoreLimits(512, 2, 0);
+  private static final String ADVICE =
+      " No backup was written. Restore the site, or add --force to back it up as it is.";
+
+  /** Throws if the logs are not fit. */
+  Lineage check(Path logs, Path archive) throws IOException {
+    Optional<Lineage> archived = Files.exists(archive) ? lineageOf(archive) : Optional.empty();
+    Path copy = draft.emptyScratch();
+    HotCopy.take(logs, (name, content) -> Files.copy(content, copy.resolve(name)));
+    try (SiteStore store = SiteStore.open(copy, site, LIMITS, List.of())) {
+      store.readEverything();
+      if (store.hasLostLogs()) {
+        throw new IOException("Some batches in " + logs + " have lost their rows." + ADVICE);
+      }
+      if (archived.isPresent() && !archived.get().isContinuedBy(store)) {
+        throw new IOException(archive + " holds logs that this site no longer has." + ADVICE);
+      }
+      return Lineage.of(store);
+    } catch (StoreException e) {
+      throw new IOException("A copy of " + logs + " cannot be read. " + e.getMessage() + ADVICE, e);
+    } finally {
+      draft.deleteScratch();
+    }
+  }
+
+  /** Empty if no store can be restored from the file, so that replacing it loses nothing. */
+  private Optional<Lineage> lineageOf(Path archive) throws IOException {
+    try (ZipFile zip = new ZipFile(archive.toFile())) {
+      Optional<Lineage> noted = Optional.ofNullable(zip.getComment()).flatMap(Lineage::parse);
+      return noted.isPresent() ? noted : openStoreOf(zip);
+    } catch (ZipException noArchive) {
+      return Optional.empty();
+    }
+  }
+
+  /** An archive has no note if it was forced, or if an earlier release wrote it. */
+  private Optional<Lineage> openStoreOf(ZipFile zip) throws IOException {
+    Path copy = draft.emptyScratch();
+    for (ZipEntry entry : Collections.list(zip.entries())) {
+      Path name = Path.of(entry.getName());
+      if (Path.of(Layout.STATE, Layout.LOGS).equals(name.getParent())) {
+        try (InputStream content = zip.getInputStream(entry)) {
+          Files.copy(content, copy.resolve(name.getFileName()));
+        }
+      }
+    }
+    try (SiteStore store = SiteStore.open(copy, site, LIMITS, List.of())) {
+      return Optional.of(Lineage.of(store));
+    } catch (StoreException e) {
+      throw new IOException(
+          "The logs in %s cannot be compared with the site's. %s Add --force to replace it."
+              .formatted(zip.getName(), e.getMessage()),
+          e);
+    }
+  }
+}

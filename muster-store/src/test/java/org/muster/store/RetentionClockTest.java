@@ -1,0 +1,94 @@
+package org.muster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.store.SampleRows.flows;
+
+import com.google.common.base.Ticker;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RetentionClockTest {
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  @TempDir Path folder;
+  private SiteStore store;
+  private RetentionClock clock;
+  private long start;
+  private long runMillis;
+
+  @BeforeEach
+  void open() throws StoreException {
+    store = SiteStore.open(folder, "site");
+    start = store.createdAtMillis();
+    restart();
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void aRightClockIsBelieved() {
+    for (int day = 1; day <= 20; day++) {
+      assertThat(afterADay(0)).isEqualTo(start + day * DAY);
+    }
+  }
+
+  @Test
+  void aClockThatIsAheadAtAStartGainsNothingThoughItDatesABatch() throws Exception {
+    restart();
+    assertThat(clock.believe(start + 365 * DAY)).isEqualTo(start);
+    store.append(flows(0, 1));
+    restart();
+    assertThat(afterADay(365 * DAY)).isEqualTo(start + DAY);
+    assertThat(afterADay(0)).isEqualTo(start + 2 * DAY);
+  }
+
+  @Test
+  void aLongStopIsMadeUpAfterAWeekOfRunningButALaterJumpIsNot() throws Exception {
+    clock.believe(start + 30 * DAY);
+    for (int day = 1; day < 7; day++) {
+      assertThat(afterADay(30 * DAY)).isEqualTo(start + day * DAY);
+      restart();
+    }
+    assertThat(afterADay(365 * DAY)).isEqualTo(start + 37 * DAY);
+  }
+
+  @Test
+  void aKeyIsKeptForAWeekOfRunningWhateverItsDate() throws Exception {
+    Retention retention = new Retention(store, Duration.ofDays(1), OptionalLong.empty());
+    Receipt first = store.append(flows(0, 1).withKey("key"));
+    store.append(flows(1, 1));
+    for (int day = 1; day <= 7; day++) {
+      afterADay(0);
+      retention.forgetBatchesBefore(clock.sequenceAWeekAgo(), start + 365 * DAY);
+      assertThat(store.append(flows(0, 1).withKey("key"))).isEqualTo(first);
+    }
+    afterADay(0);
+    retention.forgetBatchesBefore(clock.sequenceAWeekAgo(), start + 365 * DAY);
+    assertThat(store.chainAt(first.sequence())).isEmpty();
+  }
+
+  private long afterADay(long aheadMillis) {
+    runMillis += DAY;
+    return clock.believe(start + runMillis + aheadMillis);
+  }
+
+  private void restart() throws StoreException {
+    Ticker ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return TimeUnit.MILLISECONDS.toNanos(runMillis);
+          }
+        };
+    clock = new RetentionClock(store, Retention.DEFAULT_AGE, ticker);
+  }
+}
