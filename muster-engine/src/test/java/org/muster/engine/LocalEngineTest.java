@@ -58,6 +58,7 @@ import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.engine.rows.QueryException;
 import org.muster.store.LogBatch;
+import org.muster.store.SampleRows;
 
 class LocalEngineTest {
   private static final int SITES = 3;
@@ -210,6 +211,20 @@ class LocalEngineTest {
     assertThat(pact.contribute(0, query.setAsOfMillis(FLOWS + 999).build()).hasRows()).isTrue();
     assertThat(pact.contribute(0, query.setAsOfMillis(FLOWS + 1000).build()).getAbsent())
         .isEqualTo(MissingSite.Reason.STALE);
+  }
+
+  @Test
+  void aRecordFromTheFutureDoesNotMakeASiteCurrent(@TempDir Path own) throws Exception {
+    try (LocalPact alone = new LocalPact(own, 1)) {
+      alone.store(0).append(SampleRows.flows(System.currentTimeMillis() + 86_400_000, 1));
+      Query query =
+          Query.newBuilder()
+              .setPlan(plan(literalRows(types(INTEGER), List.of()), types(INTEGER)))
+              .setTerms(Terms.newBuilder().setMaxLagMillis(1000))
+              .setAsOfMillis(FLOWS)
+              .build();
+      assertThat(alone.contribute(0, query).getAbsent()).isEqualTo(MissingSite.Reason.STALE);
+    }
   }
 
   @Test

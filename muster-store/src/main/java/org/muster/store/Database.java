@@ -164,7 +164,7 @@ final class Database {
     }
   }
 
-  /** Changes no value, in a row or in the ledger, so every snapshot keeps its ID. */
+  /** Changes no row, and every snapshot keeps its ID unless its retention mark is in the future. */
   private void upgrade(int format) throws SQLException {
     LOG.info("Upgrading the logs to format {}", FORMAT_VERSION);
     execute("BEGIN");
@@ -178,7 +178,7 @@ final class Database {
     if (format < 3) {
       execute(Segments.DEFINITION);
     }
-    execute(Ledger.UPGRADE_TO_FORMAT_4);
+    execute(Ledger.upgradeToFormat4(System.currentTimeMillis()));
     execute("UPDATE owner SET version = " + FORMAT_VERSION);
     execute("COMMIT; CHECKPOINT");
   }

@@ -39,11 +39,6 @@ final class Ledger {
         retained_from BIGINT, committed_at BIGINT, row_count BIGINT, key_hash UUID,
         source TEXT, position TEXT, newest_timely BIGINT, expired_rows BIGINT)""";
 
-  /** Older lines get NULLs. */
-  static final String UPGRADE_TO_FORMAT_4 =
-      "ALTER TABLE ledger ADD COLUMN newest_timely BIGINT;"
-          + " ALTER TABLE ledger ADD COLUMN expired_rows BIGINT";
-
   /** A line from before format 4 has a timely record only if its newest was not far ahead. */
   private static final String SELECT_HEAD =
       """
@@ -61,6 +56,20 @@ final class Ledger {
     this.database = database;
     connection = database.writer();
     findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ?");
+  }
+
+  /**
+   * Older lines get NULLs in the new columns. A mark that a wrong clock has moved into the future
+   * comes back to just after the newest record, which changes no snapshot's rows.
+   */
+  static String upgradeToFormat4(long nowMillis) {
+    return """
+        ALTER TABLE ledger ADD COLUMN newest_timely BIGINT;
+        ALTER TABLE ledger ADD COLUMN expired_rows BIGINT;
+        UPDATE ledger SET retained_from = newest + 1
+        FROM (SELECT max(newest_record) AS newest FROM ledger)
+        WHERE retained_from > newest + 1 AND retained_from > %d"""
+        .formatted(nowMillis);
   }
 
   Optional<Receipt> receiptFor(String key) throws SQLException {

@@ -169,6 +169,11 @@ final class ReopeningDatabase implements Closeable {
     }
     ledger.deleteRowsAfter(head);
     SortedMap<Long, Long> wrong = new LedgerCheck(database.writer(), head).wrongBatches();
+    if (!wrong.isEmpty() && hasBeenOpen && !lacksRows) {
+      // Copies in memory may have the rows that are gone, and only a restart drops those.
+      wentBack = true;
+      throw wentBackFailure();
+    }
     if (!wrong.isEmpty()) {
       LOG.error("These batches of {} have other numbers of rows than they had: {}", site, wrong);
       folder.markLoss();

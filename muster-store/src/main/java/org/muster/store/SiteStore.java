@@ -35,9 +35,6 @@ public final class SiteStore implements Closeable {
   /** In bytes, for the sort's temporary files and for the new copy. */
   private static final long ROOM_TO_MOVE_A_ROW = 200;
 
-  /** The write-ahead log cannot use the room inside the database's file. */
-  private static final long ROOM_FOR_A_SHORT_LOG = 2 << 20;
-
   private final StoreFolder folder;
   private final String site;
   private final StoreLimits limits;
@@ -238,6 +235,8 @@ public final class SiteStore implements Closeable {
   /** Goes on with the rows that are left. A store that was replaced must be opened anew instead. */
   public void acceptLoss() throws StoreException {
     if (hasLostLogs()) {
+      // What is left is not what the present snapshot ID names, so an empty batch gives a new one.
+      append(LogBatch.of(Table.FLOWS, List.of()));
       storage.acceptLoss();
     }
   }
@@ -386,16 +385,11 @@ public final class SiteStore implements Closeable {
     storage.close();
   }
 
-  /** The file seldom shrinks, so the room that retention has freed inside it counts too. */
   private void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
     long free = folder.freeBytes();
-    long spare = free - neededBytes;
-    if (spare >= limits.reservedDiskBytes()) {
-      return;
-    }
-    // Half of what a reorganisation needs is for temporary files.
-    if (free - neededBytes / 2 < ROOM_FOR_A_SHORT_LOG
-        || spare + current.database().reusableBytes() < limits.reservedDiskBytes()) {
+    // The second test takes a statement, which most batches can do without.
+    if (!limits.hasRoom(neededBytes, free, 0)
+        && !limits.hasRoom(neededBytes, free, current.database().reusableBytes())) {
       throw new StoreException(
           "The disk of %s is full (%d MB free): make room, or keep fewer logs."
               .formatted(folder.database(), free >> 20),

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
+import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,12 +106,42 @@ class DamagedStoreTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       assertThat(store.hasLostLogs()).isTrue();
       assertThat(store.trouble()).isPresent();
+      ByteString withTheRows = store.head().snapshot();
       store.acceptLoss();
-      assertThat(store.append(flows(10, 10).withKey("torn")).sequence()).isEqualTo(4);
+      assertThat(store.head().snapshot()).isNotEqualTo(withTheRows);
+      assertThat(store.append(flows(10, 10).withKey("torn")).sequence()).isEqualTo(5);
       store.deleteHiddenRecords();
     }
     try (SiteStore store = SiteStore.open(folder, "site")) {
       assertThat(store.hasLostLogs()).isFalse();
+    }
+  }
+
+  @Test
+  void noOrdinaryHistoryLooksLikeALoss() throws Exception {
+    Random random = new Random(1);
+    long hour = 3_600_000;
+    for (int round = 1; round <= 12; round++) {
+      try (SiteStore store = SiteStore.open(folder, "site")) {
+        assertThat(store.hasLostLogs()).isFalse();
+        store.append(flows(round * hour, 100));
+        store.append(flows(random.nextInt(round) * hour, 100));
+        store.append(flows(0, 0));
+        store.append(SampleRows.blocklist("10.0.0.0/8"));
+        if (round % 4 == 2) {
+          String last = "SELECT * EXCLUDE (batch) FROM flows LIMIT 5";
+          store.appendInBulk(
+              new BulkBatch(Table.FLOWS, List.of(last), last, HashCode.fromInt(round), 1));
+        }
+        if (round > 3 && random.nextBoolean()) {
+          store.retainFrom(random.nextInt(round + 1) * hour + 50);
+        }
+        store.deleteHiddenRecords();
+        if (round % 3 == 0) {
+          SampleRows.compact(store, 1);
+          store.forgetBatchesBefore(random.nextInt(4 * round), Long.MAX_VALUE);
+        }
+      }
     }
   }
 

@@ -6,6 +6,8 @@ import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -66,6 +68,33 @@ class RetentionTest {
       assertThat(receipt.expiredRows()).isEqualTo(3);
       assertThat(store.append(flows(now + 7, 10).withKey("partly late"))).isEqualTo(receipt);
     }
+  }
+
+  @Test
+  void anUpgradeBringsAMarkBackFromTheFuture() throws Exception {
+    long now = System.currentTimeMillis();
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(now - DAY, 10));
+      store.retainFrom(now + 365 * DAY);
+    }
+    try (Connection old = DriverManager.getConnection("jdbc:duckdb:" + folder + "/logs.duckdb")) {
+      Database.execute(
+          old,
+          "ALTER TABLE ledger DROP expired_rows; ALTER TABLE ledger DROP newest_timely;"
+              + " UPDATE owner SET version = 3");
+    }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(now, 5));
+      assertThat(count(store, Table.FLOWS)).isEqualTo(5);
+      assertThat(store.hasLostLogs()).isFalse();
+    }
+  }
+
+  @Test
+  void roomThatIsFreedInsideTheFileCountsAsLongAsTheLogFits() {
+    assertThat(StoreLimits.DEFAULT.hasRoom(0, 11 << 20, 0)).isFalse();
+    assertThat(StoreLimits.DEFAULT.hasRoom(0, 11 << 20, 80 << 20)).isTrue();
+    assertThat(StoreLimits.DEFAULT.hasRoom(0, 1 << 20, 80 << 20)).isFalse();
   }
 
   @Test

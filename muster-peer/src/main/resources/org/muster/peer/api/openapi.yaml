@@ -634,6 +634,10 @@ components:
               rows: {type: integer}
               snapshot: {type: string}
               sequence: {type: integer, minimum: 1}
+              expired_rows:
+                type: integer
+                minimum: 1
+                description: How many of the rows are older than the site's `retained_from`, and so in no answer. Absent if none is.
 
   schemas:
     Question:

@@ -1,0 +1,16 @@
+# After a lost disk, the next backup replaced the good archive with an empty store
+
+**Fixed.** Lost data. It was U2 in the review of f9e5d496.
+
+**How it showed.** The timer's backup succeeded at a site that had started on an empty folder. The archive then restored 0 of 3,000 rows.
+
+**Cause.** `Backup.write` looked neither at the store nor at the archive that it replaced.
+
+**Fix.** An archive's comment names its store's creation, sequence and chain (`Lineage`). A backup replaces it only if the site's store
+continues that history, which needs no word from the witnesses. For an archive without the comment, its store is unpacked and opened.
+`--force` overrules.
+
+**Test.** `BackupTest.aStoreThatLacksTheArchivesBatchesReplacesItOnlyByForce`.
+
+**Cost.** After a loss has been accepted, backups to the old name fail until one is forced. Archives gain a comment, which older releases
+ignore.

@@ -1,0 +1,14 @@
+# A member whose clock was set right while it ran stored a repeated batch twice
+
+**Fixed.** Wrong answer. It was P3 in the review of f9e5d496.
+
+**How it showed.** In a pact of four, a key first gave sequence 1, and 70 seconds after the clock had been set, sequence 3.
+
+**Cause.** It was that of [the forgotten key](key-forgotten-after-slow-clock.md). The other members confirmed the new time, by which the
+line was a month old.
+
+**Fix.** The same fix holds for every size of pact, since keys are forgotten by the time that the peer has run.
+
+**Test.** `RetentionClockTest.aKeyIsKeptForAWeekOfRunningWhateverItsDate`.
+
+**Cost.** None beyond that fix's.
