@@ -19,6 +19,7 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
 import org.muster.store.DuckDbErrors;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,9 @@ public final class Execution {
 
   /** A kept statement holds on to its hash tables, and for large inputs planning matters little. */
   private static final long MOST_ROWS_WHEN_KEPT = 200_000;
+
+  /** A run can end only where all its columns do, and each may bring thousands of long texts. */
+  private static final long MOST_TEXT_IN_A_RUN = 4 * RowSink.RUN_BYTES;
 
   /** Errors that would be the same on any peer. The others come from memory or the disk. */
   private static final List<String> QUERY_ERRORS =
@@ -56,6 +60,8 @@ public final class Execution {
   private final List<RowSource> inputs;
   private final List<NetworkSet> networkSets;
   private final Map<String, BucketSet> bucketSets = new HashMap<>();
+  private final TextBudget textBudget = new TextBudget();
+  private final CompiledPatterns patterns = new CompiledPatterns();
   private final List<Output> outputs = new ArrayList<>();
   private final List<Output> outputByPosition = new ArrayList<>();
   private @Nullable Pseudonyms pseudonyms;
@@ -82,9 +88,9 @@ public final class Execution {
     return this;
   }
 
-  /** Runs code that writes the statement, and whose own queries may call the added functions. */
-  public String prepare(ScopedValue.CallableOp<String, SQLException> writing) throws SQLException {
-    return ScopedValue.where(CURRENT, this).call(writing);
+  /** Runs code whose own queries may call the added functions, as that which writes a statement. */
+  public <T> T call(ScopedValue.CallableOp<T, SQLException> work) throws SQLException {
+    return ScopedValue.where(CURRENT, this).call(work);
   }
 
   /** Throws {@link QueryException} if the query is at fault, and SQLException if this peer is. */
@@ -112,7 +118,10 @@ public final class Execution {
     run(() -> execute(workspace.prepared(sizes.isEmpty() ? sql : sql + " --" + sizes)));
   }
 
-  private static boolean execute(PreparedStatement statement) throws SQLException {
+  private boolean execute(PreparedStatement statement) throws SQLException {
+    textBudget.endPlanning();
+    // What a function threw at a constant may concern a branch that no row takes.
+    thrownInFunction = null;
     try (Interruption.Watch _ = Interruption.watch(() -> cancel(statement))) {
       return statement.execute();
     }
@@ -128,7 +137,7 @@ public final class Execution {
 
   private void run(ScopedValue.CallableOp<Boolean, SQLException> work) throws SQLException {
     try {
-      ScopedValue.where(CURRENT, this).call(work);
+      var _ = call(work);
     } catch (SQLException e) {
       Interruption.check();
       if (thrownInFunction != null) {
@@ -165,6 +174,14 @@ public final class Execution {
     return bucketSets.computeIfAbsent(text, BucketSet::parse);
   }
 
+  TextBudget textBudget() {
+    return textBudget;
+  }
+
+  CompiledPatterns patterns() {
+    return patterns;
+  }
+
   String site() {
     return site;
   }
@@ -198,6 +215,9 @@ public final class Execution {
 
     void append(int position, DuckDBReadableVector values) {
       VectorMemory.read(values, run.vector(position - firstPosition));
+      if (run.vectors().stream().mapToLong(Vector::textBytes).sum() > MOST_TEXT_IN_A_RUN) {
+        throw QueryException.tooMuchText();
+      }
       if (run.bytes() >= RowSink.RUN_BYTES
           && run.vectors().stream().allMatch(vector -> vector.size() == run.size())) {
         flush();
