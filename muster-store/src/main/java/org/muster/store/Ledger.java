@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
@@ -39,11 +40,6 @@ final class Ledger {
         retained_from BIGINT, committed_at BIGINT, row_count BIGINT, key_hash UUID,
         source TEXT, position TEXT, newest_timely BIGINT, expired_rows BIGINT)""";
 
-  /** Older lines get NULLs. */
-  static final String UPGRADE_TO_FORMAT_4 =
-      "ALTER TABLE ledger ADD COLUMN newest_timely BIGINT;"
-          + " ALTER TABLE ledger ADD COLUMN expired_rows BIGINT";
-
   /** A line from before format 4 has a timely record only if its newest was not far ahead. */
   private static final String SELECT_HEAD =
       """
@@ -61,6 +57,20 @@ final class Ledger {
     this.database = database;
     connection = database.writer();
     findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ?");
+  }
+
+  /**
+   * Older lines get NULLs in the new columns. A mark that a wrong clock has moved into the future
+   * comes back to just after the newest record, which changes no snapshot's rows.
+   */
+  static String upgradeToFormat4(long nowMillis) {
+    return """
+        ALTER TABLE ledger ADD COLUMN newest_timely BIGINT;
+        ALTER TABLE ledger ADD COLUMN expired_rows BIGINT;
+        UPDATE ledger SET retained_from = newest + 1
+        FROM (SELECT max(newest_record) AS newest FROM ledger)
+        WHERE retained_from > newest + 1 AND retained_from > %d"""
+        .formatted(nowMillis);
   }
 
   Optional<Receipt> receiptFor(String key) throws SQLException {
@@ -121,6 +131,10 @@ final class Ledger {
   /** Empty if there is no such batch, or its line has been trimmed. */
   Optional<Head> headAt(long sequence) throws SQLException {
     return firstHead("WHERE sequence = " + sequence);
+  }
+
+  OptionalLong lastCommitMillis() throws SQLException {
+    return Database.number(connection, "SELECT arg_max(committed_at, sequence) FROM ledger");
   }
 
   /** The batch of the oldest among the last so many blocklists. */
@@ -242,13 +256,13 @@ final class Ledger {
     database.commit(connection);
   }
 
-  /** Forgets older batches and their keys, but never the head or a source's last bookmark. */
-  int trim(Head head, long beforeMillis) throws SQLException {
+  /** Forgets older batches and their keys, but never a source's last bookmark. */
+  int trim(long beforeSequence, long beforeMillis) throws SQLException {
     return database.change(
         """
         DELETE FROM ledger WHERE committed_at < %d AND sequence < %d AND sequence NOT IN
           (SELECT max(sequence) FROM ledger WHERE source IS NOT NULL GROUP BY source)"""
-            .formatted(beforeMillis, head.sequence()));
+            .formatted(beforeMillis, beforeSequence));
   }
 
   private Optional<Head> firstHead(String clauses) throws SQLException {

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,6 @@ public final class SiteStore implements Closeable {
 
   /** In bytes, for the sort's temporary files and for the new copy. */
   private static final long ROOM_TO_MOVE_A_ROW = 200;
-
-  /** The write-ahead log cannot use the room inside the database's file. */
-  private static final long ROOM_FOR_A_SHORT_LOG = 2 << 20;
 
   private final StoreFolder folder;
   private final String site;
@@ -217,6 +215,8 @@ public final class SiteStore implements Closeable {
   /** Goes on with the rows that are left. A store that was replaced must be opened anew instead. */
   public void acceptLoss() throws StoreException {
     if (hasLostLogs()) {
+      // What is left is not what the present snapshot ID names, so an empty batch gives a new one.
+      append(LogBatch.of(Table.FLOWS, List.of()));
       storage.acceptLoss();
     }
   }
@@ -231,6 +231,15 @@ public final class SiteStore implements Closeable {
   /** What is wrong with the store's files, and what the operator can do. Returns at once. */
   public Optional<String> trouble() {
     return storage.trouble();
+  }
+
+  /** Reads every value of every table, and so throws if a block in use fails its checksum. */
+  public void readEverything() throws StoreException {
+    try (Snapshot snapshot = pin()) {
+      snapshot.read(TableReader::readEverything);
+    } catch (SQLException e) {
+      throw storage.failure(e);
+    }
   }
 
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
@@ -339,9 +348,17 @@ public final class SiteStore implements Closeable {
     return limits;
   }
 
-  /** Their idempotency keys go with them. */
-  void forgetBatchesBefore(long millis) throws StoreException {
-    storage.exclusively(open -> open.ledger().trim(head(), millis));
+  /** Those that are before both, and never the head. Their idempotency keys go with them. */
+  void forgetBatchesBefore(long sequence, long millis) throws StoreException {
+    storage.exclusively(open -> open.ledger().trim(Math.min(sequence, head().sequence()), millis));
+  }
+
+  OptionalLong lastCommitMillis() throws StoreException {
+    return storage.exclusively(open -> open.ledger().lastCommitMillis());
+  }
+
+  Path clockFile() {
+    return folder.clock();
   }
 
   long createdAtMillis() throws StoreException {
@@ -353,16 +370,11 @@ public final class SiteStore implements Closeable {
     storage.close();
   }
 
-  /** The file seldom shrinks, so the room that retention has freed inside it counts too. */
   private void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
     long free = folder.freeBytes();
-    long spare = free - neededBytes;
-    if (spare >= limits.reservedDiskBytes()) {
-      return;
-    }
-    // Half of what a reorganisation needs is for temporary files.
-    if (free - neededBytes / 2 < ROOM_FOR_A_SHORT_LOG
-        || spare + current.database().reusableBytes() < limits.reservedDiskBytes()) {
+    // The second test takes a statement, which most batches can do without.
+    if (!limits.hasRoom(neededBytes, free, 0)
+        && !limits.hasRoom(neededBytes, free, current.database().reusableBytes())) {
       throw new StoreException(
           "The disk of %s is full (%d MB free): make room, or keep fewer logs."
               .formatted(folder.database(), free >> 20),
