@@ -41,11 +41,14 @@ import org.muster.protocol.verification.AnswerInspector;
 public final class ProtocolStack {
   /**
    * All that the protocol keeps across restarts, the site's own batches, and how much it may hold.
+   *
+   * @param marks lies beside the site's key, and so outlasts the loss of the other disks
    */
   public record Storage(
       Disk roster,
       Disk answers,
       Disk recovery,
+      Disk marks,
       OwnBatches history,
       AnswerLimits answerLimits,
       Limits rowLimits) {}
@@ -69,14 +72,12 @@ public final class ProtocolStack {
       throws IOException {
     this.transport = transport;
     this.overlay = new Overlay(directory.site(), loop, transport, directory, notary);
-    this.membership = Membership.open(overlay, directory, storage.roster());
+    this.membership = Membership.open(overlay, directory, storage.roster(), storage.marks());
     this.portCheck = new PortCheck(overlay, transport, membership);
     this.recovery =
         new Recovery(overlay, storage.recovery(), storage.history(), membership::isReady);
     this.answers = new Answers(overlay, notary, storage.answers(), storage.answerLimits());
-    Engine gated =
-        new GatedEngine(
-            loop, engine, () -> membership.isReady() && recovery.standing() == Standing.INTACT);
+    Engine gated = new GatedEngine(loop, engine, membership::isReady, recovery);
     this.dataflow =
         new Dataflow(
             overlay,
@@ -95,11 +96,11 @@ public final class ProtocolStack {
    * @param contacts the addresses of members that this site trusts to know the pact
    */
   public void start(List<String> contacts) {
-    recovery.start();
+    recovery.start(membership.hasLostRoster());
     membership.start(new ContactAddresses(contacts, transport::identify), recovery::check);
     portCheck.start();
     answers.start();
-    membership.whenReady(answers::catchUp);
+    membership.whenReady(() -> answers.catchUp(recovery::mayLackCopies, recovery::refilled));
   }
 
   /**
@@ -113,6 +114,8 @@ public final class ProtocolStack {
   public Readiness readiness() {
     if (!membership.isBootstrapped()) {
       return Readiness.AWAITING_CONTACTS;
+    } else if (membership.awaitsFormerMembers()) {
+      return Readiness.AWAITING_FORMER_MEMBERS;
     } else if (!membership.isReady()) {
       return Readiness.AWAITING_MAJORITY;
     } else if (!overlay.isSettled()) {
@@ -121,6 +124,18 @@ public final class ProtocolStack {
       return Readiness.AWAITING_WITNESSES;
     }
     return answers.isCaughtUp() ? Readiness.READY : Readiness.AWAITING_ANSWERS;
+  }
+
+  /**
+   * Records that the operator accepts whatever this site's disk has lost, and that the site is to
+   * stop waiting for others to say what that was.
+   *
+   * @param done hears false if that could not be saved
+   */
+  public void acceptLoss(Consumer<Boolean> done) {
+    membership.acceptLoss();
+    answers.acceptLoss();
+    recovery.accept(done);
   }
 
   /** To be asked once for each question, before it is planned. See {@link Dataflow#turnAway}. */

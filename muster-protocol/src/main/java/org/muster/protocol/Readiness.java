@@ -5,6 +5,11 @@ public enum Readiness {
   /** The peer is copying the roster from its contacts. */
   AWAITING_CONTACTS,
   /**
+   * The peer is a founder that has lost its roster, as has every member that it knows. It waits to
+   * hear from those who may have joined since.
+   */
+  AWAITING_FORMER_MEMBERS,
+  /**
    * The peer waits until a majority knows that it is a member. A site that has departed stays in
    * this state.
    */

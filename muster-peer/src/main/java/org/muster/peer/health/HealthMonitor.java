@@ -115,7 +115,8 @@ public final class HealthMonitor {
         overlay.roster().members().size(),
         overlay.roster().find(overlay.self()).map(Member::address),
         Optional.of(membership.lastTally())
-            .filter(tally -> !membership.isReady() && tally.getSilent() > 0));
+            .filter(tally -> !membership.isReady() && tally.getSilent() > 0),
+        stack.recovery().awaitedWitnesses());
   }
 
   private HealthReport.Network network() {

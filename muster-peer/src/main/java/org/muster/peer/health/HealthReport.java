@@ -42,6 +42,7 @@ record HealthReport(
    *
    * @param address where the roster says that this site listens; empty once it has departed
    * @param rollCall the last one held for this peer's start, while it has not reached a majority
+   * @param awaitedWitnesses the members that have yet to say whether the site has lost logs
    */
   public record Standing(
       Readiness readiness,
@@ -49,7 +50,8 @@ record HealthReport(
       boolean recovering,
       int members,
       Optional<String> address,
-      Optional<Tally> rollCall) {
+      Optional<Tally> rollCall,
+      List<String> awaitedWitnesses) {
     boolean ready() {
       return readiness == Readiness.READY;
     }
@@ -164,13 +166,27 @@ record HealthReport(
           case AWAITING_CONTACTS ->
               "This site has no roster of its own yet, and waits for its contacts. If they are gone"
                   + " for good, name other members in links.contacts.";
+          case AWAITING_FORMER_MEMBERS ->
+              "This founder's state folder was empty, so it waits to hear from the members that"
+                  + " have joined since. Name one in links.contacts. Only if nobody has ever"
+                  + " joined, run `muster site accept-loss`.";
           case AWAITING_MAJORITY -> "This site waits for more than half of the members to answer.";
           case AWAITING_NEIGHBOURS -> "This site is still linking to its neighbours.";
           case AWAITING_WITNESSES ->
-              "This site waits for other members to say whether its disk has lost logs.";
-          case AWAITING_ANSWERS -> "This site is fetching its share of the stored answers.";
+              "This site waits for other members to say whether its disk has lost logs."
+                  + silentWitnesses();
+          case AWAITING_ANSWERS -> 
+              "This site is fetching its share of the stored answers. After a lost disk it waits for"
+                  + " their other holders; if those are gone for good, run `muster site accept-loss`.";
           case READY -> null;
         });
+  }
+
+  private String silentWitnesses() {
+    return standing.awaitedWitnesses().isEmpty()
+        ? ""
+        : " It has not heard from %s. If they are gone for good, run `muster site accept-loss`."
+            .formatted(String.join(", ", standing.awaitedWitnesses()));
   }
 
   private void addStorageProblems(List<Problem> problems) {

@@ -68,6 +68,7 @@ import org.muster.runtime.transport.LinkSettings;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.store.SiteStore;
 import org.slf4j.Logger;
+import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /** One site, running: its store and engine, its links and protocol, and its servers for clients. */
@@ -209,6 +210,7 @@ final class Peer implements Closeable {
             disk("roster"),
             new FannedDisk(configuration.stateDir().resolve("answers")),
             disk("recovery"),
+            marks(),
             new StoreHistory(store),
             answerLimits(),
             Limits.forHeap(Runtime.getRuntime().maxMemory() / resources.sites));
@@ -231,6 +233,21 @@ final class Peer implements Closeable {
 
   private Disk disk(String name) throws IOException {
     return new FileDisk(configuration.stateDir().resolve(name));
+  }
+
+  /** Opens the folder beside the key. A site that may not write there runs without that guard. */
+  private Disk marks() throws IOException {
+    Path key = configuration.identity().key();
+    Path folder = key.resolveSibling(key.getFileName() + ".marks");
+    try {
+      return new FileDisk(folder);
+    } catch (IOException readOnly) {
+      LOG.warn(
+          "Cannot make {}, so a founder would take a lost disk for its first start: {}",
+          folder,
+          readOnly.toString());
+      return disk("marks");
+    }
   }
 
   /** Reads the saved and the standing questions, and adds their calls. */

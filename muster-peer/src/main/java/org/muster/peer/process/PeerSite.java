@@ -47,7 +47,7 @@ final class PeerSite implements SiteView {
   @Override
   public CompletableFuture<Void> acceptLoss() {
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
-    loop.execute(() -> stack.recovery().accept(saved::complete));
+    loop.execute(() -> stack.acceptLoss(saved::complete));
     return saved.thenCompose(
         done ->
             done

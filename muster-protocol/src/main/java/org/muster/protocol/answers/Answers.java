@@ -25,6 +25,7 @@ import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
+import java.util.function.BooleanSupplier;
 import org.muster.protocol.overlay.Responder;
 
 /** One peer's part in storing and fetching answers. */
@@ -59,8 +60,8 @@ public final class Answers implements Archive {
     CopyValidator validator =
         new CopyValidator(placement, signatures, new DailyQuota(loop, limitAtReplica));
     RepairFetcher fetcher = new RepairFetcher(overlay, replicaStore, validator);
-    this.repair = new Repair(overlay, placement, replicaStore, fetcher);
     this.catchUp = new CatchUp(overlay, placement, fetcher);
+    this.repair = new Repair(overlay, placement, replicaStore, fetcher, catchUp::isIncomplete);
     this.handoffCleanup = new HandoffCleanup(placement, replicaStore, signatures);
     Replica replica =
         new Replica(placement, replicaStore, signatures, new DailyQuota(loop, limitAtReplica));
@@ -79,10 +80,18 @@ public final class Answers implements Archive {
   /**
    * Fetches the answers that this peer should hold, and begins to delete those that it should not.
    * Call it once the roster has been learned.
+   *
+   * @param mayLackCopies whether the disk may be empty or older
+   * @param refilled runs when the answers have been fetched
    */
-  public void catchUp() {
-    catchUp.start();
+  public void catchUp(BooleanSupplier mayLackCopies, Runnable refilled) {
+    catchUp.start(mayLackCopies, refilled);
     handoffCleanup.start();
+  }
+
+  /** Takes the operator's word that the replicas which stay silent are not worth waiting for. */
+  public void acceptLoss() {
+    catchUp.acceptLoss();
   }
 
   public boolean isCaughtUp() {

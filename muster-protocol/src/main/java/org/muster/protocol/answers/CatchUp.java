@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.muster.core.roster.Member;
+import java.util.function.BooleanSupplier;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -16,8 +17,12 @@ import org.muster.protocol.overlay.Overlay;
  * so a read quorum of each range's replicas must have replied: enough of them that one also took
  * part in storing any answer whose ID was given out.
  *
+ * <p>A replica that has lost its own disk proves nothing either, and counts only once it has caught
+ * up. But if all of a range's replicas have replied, there is nobody left to wait for.
+ *
  * <p>Most of a range's replicas may be gone for good. After half a minute the peer therefore also
- * asks the members next in rank, which have taken over from them, and counts their replies.
+ * asks the members next in rank, which have taken over from them. Their replies are enough for a
+ * peer that has lost nothing, or whose operator has accepted the loss.
  */
 final class CatchUp {
   private static final long RETRY_GAP_MILLIS = 500;
@@ -33,6 +38,10 @@ final class CatchUp {
   private final Placement placement;
   private final RepairFetcher fetcher;
   private final Set<String> synced = new HashSet<>();
+
+  /** Those in {@link #synced} that have lost no copy. */
+  private final Set<String> vouching = new HashSet<>();
+
   private final Set<String> tried = new HashSet<>();
   private final Set<String> inProgress = new HashSet<>();
 
@@ -45,6 +54,9 @@ final class CatchUp {
   private List<Set<String>> replicaSets = List.of();
   private long startedAt;
   private long quorumAt = NOT_YET;
+  private BooleanSupplier mayLackCopies = () -> true;
+  private Runnable refilled = () -> {};
+  private boolean lossAccepted;
   private boolean done;
 
   CatchUp(Overlay overlay, Placement placement, RepairFetcher fetcher) {
@@ -57,17 +69,48 @@ final class CatchUp {
    * Starts catching up. Call it once the roster has been learned, because the charter's roster
    * names only the founders.
    */
-  void start() {
-    startedAt = overlay.loop().now();
-    askAround();
+  void start(BooleanSupplier mayLackCopies, Runnable refilled) {
+    this.mayLackCopies = mayLackCopies;
+    this.refilled = refilled;
+    begin();
   }
 
   boolean isDone() {
     return done;
   }
 
+  /** Whether this peer may have lost copies that it has not fetched again. */
+  boolean isIncomplete() {
+    return !done && mayLackCopies.getAsBoolean();
+  }
+
+  void acceptLoss() {
+    lossAccepted = true;
+  }
+
+  private void begin() {
+    done = false;
+    startedAt = overlay.loop().now();
+    quorumAt = NOT_YET;
+    askAround();
+  }
+
+  /** A founder that caught up alone begins again if other members show that it had lost a disk. */
+  private void awaitOtherMembers() {
+    if (overlay.roster().members().size() > 1 && mayLackCopies.getAsBoolean()) {
+      begin();
+    } else {
+      overlay.loop().schedule(RETRY_GAP_MILLIS, this::awaitOtherMembers);
+    }
+  }
+
   private void askAround() {
     if (done) {
+      if (tried.isEmpty()) {
+        awaitOtherMembers();
+      } else {
+        refilled.run();
+      }
       return;
     }
     overlay.loop().schedule(RETRY_GAP_MILLIS, this::askAround);
@@ -81,7 +124,7 @@ final class CatchUp {
     }
     sites.remove(overlay.self());
     for (String site : sites) {
-      if (!synced.contains(site) && inProgress.add(site)) {
+      if (!vouching.contains(site) && inProgress.add(site)) {
         ask(site);
       }
     }
@@ -99,19 +142,25 @@ final class CatchUp {
             Empty.getDefaultInstance(),
             offer -> {
               if (offer.isEmpty()) {
-                ended(site, false);
+                ended(site, false, false);
               } else {
-                awaited.add(site);
-                fetcher.pull(site, offer.get(), complete -> ended(site, complete));
+                if (!synced.contains(site)) {
+                  awaited.add(site);
+                }
+                boolean vouches = !offer.get().getIncomplete();
+                fetcher.pull(site, offer.get(), complete -> ended(site, complete, vouches));
               }
             });
   }
 
-  private void ended(String site, boolean complete) {
+  private void ended(String site, boolean complete, boolean vouches) {
     inProgress.remove(site);
     awaited.remove(site);
     if (complete) {
       synced.add(site);
+      if (vouches) {
+        vouching.add(site);
+      }
     }
     review();
   }
@@ -121,13 +170,15 @@ final class CatchUp {
     if (replicaSets.stream().allMatch(this::hasQuorum)) {
       quorumAt = Math.min(quorumAt, now);
       done |= awaited.isEmpty() || now - quorumAt >= GRACE_MILLIS;
-    } else if (isOutOfPatience()) {
-      done |= awaited.isEmpty() && synced.size() >= placement.readQuorum();
+    } else if (isOutOfPatience() && (lossAccepted || !mayLackCopies.getAsBoolean())) {
+      // This peer's own disk counts as one of the quorum.
+      done |= awaited.isEmpty() && synced.size() + 1 >= placement.readQuorum();
     }
   }
 
   private boolean hasQuorum(Set<String> replicas) {
-    return replicas.stream().filter(synced::contains).count() >= placement.readQuorum();
+    return replicas.stream().filter(vouching::contains).count() >= placement.readQuorum()
+        || replicas.stream().filter(synced::contains).count() == replicas.size() - 1;
   }
 
   private boolean isOutOfPatience() {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.muster.protocol.answers.wire.Offer;
 import org.muster.protocol.answers.wire.OfferReply;
 import org.muster.protocol.dht.Dht;
+import java.util.function.BooleanSupplier;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -42,7 +43,10 @@ final class Repair {
 
   private long turns;
 
-  Repair(Overlay overlay, Placement placement, ReplicaStore replicaStore, RepairFetcher fetcher) {
+  /**
+   * @param isIncomplete whether this peer may have lost copies that it has not fetched again
+   */
+  Repair(Overlay overlay, Placement placement, ReplicaStore replicaStore, RepairFetcher fetcher, BooleanSupplier isIncomplete) {
     this.overlay = overlay;
     this.placement = placement;
     this.replicaStore = replicaStore;
@@ -60,7 +64,7 @@ final class Repair {
     dht.subscribe(
         AnswerProcedures.ASK_FOR_OFFER,
         (_, responder) ->
-            responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).build()));
+            responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).setIncomplete(isIncomplete.getAsBoolean()).build()));
     dht.subscribe(
         AnswerProcedures.LIST,
         (request, responder) -> replicaStore.list(request, LOCATORS_PER_PAGE, responder::reply));

@@ -11,6 +11,7 @@ import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Disk;
 import org.muster.protocol.overlay.Overlay;
 import org.slf4j.Logger;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -52,10 +53,14 @@ public final class Membership {
     this.resignations = new Resignations(overlay, records -> publish(records, _ -> {}));
   }
 
-  /** Reads the stored records into the directory. Blocks; call it before the overlay starts. */
-  public static Membership open(Overlay overlay, Directory directory, Disk disk)
+  /**
+   * Reads the stored records into the directory. Blocks; call it before the overlay starts.
+   *
+   * @param marks a disk that is not lost together with the other
+   */
+  public static Membership open(Overlay overlay, Directory directory, Disk disk, Disk marks)
       throws IOException {
-    RosterFiles files = new RosterFiles(overlay.loop(), disk, directory);
+    RosterFiles files = new RosterFiles(overlay.loop(), disk, marks, directory);
     files.load();
     return new Membership(overlay, directory, files);
   }
@@ -104,6 +109,29 @@ public final class Membership {
   /** Whether this peer has heard enough from its contacts to trust its roster. */
   public boolean isBootstrapped() {
     return bootstrap != null && bootstrap.isFinished();
+  }
+
+  /** Whether the site has started with a disk that lacks its roster, and not yet caught up. */
+  public boolean hasLostRoster() {
+    return files.wasLost();
+  }
+
+  /**
+   * Whether this founder has lost its roster, and every member that it knows has answered without
+   * one. It cannot tell by itself whether those are the whole pact.
+   */
+  public boolean awaitsFormerMembers() {
+    return files.wasLost()
+        && directory.get().generationOf(directory.site()) == 0
+        && lastTally.getAnswered() + lastTally.getSilent() == 0
+        && overlay.loop().now() - startedAt >= SOLITUDE_MILLIS;
+  }
+
+  /** Takes the operator's word that the members for which the site waits do not exist. */
+  public void acceptLoss() {
+    if (isBootstrapped() && awaitsFormerMembers()) {
+      files.keep(Standing.newBuilder().setAlone(true).build());
+    }
   }
 
   /** Whether the operator should configure other contacts, in case the disk is lost. */
@@ -194,12 +222,18 @@ public final class Membership {
         standing.getIntroduction().equals(files.standing().getIntroduction())
             ? List.of()
             : directory.get().recordsOf(directory.site()).stream().toList();
+    Predicate<Tally> isEnough =
+        news.isEmpty() && wasEstablished() ? Quorum::isReachedForReading : Quorum::isReached;
     rollCalls.request(
         news,
         tally -> {
           tally.ifPresent(counted -> lastTally = counted);
-          if (tally.filter(Quorum::isReached).filter(this::isCredible).isPresent()) {
-            files.keep(standing.toBuilder().addAllContacts(contacts.addresses()).build());
+          if (tally.filter(isEnough).filter(this::isCredible).isPresent()) {
+            files.keep(
+                standing.toBuilder()
+                    .addAllContacts(contacts.addresses())
+                    .setAlone(files.standing().getAlone() && directory.get().digest() == 0)
+                    .build());
             becomeReady();
           } else {
             contacts.identifyAll();
@@ -209,10 +243,9 @@ public final class Membership {
   }
 
   /**
-   * Returns whether a roll call's result can be believed. A sole founder that has lost its disk
-   * knows nobody to ask. It waits for long enough that any neighbours will have dialled it, before
-   * it believes that it is the whole pact. A newcomer never believes so, and needs an established
-   * member to answer.
+   * Returns whether a roll call's result can be believed. A newcomer needs an established member to
+   * answer, and so does a founder that has lost its disk. A founder's disk may also date from when
+   * it was alone, so it first waits for long enough that any neighbours will have dialled it.
    */
   private boolean isCredible(Tally tally) {
     return tally.getAnswered() > 0
@@ -240,14 +273,12 @@ public final class Membership {
     return Math.min(LONGEST_RETRY_GAP_MILLIS, attempt * RETRY_STEP_MILLIS);
   }
 
-  /**
-   * Whether this peer has a vote. A founder that has lost its disk must hear its contacts first.
-   */
+  /** Whether this peer has a vote. It must hear any new contacts first. */
   private boolean isEstablished() {
     return wasEstablished() && isBootstrapped();
   }
 
-  /** Whether a majority has ever stored this site's admission. True of founders from the start. */
+  /** Whether a majority has ever stored this site's admission. True of founders from the start, until they lose their disks. */
   private boolean wasEstablished() {
     return files.standing().getGeneration() == directory.get().generationOf(directory.site());
   }

@@ -46,6 +46,15 @@ final class Quorum {
     return tally.getSilent() == 0 || tally.getAnswered() > tally.getSilent();
   }
 
+  /**
+   * Whether a site that has no record to spread has heard enough to complete its roster. A tie will
+   * do for that, since each record is also with the member that published it. So a bare majority
+   * can restart one by one.
+   */
+  static boolean isReachedForReading(Tally tally) {
+    return tally.getAnswered() >= tally.getSilent();
+  }
+
   private boolean hasAnswered(Member member) {
     return established.contains(member.id());
   }

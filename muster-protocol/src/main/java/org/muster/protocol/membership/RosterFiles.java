@@ -19,12 +19,15 @@ import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.GroupCommit;
 import org.muster.core.runtime.Loop;
 import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * The roster on disk: a file for each bucket that has records, and one file for all records that
  * are newer than those. So a save is one small write, however many sites have changed, until that
  * file has grown too large.
+ *
+ * <p>An empty disk looks like a pact's first start. A mark on another disk tells the two apart.
  */
 final class RosterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFiles.class);
@@ -33,9 +36,14 @@ final class RosterFiles {
   private static final int MOST_RECENT_BYTES = 64 << 10;
   private static final long LAZY_MILLIS = 5_000;
   private static final String STANDING = "standing";
+  private static final String MARK = "roster-mark";
+
+  /** No admission has this generation, so a site that has lost its roster has no vote. */
+  private static final long LOST = -1;
 
   private final Loop loop;
   private final CheckedFiles checked;
+  private final CheckedFiles marks;
   private final Directory directory;
   private final GroupCommit<Consumer<Boolean>> saves = new GroupCommit<>(this::save);
 
@@ -47,12 +55,15 @@ final class RosterFiles {
   private ByteString storedRecent = ByteString.EMPTY;
   private Standing storedStanding = Standing.getDefaultInstance();
   private Standing standing = storedStanding;
+  private boolean hasStandingFile;
+  private @Nullable RosterMark mark;
   private boolean failing;
   private boolean flushIsDue;
 
-  RosterFiles(Loop loop, Disk disk, Directory directory) {
+  RosterFiles(Loop loop, Disk disk, Disk marks, Directory directory) {
     this.loop = loop;
     this.checked = new CheckedFiles(disk, directory.site());
+    this.marks = new CheckedFiles(marks, directory.site());
     this.directory = directory;
   }
 
@@ -77,6 +88,22 @@ final class RosterFiles {
     recall(storedRecent);
     storedStanding = Standing.parseFrom(read(STANDING));
     standing = storedStanding;
+    hasStandingFile = names.contains(STANDING);
+
+    Optional<ByteString> marked = marks.read(MARK);
+    if (marked.isPresent()) {
+      mark = RosterMark.parseFrom(marked.get());
+      boolean hasRecords =
+          !storedRecent.isEmpty() || names.stream().anyMatch(name -> name.matches(BUCKET + "\\d+"));
+      if (!hasStandingFile || (mark.getHadRecords() && !hasRecords && !standing.getAlone())) {
+        standing = Standing.newBuilder().setGeneration(LOST).build();
+      }
+    }
+  }
+
+  /** Whether the disk has lost the roster, and the site has not caught up since. */
+  boolean wasLost() {
+    return standing.getGeneration() == LOST;
   }
 
   Standing standing() {
@@ -145,11 +172,16 @@ final class RosterFiles {
     ByteString recent = roster.digest() == storedDigest ? storedRecent : recentOf(roster, refiled);
     // The order matters: records leave the file of recent ones only once their buckets are on disk.
     Map<String, ByteString> files = new LinkedHashMap<>();
+    boolean standingIsNew = !hasStandingFile || !newStanding.equals(storedStanding);
+    if (standingIsNew && wasLost()) {
+      // It goes first, or the records would pass for a whole roster after a crash.
+      files.put(STANDING, newStanding.toByteString());
+    }
     refiled.forEach((index, bucket) -> files.put(BUCKET + index, bucket.encoded()));
     if (failing || !recent.equals(storedRecent)) {
       files.put(RECENT, recent);
     }
-    if (!newStanding.equals(storedStanding)) {
+    if (standingIsNew) {
       files.put(STANDING, newStanding.toByteString());
     }
     Consumer<Optional<IOException>> report =
@@ -159,6 +191,7 @@ final class RosterFiles {
             storedDigest = roster.digest();
             storedRecent = recent;
             storedStanding = newStanding;
+            hasStandingFile = true;
           } else if (!failing) {
             LOG.warn("{} cannot store the roster: {}", directory.site(), failure.get().toString());
           }
@@ -166,10 +199,37 @@ final class RosterFiles {
           waiting.forEach(waiter -> waiter.accept(failure.isEmpty()));
           finished.run();
         };
-    if (files.isEmpty()) {
+    Optional<RosterMark> newMark = markFor(roster);
+    if (files.isEmpty() && newMark.isEmpty()) {
       report.accept(Optional.empty());
     } else {
-      loop.offload(() -> writeAll(files), report);
+      loop.offload(
+          () -> {
+            Optional<IOException> failure = writeAll(files);
+            newMark.filter(_ -> failure.isEmpty()).ifPresent(this::writeMark);
+            return failure;
+          },
+          failure -> {
+            newMark.filter(_ -> failure.isEmpty()).ifPresent(written -> mark = written);
+            report.accept(failure);
+          });
+    }
+  }
+
+  /** Returns the mark that this roster calls for, unless it is there already. */
+  private Optional<RosterMark> markFor(Roster roster) {
+    boolean hasRecords = roster.digest() != 0;
+    boolean isDue = mark == null || (hasRecords && !mark.getHadRecords());
+    return isDue && roster.members().size() > 1
+        ? Optional.of(RosterMark.newBuilder().setHadRecords(hasRecords).build())
+        : Optional.empty();
+  }
+
+  private void writeMark(RosterMark newMark) {
+    try {
+      marks.write(MARK, newMark.toByteString());
+    } catch (IOException e) {
+      LOG.warn("{} cannot write the mark beside its key: {}", directory.site(), e.toString());
     }
   }
 

@@ -2,64 +2,84 @@ package org.muster.protocol.recovery;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.ReplyListener;
 
-/**
- * Tells the witnesses about one snapshot. It ends when some have noted it and the rest are
- * suspected, or when its time is up.
- */
+/** Tells the witnesses about one snapshot, and reports when enough of them have it on disk. */
 final class Announcement {
   /**
-   * How many witnesses write the note to disk before they reply. A write at every witness would
-   * cost eight times as much as the batch's own.
+   * How long the slowest witnesses are awaited. If there is no quorum by then, those that have
+   * replied are asked to pass the note on.
    */
-  static final int DURABLE_WITNESSES = 2;
+  private static final long GRACE_MILLIS = 400;
 
   /**
    * How long the calls stay open. A slow witness may still take the note after the batch has been
    * acknowledged.
    */
-  private static final long LIFETIME_MILLIS = 3_000;
+  static final long LIFETIME_MILLIS = 3_000;
 
-  private final Consumer<Note> earlierNotes;
+  private final Overlay overlay;
+  private final Note note;
+  private final Predicate<Set<String>> isQuorum;
+  private final Consumer<NoteReply> replies;
+  private final Set<String> told = new LinkedHashSet<>();
   private final Set<String> awaited = new HashSet<>();
+  private final Set<String> holders = new LinkedHashSet<>();
   private final List<Cancellable> calls = new ArrayList<>();
-  private final Runnable noted;
-  private final Set<String> repliers = new HashSet<>();
-  private boolean over;
+  private final List<Runnable> awaitingQuorum = new ArrayList<>();
+  private final List<Runnable> awaitingAll = new ArrayList<>();
+  private boolean graceIsOver;
+  private boolean expired;
 
   /**
-   * @param earlierNotes hears what the witnesses held before, in case the site has lost that
-   * @param noted runs once, or never if too few witnesses reply
+   * @param isQuorum says whether it is enough that these members have the note on disk
+   * @param replies hears what the witnesses held before, in case the site has lost that
    */
-  Announcement(Consumer<Note> earlierNotes, Runnable noted) {
-    this.earlierNotes = earlierNotes;
-    this.noted = noted;
+  Announcement(
+      Overlay overlay, Note note, Predicate<Set<String>> isQuorum, Consumer<NoteReply> replies) {
+    this.overlay = overlay;
+    this.note = note;
+    this.isQuorum = isQuorum;
+    this.replies = replies;
   }
 
-  void send(Overlay overlay, Note note, boolean durable) {
-    List<String> witnesses = Witnesses.toTell(overlay);
-    if (witnesses.isEmpty()) {
-      noted.run();
-      return;
+  void send(Set<String> sites) {
+    told.addAll(sites);
+    awaited.addAll(sites);
+    NoteRequest request = NoteRequest.newBuilder().setNote(note).setDurable(true).build();
+    for (String site : sites) {
+      calls.add(overlay.calls().call(site, Witness.NOTE, request, Calls.URGENT, listener(site)));
     }
-    awaited.addAll(witnesses);
-    for (String witness : witnesses) {
-      NoteRequest request =
-          NoteRequest.newBuilder()
-              .setNote(note)
-              .setDurable(durable && calls.size() < DURABLE_WITNESSES)
-              .build();
-      calls.add(
-          overlay.calls().call(witness, Witness.NOTE, request, Calls.URGENT, listener(witness)));
-    }
-    overlay.loop().schedule(LIFETIME_MILLIS, () -> calls.forEach(Cancellable::cancel));
+    overlay.loop().schedule(GRACE_MILLIS, this::endGrace);
+    overlay.loop().schedule(LIFETIME_MILLIS, this::expire);
+  }
+
+  /** Whether this announcement is of that note, and has succeeded or still may. */
+  boolean serves(Note other) {
+    return note.equals(other) && (!expired || isQuorum.test(holders));
+  }
+
+  /** Runs the task once a quorum has the note, or never. */
+  void whenQuorumHasIt(Runnable task) {
+    awaitingQuorum.add(task);
+    review();
+  }
+
+  /**
+   * Runs the task once a quorum has the note, and the other witnesses have it too or have had their
+   * chance. The note then outlasts the loss of some witnesses' disks.
+   */
+  void whenAllHaveIt(Runnable task) {
+    awaitingAll.add(task);
+    review();
   }
 
   /**
@@ -67,39 +87,70 @@ final class Announcement {
    * nothing and returns false if a current witness has not replied, because that witness may hold a
    * note that shows a loss.
    */
-  boolean followUp(Overlay overlay, Note note) {
-    List<String> witnesses = Witnesses.toTell(overlay);
-    if (!repliers.containsAll(witnesses)) {
+  boolean followUp(List<String> witnesses, Note later) {
+    if (later.getRevision() != note.getRevision() || !holders.containsAll(witnesses)) {
       return false;
     }
-    NoteRequest request = NoteRequest.newBuilder().setNote(note).build();
+    NoteRequest request = NoteRequest.newBuilder().setNote(later).build();
     witnesses.forEach(witness -> overlay.calls().notice(witness, Witness.NOTE, request));
     return true;
   }
 
-  private ReplyListener<NoteReply> listener(String witness) {
+  private ReplyListener<NoteReply> listener(String site) {
     return new ReplyListener<>() {
       @Override
       public void replied(NoteReply reply) {
-        repliers.add(witness);
-        if (reply.hasEarlier()) {
-          earlierNotes.accept(reply.getEarlier());
+        replies.accept(reply);
+        if (!reply.getUnsaved()) {
+          holders.add(site);
         }
-        stopAwaiting(witness);
+        awaited.remove(site);
+        if (graceIsOver) {
+          askToPassOn(site);
+        }
+        review();
       }
 
       @Override
       public void silent() {
-        stopAwaiting(witness);
+        awaited.remove(site);
+        review();
       }
     };
   }
 
-  private void stopAwaiting(String witness) {
-    awaited.remove(witness);
-    if (!over && awaited.isEmpty() && !repliers.isEmpty()) {
-      over = true;
-      noted.run();
+  private void endGrace() {
+    graceIsOver = true;
+    holders.forEach(this::askToPassOn);
+    review();
+  }
+
+  /** A witness may reach those that this site cannot, and so complete the quorum. */
+  private void askToPassOn(String witness) {
+    if (!isQuorum.test(holders)) {
+      NoteRequest.Builder request = NoteRequest.newBuilder();
+      told.stream().filter(site -> !holders.contains(site)).forEach(request::addPassTo);
+      overlay.calls().notice(witness, Witness.NOTE, request.build());
     }
+  }
+
+  private void expire() {
+    expired = true;
+    calls.forEach(Cancellable::cancel);
+  }
+
+  private void review() {
+    if (isQuorum.test(holders)) {
+      runAll(awaitingQuorum);
+      if (awaited.isEmpty() || graceIsOver) {
+        runAll(awaitingAll);
+      }
+    }
+  }
+
+  private static void runAll(List<Runnable> tasks) {
+    List<Runnable> due = List.copyOf(tasks);
+    tasks.clear();
+    due.forEach(Runnable::run);
   }
 }

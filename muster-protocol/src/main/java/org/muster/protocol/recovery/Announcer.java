@@ -1,72 +1,135 @@
 package org.muster.protocol.recovery;
 
-import java.util.function.BooleanSupplier;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.roster.Member;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Keeps the witnesses' notes about this site up to date, while asking for as few replies as
- * possible.
+ * Keeps the witnesses' notes about this site up to date, and replaces witnesses that are away. It
+ * exists only once the witnesses have been heard, because a new note replaces the one that would
+ * show a loss.
+ *
+ * <p>A change of witnesses takes effect when a quorum of the old ones has a note that names the new
+ * ones. So a site that asks the old ones is led to the new. If too few of the old are left, a full
+ * set of new ones will do, since a {@link WitnessInquiry} never overlooks that many candidates.
  */
 final class Announcer {
-  /** The interval for announcing batches that no client waits for, such as a collector's. */
+  /** The interval for announcing batches that neither a client nor a query waits for. */
   static final long ANNOUNCE_EVERY_MILLIS = 10_000;
 
-  /**
-   * The interval at which an idle site repeats its note, because witnesses lose disks and change
-   * with the roster.
-   */
+  /** The interval at which an idle site repeats its note, because witnesses lose disks. */
   static final long REPEAT_EVERY_MILLIS = 60_000;
+
+  /** How often the choice of witnesses is reviewed. */
+  private static final long REVIEW_EVERY_MILLIS = 2_000;
 
   private final Overlay overlay;
   private final Loop loop;
   private final long sequenceAtStart;
-  private final Supplier<Note> present;
-  private final BooleanSupplier isIntact;
-  private final Consumer<Note> earlierNotes;
+  private final Supplier<Note.Builder> present;
+  private final Consumer<NoteReply> replies;
+
+  /** The witnesses that a later start is sure to ask, or to be led to. */
+  private Witnesses settled;
+
+  /** The witnesses that notes name now. */
+  private Witnesses named;
+
+  private long revision;
+  private Note lastSigned = Note.getDefaultInstance();
   private Note lastNoted = Note.getDefaultInstance();
   private long lastNotedAt;
   private Note lastFollowedUp = Note.getDefaultInstance();
   private long lastFollowedUpAt;
   private @Nullable Announcement lastAnnouncement;
+  private boolean renewalIsDue;
 
   /**
-   * Sends nothing until it is started, or asked to announce.
-   *
-   * @param earlierNotes hears what the witnesses held before
+   * @param inquiry has found the witnesses of the site's last run
+   * @param present says how far the site's batches have got
+   * @param replies hears what the witnesses held before
    */
   Announcer(
       Overlay overlay,
+      WitnessInquiry inquiry,
       long sequenceAtStart,
-      Supplier<Note> present,
-      BooleanSupplier isIntact,
-      Consumer<Note> earlierNotes) {
+      Supplier<Note.Builder> present,
+      Consumer<NoteReply> replies) {
     this.overlay = overlay;
     this.loop = overlay.loop();
     this.sequenceAtStart = sequenceAtStart;
     this.present = present;
-    this.isIntact = isIntact;
-    this.earlierNotes = earlierNotes;
+    this.replies = replies;
+    settled = inquiry.witnesses();
+    named = settled;
+    revision = inquiry.revision() + 1;
   }
 
-  /**
-   * Starts the regular announcements. Call it only once the witnesses have been heard, because a
-   * new note replaces the one that would show a loss.
-   */
   void start() {
     loop.schedule(loop.random().nextLong(ANNOUNCE_EVERY_MILLIS), this::announceRegularly);
+    loop.schedule(REVIEW_EVERY_MILLIS, this::reviewWitnesses);
+  }
+
+  /** Has the note repeated soon if that site is a witness, since it may have lost its disk. */
+  void heardStartOf(String site) {
+    renewalIsDue |= named.sites().contains(site);
+  }
+
+  /** Runs the task once a quorum has noted the batches up to this one, or never. */
+  void whenQuorumHas(long sequence, Runnable task) {
+    if (sequence <= lastNoted.getSequence()) {
+      task.run();
+    } else {
+      current().whenQuorumHasIt(task);
+    }
+  }
+
+  /** Runs the task once the witnesses have noted every batch so far, or never. */
+  void whenAllHaveNoted(Runnable task) {
+    if (hasNothingToProtect()) {
+      task.run();
+    } else {
+      current().whenAllHaveIt(task);
+    }
+  }
+
+  /** The old notes let a restored disk prove that it is complete, until a new batch comes. */
+  private boolean hasNothingToProtect() {
+    Note.Builder note = present.get();
+    return note.getRecovering() && note.getSequence() == sequenceAtStart;
+  }
+
+  private Announcement current() {
+    Note note = note();
+    return lastAnnouncement != null && lastAnnouncement.serves(note)
+        ? lastAnnouncement
+        : announce(note);
+  }
+
+  private void reviewWitnesses() {
+    loop.schedule(REVIEW_EVERY_MILLIS, this::reviewWitnesses);
+    if ((chooseWitnesses() || renewalIsDue) && !hasNothingToProtect()) {
+      renewalIsDue = false;
+      announce(note());
+    }
   }
 
   private void announceRegularly() {
-    Note note = present.get();
+    loop.schedule(ANNOUNCE_EVERY_MILLIS, this::announceRegularly);
+    if (hasNothingToProtect()) {
+      return;
+    }
+    Note note = note();
     boolean repeatIsDue = loop.now() - lastNotedAt >= REPEAT_EVERY_MILLIS;
     if (repeatIsDue || (!note.equals(lastNoted) && !followUp(note))) {
-      announce(false, () -> {});
+      announce(note);
     }
-    loop.schedule(ANNOUNCE_EVERY_MILLIS, this::announceRegularly);
   }
 
   /**
@@ -78,9 +141,9 @@ final class Announcer {
       return loop.now() - lastFollowedUpAt < 2 * ANNOUNCE_EVERY_MILLIS;
     }
     boolean sent =
-        isIntact.getAsBoolean()
+        !note.getRecovering()
             && lastAnnouncement != null
-            && lastAnnouncement.followUp(overlay, note);
+            && lastAnnouncement.followUp(named.sites(), note);
     if (sent) {
       lastFollowedUp = note;
       lastFollowedUpAt = loop.now();
@@ -88,21 +151,57 @@ final class Announcer {
     return sent;
   }
 
-  void announce(boolean durable, Runnable noted) {
-    Note note = present.get();
-    if (note.getRecovering() && note.getSequence() == sequenceAtStart) {
-      // The site has no new batch to protect, and the old notes let a restored disk prove that it
-      // is complete.
-      noted.run();
-      return;
-    }
-    Runnable remember =
+  private Announcement announce(Note note) {
+    Witnesses before = settled;
+    Witnesses after = named;
+    Announcement announcement =
+        new Announcement(overlay, note, holders -> isQuorum(before, after, holders), replies);
+    lastAnnouncement = announcement;
+    Set<String> sites = new LinkedHashSet<>(after.sites());
+    sites.addAll(before.sites());
+    sites.addAll(Witnesses.inReach(overlay));
+    announcement.send(sites);
+    announcement.whenQuorumHasIt(
         () -> {
-          lastNoted = note;
-          lastNotedAt = loop.now();
-          noted.run();
-        };
-    lastAnnouncement = new Announcement(earlierNotes, remember);
-    lastAnnouncement.send(overlay, note, durable);
+          if (Notes.PROGRESS.compare(note, lastNoted) >= 0) {
+            settled = after;
+            lastNoted = note;
+            lastNotedAt = loop.now();
+          }
+        });
+    return announcement;
+  }
+
+  private static boolean isQuorum(Witnesses before, Witnesses after, Set<String> holders) {
+    return (before.haveWriteQuorum(holders::contains) && after.haveWriteQuorum(holders::contains))
+        || (after.count() == Witnesses.COUNT && holders.containsAll(after.sites()));
+  }
+
+  /** Names the nearest members in reach, if they can take over. Returns whether that is news. */
+  private boolean chooseWitnesses() {
+    Witnesses inReach = Witnesses.of(Witnesses.inReach(overlay));
+    boolean canTakeOver =
+        inReach.count() == Witnesses.COUNT
+            || (inReach.count() > 0
+                && settled.haveWriteQuorum(site -> !overlay.detector().suspects(site)))
+            || overlay.roster().members().size() == 1;
+    Witnesses chosen = canTakeOver ? inReach : settled;
+    if (chosen.equals(named)) {
+      return false;
+    }
+    named = chosen;
+    revision++;
+    return true;
+  }
+
+  private Note note() {
+    chooseWitnesses();
+    List<Long> ids = named.sites().stream().map(Member::idOf).toList();
+    Note unsigned = present.get().addAllWitnesses(ids).setRevision(revision).build();
+    if (lastSigned.getSignature().isEmpty()
+        || !unsigned.equals(lastSigned.toBuilder().clearSignature().build())) {
+      lastSigned = Notes.sign(overlay, unsigned);
+    }
+    return lastSigned;
   }
 }

@@ -1,13 +1,18 @@
 package org.muster.protocol.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
+import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches.Mark;
 import org.slf4j.Logger;
@@ -22,13 +27,15 @@ public final class Recovery {
   private static final long CHECK_EVERY_MILLIS = 100;
   private static final long RETRY_MILLIS = 1_000;
 
+  /** No site loses its disk this often. Only one who had stolen its key would count so high. */
+  private static final long MOST_INCARNATIONS = 1L << 32;
+
   private final Overlay overlay;
   private final Loop loop;
   private final OwnBatches history;
   private final BooleanSupplier rosterCaughtUp;
   private final Witness witness;
   private final WitnessInquiry inquiry;
-  private final Announcer announcer;
   private final SavedFile file;
   private final long run;
   private final Mark atStart;
@@ -36,7 +43,17 @@ public final class Recovery {
 
   private Incarnation incarnation;
   private volatile Standing standing;
-  private boolean checked;
+
+  /** Null until the check is over. */
+  private @Nullable Announcer announcer;
+
+  /** Whether the check found no other member to ask, and none has been asked since. */
+  private volatile boolean checkedAlone;
+
+  private long provisionalSequence;
+
+  /** Whether this run has found that its disk is empty or older. */
+  private boolean wentBack;
   private int comparisonsUnderWay;
 
   /**
@@ -56,42 +73,101 @@ public final class Recovery {
     this.history = history;
     this.rosterCaughtUp = rosterCaughtUp;
     loop = overlay.loop();
-    witness = new Witness(overlay, disk);
+    witness = new Witness(overlay, disk, this::heardStartOf);
     file = new SavedFile(loop, disk, "incarnation");
     incarnation = file.load(Incarnation.parser()).orElse(Incarnation.getDefaultInstance());
     standing = incarnation.getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
     run = loop.random().nextLong();
     atStart = history.newest();
-    inquiry = new WitnessInquiry(overlay, this::compare);
-    announcer =
-        new Announcer(
-            overlay,
-            atStart.sequence(),
-            this::present,
-            () -> standing == Standing.INTACT,
-            this::compare);
+    provisionalSequence = atStart.sequence();
+    inquiry = new WitnessInquiry(overlay, this::isCredible, this::compare);
   }
 
-  /** Begins to serve as a witness for other sites. */
-  public void start() {
+  /**
+   * Begins to serve as a witness for other sites.
+   *
+   * @param diskWasLost whether the site knows already that its disk is empty or older
+   */
+  public void start(boolean diskWasLost) {
+    if (diskWasLost) {
+      diskWentBack();
+    }
     witness.start();
   }
 
   /** Returns what the site knows about its disk. It may be called from any thread. */
   public Standing standing() {
-    return standing;
+    boolean hasNewWitnesses = checkedAlone && overlay.roster().members().size() > 1;
+    return standing == Standing.INTACT && hasNewWitnesses ? Standing.CHECKING : standing;
+  }
+
+  /** Whether the disk may lack what this peer had stored for others, until {@link #refilled}. */
+  public boolean mayLackCopies() {
+    return incarnation.getRefilling() || witness.isUnchecked();
+  }
+
+  /** Records that the peer has fetched again what it had stored for others. */
+  public void refilled() {
+    setRefilling(false);
+  }
+
+  /** Returns the members whose word a site that is checking its disk still lacks. */
+  public List<String> awaitedWitnesses() {
+    return standing() == Standing.CHECKING ? inquiry.silent() : List.of();
   }
 
   /** Runs the task once others have noted every batch committed so far, or after a second. */
   public void whenNoted(Runnable task) {
     Runnable once = new Once(task);
     loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, once);
-    if (checked) {
-      announcer.announce(true, once);
+    if (announcer != null) {
+      announcer.whenAllHaveNoted(once);
     } else {
-      // Announcing now could overwrite the very note that shows a loss.
+      noteProvisionally();
       afterCheck.add(once);
       loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, () -> afterCheck.remove(once));
+    }
+  }
+
+  /**
+   * Runs the task once a quorum has noted the batches up to this one, or after a second. It may run
+   * before this returns. Only an intact site may call it.
+   */
+  public void whenNoted(long sequence, Runnable task) {
+    Once once = new Once(task);
+    requireNonNull(announcer).whenQuorumHas(sequence, once);
+    if (!once.done) {
+      loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, once);
+    }
+  }
+
+  /** Begins to have the newest batch noted, unless it has been. Only an intact site may call it. */
+  public void announce() {
+    requireNonNull(announcer).whenQuorumHas(history.newest().sequence(), () -> {});
+  }
+
+  /** Protects batches that come during the check, and leaves the notes that it rests on alone. */
+  private void noteProvisionally() {
+    Note.Builder note = present();
+    if (note.getSequence() == provisionalSequence) {
+      return;
+    }
+    provisionalSequence = note.getSequence();
+    NoteRequest request =
+        NoteRequest.newBuilder()
+            .setProvisional(Notes.sign(overlay, note.build()))
+            .setDurable(true)
+            .build();
+    for (String site : inquiry.everyone()) {
+      Cancellable call =
+          overlay.calls().call(site, Witness.NOTE, request, Calls.URGENT, this::compare);
+      loop.schedule(Announcement.LIFETIME_MILLIS, call::cancel);
+    }
+  }
+
+  private void heardStartOf(String site) {
+    if (announcer != null) {
+      announcer.heardStartOf(site);
     }
   }
 
@@ -104,11 +180,11 @@ public final class Recovery {
   public void accept(Consumer<Boolean> done) {
     if (standing == Standing.INTACT) {
       accepted = true;
+      checkedAlone = false;
       done.accept(true);
       return;
     }
-    Incarnation next =
-        incarnation.toBuilder().setNumber(incarnation.getNumber() + 1).clearRecovering().build();
+    Incarnation next = successor(ownNumber() + 1, false);
     file.save(
         next::toByteString,
         saved -> {
@@ -117,7 +193,7 @@ public final class Recovery {
             return;
           }
           accepted = true;
-          become(Math.max(next.getNumber(), incarnation.getNumber() + 1), false);
+          become(Math.max(next.getNumber(), ownNumber() + 1), false);
           endCheck();
           whenNoted(() -> done.accept(true));
         });
@@ -127,33 +203,54 @@ public final class Recovery {
    * Asks this site's witnesses whether its disk has lost logs, until enough of them have replied.
    */
   public void check() {
-    if (checked) {
-      return;
-    }
-    inquiry.askNewcomers();
     boolean caughtUp = rosterCaughtUp.getAsBoolean();
     if (caughtUp) {
       witness.rosterHasCaughtUp();
     }
+    if (announcer != null) {
+      return;
+    }
+    inquiry.askNewcomers();
+    if (caughtUp && inquiry.hasHeardAllInReach()) {
+      witness.ownDiskWasCompared();
+    }
     if (caughtUp && comparisonsUnderWay == 0 && inquiry.hasHeardEnough()) {
       endCheck();
     } else {
+      noteProvisionally();
       loop.schedule(CHECK_EVERY_MILLIS, this::check);
     }
   }
 
   private void endCheck() {
-    if (checked) {
+    if (announcer != null) {
       return;
     }
-    checked = true;
+    announcer = new Announcer(overlay, inquiry, atStart.sequence(), this::present, this::compare);
+    witness.ownDiskWasCompared();
+    checkedAlone = !accepted && overlay.roster().members().size() == 1;
     updateStanding();
-    // A witness that returns later than this is heard when it is next told of a snapshot.
-    loop.schedule(Announcer.REPEAT_EVERY_MILLIS, this::endInquiry);
+    awaitFirstMembers();
     List<Runnable> waiting = List.copyOf(afterCheck);
     afterCheck.clear();
-    announcer.announce(true, () -> waiting.forEach(Runnable::run));
+    announcer.whenAllHaveNoted(() -> waiting.forEach(Runnable::run));
     announcer.start();
+  }
+
+  /**
+   * A founder whose disk dates from the time when it was alone has nobody to ask. So it asks the
+   * first members that it learns of, before it is counted among them.
+   */
+  private void awaitFirstMembers() {
+    if (checkedAlone && overlay.roster().members().size() > 1) {
+      inquiry.askNewcomers();
+      checkedAlone = comparisonsUnderWay > 0 || !inquiry.hasHeardAllInReach();
+    }
+    if (checkedAlone) {
+      loop.schedule(CHECK_EVERY_MILLIS, this::awaitFirstMembers);
+    } else {
+      loop.schedule(Announcer.REPEAT_EVERY_MILLIS, this::endInquiry);
+    }
   }
 
   private void endInquiry() {
@@ -176,12 +273,35 @@ public final class Recovery {
         && overlay.roster().wasReadmitted(overlay.self());
   }
 
+  private boolean isCredible(Note note) {
+    return Notes.isSignedBy(overlay, overlay.self(), note)
+        || (hasNewKey() && note.getGeneration() < generation());
+  }
+
+  /** Whether the note is from before a loss that this site has already found. */
+  private boolean isObsolete(Note note) {
+    return note.getGeneration() == incarnation.getGeneration()
+        ? note.getIncarnation() < incarnation.getNumber()
+        : note.getGeneration() < incarnation.getGeneration();
+  }
+
+  private void compare(NoteReply reply) {
+    if (reply.hasProvisional()) {
+      compare(reply.getProvisional());
+    }
+    if (reply.hasEarlier()) {
+      compare(reply.getEarlier());
+      witness.ownDiskWasCompared();
+    }
+  }
+
   /** Compares a witness's note with the batches on the disk. */
   private void compare(Note note) {
-    if (note.getRun() == run
-        || note.getIncarnation() < incarnation.getNumber()
-        || !(NoteSignatures.isOwn(overlay, note) || hasNewKey())) {
+    if (note.getRun() == run || isObsolete(note) || !isCredible(note)) {
       return;
+    }
+    if (witness.beganWithoutNotebook()) {
+      diskWentBack();
     }
     Mark noted = new Mark(note.getSequence(), note.getChain());
     if (note.getRecovering() || noted.sequence() > atStart.sequence()) {
@@ -216,9 +336,10 @@ public final class Recovery {
   }
 
   private void judge(Note note, boolean lost) {
-    if (note.getIncarnation() < incarnation.getNumber()) {
+    if (isObsolete(note)) {
       return;
     }
+    long number = Math.max(ownNumber(), carriedOver(note.getGeneration(), note.getIncarnation()));
     if (lost) {
       if (!accepted && !incarnation.getRecovering()) {
         LOG.warn(
@@ -226,11 +347,50 @@ public final class Recovery {
                 + " answers until the disk is restored or the loss is accepted.",
             overlay.self(),
             note.getSequence());
+        diskWentBack();
       }
-      become(note.getIncarnation() + 1, !accepted);
-    } else if (note.getIncarnation() > incarnation.getNumber()) {
-      become(note.getIncarnation(), incarnation.getRecovering());
+      become(number + 1, !accepted);
+    } else if (number > ownNumber() && note.getGeneration() == generation()) {
+      become(number, incarnation.getRecovering());
     }
+  }
+
+  /** What this peer kept for others has gone back with the disk. */
+  private void diskWentBack() {
+    if (!wentBack) {
+      wentBack = true;
+      witness.ownDiskWentBack();
+      setRefilling(true);
+    }
+  }
+
+  private void setRefilling(boolean refilling) {
+    if (refilling != incarnation.getRefilling()) {
+      incarnation = incarnation.toBuilder().setRefilling(refilling).build();
+      file.save(incarnation::toByteString, _ -> {});
+    }
+  }
+
+  private long generation() {
+    return overlay.roster().generationOf(overlay.self());
+  }
+
+  private long ownNumber() {
+    return carriedOver(incarnation.getGeneration(), incarnation.getNumber());
+  }
+
+  /** Returns the number from which to count on. A new key starts afresh if it must. */
+  private long carriedOver(long generation, long number) {
+    boolean plausible = number >= 0 && number < MOST_INCARNATIONS;
+    return plausible || generation == generation() ? Math.min(number, Long.MAX_VALUE - 1) : 0;
+  }
+
+  private Incarnation successor(long number, boolean recovering) {
+    return incarnation.toBuilder()
+        .setGeneration(generation())
+        .setNumber(number)
+        .setRecovering(recovering)
+        .build();
   }
 
   /**
@@ -238,27 +398,25 @@ public final class Recovery {
    * state after a restart.
    */
   private void become(long number, boolean recovering) {
-    incarnation = incarnation.toBuilder().setNumber(number).setRecovering(recovering).build();
+    incarnation = successor(number, recovering);
     file.save(incarnation::toByteString, _ -> {});
     updateStanding();
   }
 
   private void updateStanding() {
-    Standing withoutLoss = checked ? Standing.INTACT : Standing.CHECKING;
+    Standing withoutLoss = announcer != null ? Standing.INTACT : Standing.CHECKING;
     standing = incarnation.getRecovering() ? Standing.RECOVERING : withoutLoss;
   }
 
-  private Note present() {
+  private Note.Builder present() {
     Mark newest = history.newest();
-    return NoteSignatures.sign(
-        overlay,
-        Note.newBuilder()
-            .setIncarnation(incarnation.getNumber())
-            .setRecovering(incarnation.getRecovering())
-            .setSequence(newest.sequence())
-            .setChain(newest.chain())
-            .setRun(run)
-            .build());
+    return Note.newBuilder()
+        .setGeneration(generation())
+        .setIncarnation(ownNumber())
+        .setRecovering(incarnation.getRecovering())
+        .setSequence(newest.sequence())
+        .setChain(newest.chain())
+        .setRun(run);
   }
 
   private static final class Once implements Runnable {

@@ -1,20 +1,32 @@
 package org.muster.protocol.recovery;
 
-import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import java.io.IOException;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
+import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.RenewalPolicy;
 import org.muster.protocol.overlay.Responder;
 
-/** Remembers how far other sites' batches have got: one small note for each. */
+/**
+ * Remembers how far other sites' batches have got: one small note for each. It keeps the notes of
+ * sites that have departed too, since they may be admitted again.
+ */
 final class Witness {
   static final Procedure<NoteRequest, NoteReply> NOTE =
       new Procedure<>("note", NoteRequest.parser(), NoteReply.parser(), RenewalPolicy.NORMAL);
@@ -22,87 +34,215 @@ final class Witness {
   /** How long a note that need not be durable may stay in memory alone. */
   static final long LAZY_SAVE_MILLIS = 30_000;
 
-  private static final int LARGEST_NOTE_BYTES = 256;
-  private static final Comparator<Note> PROGRESS =
-      Comparator.comparingLong(Note::getIncarnation).thenComparingLong(Note::getSequence);
+  private static final Procedure<PassedNote, Empty> PASS =
+      new Procedure<>("note.pass", PassedNote.parser(), Empty.parser(), RenewalPolicy.NORMAL);
+
+  private static final long HAND_OVER_EVERY_MILLIS = 5_000;
+  private static final long PASSING_MILLIS = 3_000;
+  private static final int LARGEST_NOTE_BYTES = 384;
 
   private final Overlay overlay;
   private final SavedFile file;
-  private final Map<String, Note> notes = new TreeMap<>();
-  private boolean unsaved;
+  private final Consumer<String> starts;
+  private final Map<String, Note> notes;
+  private final Map<String, Note> provisional;
+  private final Set<String> renewed;
+  private final boolean beganWithoutNotebook;
+
+  /** For each site, the members that have taken its present note from this witness. */
+  private final Map<String, Set<String>> passedTo = new HashMap<>();
+
+  private boolean incomplete;
+
+  /** Whether the notebook may be an older copy, for all that this peer has heard since it began. */
+  private boolean unchecked = true;
+
+  private long changes;
+  private long savedChanges;
+
+  /** The roster when it had first caught up. Sites that it lacks sent no note to an earlier run. */
+  private @Nullable Roster rosterAtStart;
 
   /**
-   * The IDs of the sites that may have sent a note to an earlier run of this peer. It is null until
-   * the roster has caught up.
+   * @param starts hears of each site that says that it has just started
    */
-  private @Nullable ImmutableLongArray membersAtStart;
-
-  Witness(Overlay overlay, Disk disk) throws IOException {
+  Witness(Overlay overlay, Disk disk, Consumer<String> starts) throws IOException {
     this.overlay = overlay;
+    this.starts = starts;
     file = new SavedFile(overlay.loop(), disk, "notebook");
-    file.load(Notebook.parser()).ifPresent(notebook -> notes.putAll(notebook.getNotesMap()));
+    Optional<Notebook> saved = file.load(Notebook.parser());
+    Notebook notebook = saved.orElse(Notebook.getDefaultInstance());
+    notes = new TreeMap<>(notebook.getNotesMap());
+    provisional = new TreeMap<>(notebook.getProvisionalMap());
+    renewed = new TreeSet<>(notebook.getRenewedList());
+    incomplete = notebook.getIncomplete();
+    beganWithoutNotebook = saved.isEmpty();
   }
 
   void start() {
     overlay.calls().serve(NOTE, this::handle);
+    overlay.calls().serve(PASS, this::takePassed);
     saveLazily();
+    handOver();
   }
 
-  /** The roster now has every site that had been able to send a note before this peer started. */
   void rosterHasCaughtUp() {
-    if (membersAtStart == null) {
-      membersAtStart =
-          ImmutableLongArray.copyOf(overlay.roster().members().stream().mapToLong(Member::id));
+    if (rosterAtStart == null) {
+      rosterAtStart = overlay.roster();
     }
   }
 
-  private boolean hasJoinedSinceStart(String site) {
-    return membersAtStart != null && !membersAtStart.contains(Member.idOf(site));
+  /** Whether this is the peer's first run, unless it has lost its disk. */
+  boolean beganWithoutNotebook() {
+    return beganWithoutNotebook;
+  }
+
+  boolean isUnchecked() {
+    return unchecked;
+  }
+
+  /** This peer has compared its disk with a note of its own, or has found none to compare. */
+  void ownDiskWasCompared() {
+    if (unchecked && beganWithoutNotebook) {
+      changes++;
+      save(_ -> {});
+    }
+    unchecked = false;
+  }
+
+  /** This peer's disk has gone back in time, and the notebook with it. */
+  void ownDiskWentBack() {
+    incomplete = true;
+    renewed.clear();
+    changes++;
+    save(_ -> {});
+  }
+
+  private boolean vouchesFor(String site) {
+    return (rosterAtStart != null && !rosterAtStart.knows(site))
+        || (!unchecked && (!incomplete || renewed.contains(site)));
   }
 
   private void handle(NoteRequest request, Responder<NoteReply> responder) {
-    Note earlier = notes.get(responder.caller());
-    NoteReply reply =
-        earlier == null
-            ? NoteReply.newBuilder().setNeverTold(hasJoinedSinceStart(responder.caller())).build()
-            : NoteReply.newBuilder().setEarlier(earlier).build();
-    Note note = request.getNote();
-    if (request.hasNote()
-        && note.getSerializedSize() <= LARGEST_NOTE_BYTES
-        && (earlier == null
-            || earlier.getSignature().isEmpty()
-            || PROGRESS.compare(note, earlier) > 0)) {
-      notes.put(responder.caller(), note);
-      unsaved = true;
+    String site = responder.caller();
+    NoteReply.Builder reply = NoteReply.newBuilder().setDoubtful(!vouchesFor(site));
+    Optional.ofNullable(notes.get(site)).ifPresent(reply::setEarlier);
+    Optional.ofNullable(provisional.get(site)).ifPresent(reply::setProvisional);
+    if (request.hasNote()) {
+      keep(site, request.getNote());
+      if (incomplete && renewed.add(site)) {
+        changes++;
+      }
+    }
+    if (request.hasProvisional() && supersedes(site, request.getProvisional(), provisional)) {
+      provisional.put(site, request.getProvisional());
+      changes++;
+    }
+    if (request.getStarting()) {
+      starts.accept(site);
+    }
+    if (request.getPassToCount() > 0) {
+      Witnesses.candidatesOf(site, overlay).stream()
+          .filter(request.getPassToList()::contains)
+          .forEach(other -> pass(site, other));
     }
     if (request.getDurable()) {
-      // A witness with a full disk still has the note in memory, so it replies all the same.
-      save(() -> responder.reply(reply));
+      save(saved -> responder.reply(reply.setUnsaved(!saved).build()));
     } else {
-      responder.reply(reply);
+      responder.reply(reply.build());
     }
   }
 
-  private void saveLazily() {
-    if (unsaved) {
-      save(() -> {});
+  private void keep(String site, Note note) {
+    if (supersedes(site, note, notes)) {
+      notes.put(site, note);
+      passedTo.remove(site);
+      provisional.computeIfPresent(
+          site, (_, held) -> Notes.PROGRESS.compare(held, note) > 0 ? held : null);
+      changes++;
     }
+  }
+
+  private boolean supersedes(String site, Note note, Map<String, Note> held) {
+    Note earlier = held.get(site);
+    return note.getSerializedSize() <= LARGEST_NOTE_BYTES
+        && note.getGeneration() <= overlay.roster().generationOf(site)
+        && (earlier == null
+            || earlier.getSignature().isEmpty()
+            || Notes.PROGRESS.compare(note, earlier) > 0);
+  }
+
+  /**
+   * Passes the notes of absent sites to members that have joined nearer to them. Such a site will
+   * ask those when it returns, and the note leads it to its witnesses.
+   */
+  private void handOver() {
+    overlay.loop().schedule(HAND_OVER_EVERY_MILLIS, this::handOver);
+    long ownId = Member.idOf(overlay.self());
+    notes.forEach(
+        (site, note) -> {
+          if (note.getWitnessesList().contains(ownId) && !overlay.detector().isReachable(site)) {
+            List<String> candidates = Witnesses.candidatesOf(site, overlay);
+            if (!candidates.contains(overlay.self())) {
+              candidates.stream()
+                  .filter(other -> !overlay.detector().suspects(other))
+                  .limit(Witnesses.COUNT)
+                  .forEach(other -> pass(site, other));
+            }
+          }
+        });
+  }
+
+  private void pass(String site, String other) {
+    Note note = notes.get(site);
+    if (note == null) {
+      return;
+    }
+    Set<String> takers = passedTo.computeIfAbsent(site, _ -> new HashSet<>());
+    if (!takers.contains(other)) {
+      PassedNote passed = PassedNote.newBuilder().setSite(site).setNote(note).build();
+      Cancellable call =
+          overlay.calls().call(other, PASS, passed, Calls.URGENT, _ -> takers.add(other));
+      overlay.loop().schedule(PASSING_MILLIS, call::cancel);
+    }
+  }
+
+  private void takePassed(PassedNote passed, Responder<Empty> responder) {
+    if (Notes.isSignedBy(overlay, passed.getSite(), passed.getNote())) {
+      keep(passed.getSite(), passed.getNote());
+    }
+    save(_ -> responder.reply(Empty.getDefaultInstance()));
+  }
+
+  private void saveLazily() {
+    save(_ -> {});
     long jitter = overlay.loop().random().nextLong(LAZY_SAVE_MILLIS / 4);
     overlay.loop().schedule(LAZY_SAVE_MILLIS - jitter, this::saveLazily);
   }
 
-  private void save(Runnable then) {
+  private void save(Consumer<Boolean> done) {
+    long wanted = changes;
+    if (savedChanges == wanted) {
+      done.accept(true);
+      return;
+    }
     file.save(
         this::notebook,
         saved -> {
-          unsaved |= !saved;
-          then.run();
+          if (saved) {
+            savedChanges = Math.max(savedChanges, wanted);
+          }
+          done.accept(saved);
         });
   }
 
   private ByteString notebook() {
-    unsaved = false;
-    notes.keySet().removeIf(overlay.roster()::hasDeparted);
-    return Notebook.newBuilder().putAllNotes(notes).build().toByteString();
+    return Notebook.newBuilder()
+        .putAllNotes(notes)
+        .putAllProvisional(provisional)
+        .setIncomplete(incomplete)
+        .addAllRenewed(renewed)
+        .build()
+        .toByteString();
   }
 }

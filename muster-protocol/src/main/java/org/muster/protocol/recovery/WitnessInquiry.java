@@ -1,97 +1,130 @@
 package org.muster.protocol.recovery;
 
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
-/** Asks the witnesses and their substitutes what they remember, when a site starts. */
+/**
+ * Asks what is remembered of a site that starts: first the candidates, and then the witnesses that
+ * the newest note names. No length of silence ends it.
+ */
 final class WitnessInquiry {
-  /** How long silent witnesses are awaited when those who replied know too little. */
-  static final long PATIENCE_MILLIS = 5_000;
-
-  /** A witness that keeps its link up and does not reply for this long counts as silent. */
+  /** How long a member that keeps its link up is awaited, once there is a quorum without it. */
   private static final long LONGEST_REPLY_MILLIS = 20_000;
 
+  private static final long ASK_AGAIN_MILLIS = 250;
+
   private final Overlay overlay;
-  private final Consumer<Note> notes;
+  private final Predicate<Note> isCredible;
+  private final Consumer<NoteReply> replies;
   private final Map<String, Cancellable> asked = new LinkedHashMap<>();
-  private final Map<String, NoteReply> replies = new HashMap<>();
-  private long firstReplyAt;
+  private final Set<String> heard = new HashSet<>();
+
+  /** Those in {@link #heard} that have lost no note of this site. */
+  private final Set<String> vouching = new HashSet<>();
+
+  private Note newest = Note.getDefaultInstance();
   private long lastAskedAt;
 
-  WitnessInquiry(Overlay overlay, Consumer<Note> notes) {
+  WitnessInquiry(Overlay overlay, Predicate<Note> isCredible, Consumer<NoteReply> replies) {
     this.overlay = overlay;
-    this.notes = notes;
+    this.isCredible = isCredible;
+    this.replies = replies;
   }
 
   /**
-   * Asks the witnesses that have not been asked yet. Call it repeatedly, because a site that has
-   * lost its roster learns of its witnesses only later.
+   * Asks those that have not been asked yet. Call it repeatedly, because a site learns of its
+   * witnesses only as its roster and their replies come in.
    */
   void askNewcomers() {
-    for (String site : Witnesses.withSubstitutes(overlay)) {
-      asked.computeIfAbsent(site, this::ask);
+    for (String site : everyone()) {
+      if (!asked.containsKey(site)) {
+        lastAskedAt = overlay.loop().now();
+        ask(site, NoteRequest.newBuilder().setStarting(true).build());
+      }
     }
   }
 
-  /**
-   * Whether to go on without those who have not replied. "I know nothing" is weak evidence: it is
-   * also what a witness says that lost its disk together with this site.
-   */
+  /** The witnesses that the newest note names. Without such a note, any candidate may be one. */
+  Witnesses witnesses() {
+    return newest.getWitnessesCount() == 0
+        ? Witnesses.of(candidates())
+        : Witnesses.namedIn(newest, overlay);
+  }
+
+  long revision() {
+    return newest.getRevision();
+  }
+
+  /** Whether those who have replied overlap every quorum that may have written a note. */
   boolean hasHeardEnough() {
-    List<String> sites = Witnesses.withSubstitutes(overlay);
-    List<String> silent = sites.stream().filter(site -> !replies.containsKey(site)).toList();
-    if (silent.isEmpty()) {
-      return true;
-    }
-    boolean overdue =
-        overlay.loop().now() - Math.max(firstReplyAt, lastAskedAt) >= LONGEST_REPLY_MILLIS;
-    if (replies.isEmpty() || !(overdue || silent.stream().allMatch(overlay.detector()::suspects))) {
-      return false;
-    }
-    return 2 * informed(sites) > Math.min(sites.size(), Witnesses.COUNT)
-        || overlay.loop().now() - firstReplyAt >= PATIENCE_MILLIS;
+    Witnesses witnesses = witnesses();
+    return (witnesses.haveReadQuorum(vouching::contains) || heard.containsAll(witnesses.sites()))
+        && candidates().stream().filter(site -> !heard.contains(site)).count() < Witnesses.COUNT
+        && hasHeardAllInReach();
   }
 
-  /**
-   * Counts the sites that hold a note. If none does, it counts those that are sure that they never
-   * had one. A substitute's word does not count there, because it would not have been told.
-   */
-  private long informed(List<String> sites) {
-    long holders = replies.values().stream().filter(NoteReply::hasEarlier).count();
-    return holders > 0
-        ? holders
-        : sites.stream()
-            .limit(Witnesses.COUNT)
-            .map(site -> replies.getOrDefault(site, NoteReply.getDefaultInstance()))
-            .filter(NoteReply::getNeverTold)
-            .count();
+  /** A note that missed its quorum may be with any member, so none that can reply is left out. */
+  boolean hasHeardAllInReach() {
+    return silent().stream().allMatch(overlay.detector()::suspects)
+        || overlay.loop().now() - lastAskedAt >= LONGEST_REPLY_MILLIS;
   }
 
+  /** Returns those that should be asked and have not replied. */
+  List<String> silent() {
+    return everyone().stream().filter(site -> !heard.contains(site)).toList();
+  }
+
+  /** Stops asking. A witness that returns later is heard when it is next told of a snapshot. */
   void stop() {
     asked.values().forEach(Cancellable::cancel);
   }
 
-  private Cancellable ask(String site) {
-    lastAskedAt = overlay.loop().now();
-    NoteRequest question = NoteRequest.getDefaultInstance();
-    return overlay
-        .calls()
-        .call(site, Witness.NOTE, question, Calls.URGENT, reply -> replied(site, reply));
+  private List<String> candidates() {
+    return Witnesses.candidatesOf(overlay.self(), overlay);
+  }
+
+  /** Returns the candidates and the witnesses. */
+  Set<String> everyone() {
+    Set<String> sites = new LinkedHashSet<>(candidates());
+    sites.addAll(witnesses().sites());
+    return sites;
+  }
+
+  private void ask(String site, NoteRequest question) {
+    asked.put(
+        site,
+        overlay
+            .calls()
+            .call(site, Witness.NOTE, question, Calls.URGENT, reply -> replied(site, reply)));
   }
 
   private void replied(String site, NoteReply reply) {
-    if (replies.isEmpty()) {
-      firstReplyAt = overlay.loop().now();
+    heard.add(site);
+    if (reply.getDoubtful()) {
+      asked.put(site, overlay.loop().schedule(ASK_AGAIN_MILLIS, () -> askAgain(site)));
+    } else {
+      vouching.add(site);
     }
-    replies.put(site, reply);
-    if (reply.hasEarlier()) {
-      notes.accept(reply.getEarlier());
+    Note note = reply.getEarlier();
+    if (reply.hasEarlier() && Notes.PROGRESS.compare(note, newest) > 0 && isCredible.test(note)) {
+      newest = note;
+    }
+    replies.accept(reply);
+  }
+
+  /** A witness that has just started is doubtful only until it has checked its own disk. */
+  private void askAgain(String site) {
+    if (!hasHeardEnough()) {
+      ask(site, NoteRequest.getDefaultInstance());
     }
   }
 }

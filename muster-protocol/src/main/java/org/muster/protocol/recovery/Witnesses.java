@@ -1,37 +1,62 @@
 package org.muster.protocol.recovery;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.muster.core.roster.Member;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Chooses the witnesses, which are the members that remember this site's snapshots. They are the
- * members nearest to its ID, so they share its cell and have links to it.
+ * The members that remember a site's snapshots, and the quorums among them. A note is written once
+ * half of them have it on disk, and is looked for at more than half, so the two always overlap.
+ *
+ * <p>They are chosen from the members nearest to the site's ID, which share its cell and have links
+ * to it. Each note names them, so a change of the roster does not change whom a site must ask.
+ *
+ * @param sites those that are still members
+ * @param count how many were chosen, including those that have departed since
  */
-final class Witnesses {
+record Witnesses(List<String> sites, int count) {
   static final int COUNT = 8;
 
-  private Witnesses() {}
+  static Witnesses of(List<String> sites) {
+    return new Witnesses(sites, sites.size());
+  }
 
-  /**
-   * Returns the witnesses and then as many substitutes, nearest first. Asking them all also finds
-   * those who were witnesses before nearer members joined.
-   */
-  static List<String> withSubstitutes(Overlay overlay) {
-    return overlay.roster().find(overlay.self()).stream()
-        .flatMap(self -> overlay.nearest(self.id(), 2 * COUNT + 1).stream())
+  static Witnesses namedIn(Note note, Overlay overlay) {
+    Set<Long> ids = Set.copyOf(note.getWitnessesList());
+    return new Witnesses(
+        overlay.roster().members().stream()
+            .filter(member -> ids.contains(member.id()))
+            .map(Member::site)
+            .toList(),
+        ids.size());
+  }
+
+  /** Returns the members from which the site's witnesses are chosen, nearest first. */
+  static List<String> candidatesOf(String site, Overlay overlay) {
+    return overlay.roster().find(site).stream()
+        .flatMap(member -> overlay.nearest(member.id(), 2 * COUNT + 1).stream())
         .map(Member::site)
-        .filter(site -> !site.equals(overlay.self()))
+        .filter(other -> !other.equals(site))
         .toList();
   }
 
-  /**
-   * Returns the members to send a note to. Substitutes replace suspected witnesses, unless everyone
-   * is suspected.
-   */
-  static List<String> toTell(Overlay overlay) {
-    List<String> all = withSubstitutes(overlay);
-    List<String> alive = all.stream().filter(site -> !overlay.detector().suspects(site)).toList();
-    return (alive.isEmpty() ? all : alive).stream().limit(COUNT).toList();
+  /** Returns this site's nearest candidates that are not suspected. */
+  static List<String> inReach(Overlay overlay) {
+    return candidatesOf(overlay.self(), overlay).stream()
+        .filter(site -> !overlay.detector().suspects(site))
+        .limit(COUNT)
+        .toList();
+  }
+
+  /** Whether those that pass the test are enough to write a note. */
+  boolean haveWriteQuorum(Predicate<String> test) {
+    return 2 * sites.stream().filter(test).count() >= count || sites.stream().allMatch(test);
+  }
+
+  /** Whether those that pass the test include one of every write quorum. */
+  boolean haveReadQuorum(Predicate<String> test) {
+    return 2 * sites.stream().filter(test).count() > count;
   }
 }

@@ -80,7 +80,7 @@ final class ReplicaPact {
     peers.put(site, answers);
     overlay.start();
     answers.start();
-    answers.catchUp();
+    answers.catchUp(() -> false, () -> {});
   }
 
   void wipeAndCatchUp(String site) {

@@ -156,7 +156,7 @@ class BootstrapTest {
     assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
   }
 
-  /** They have no contacts, so they hear of nobody else and take themselves for the pact. */
+  /** They have no contacts or marks, so they hear of nobody else and take themselves for the pact. */
   private void expelFoundersAndRestartThemEmpty() {
     for (Replica founder : founders) {
       boolean stored =
@@ -166,6 +166,7 @@ class BootstrapTest {
       assertThat(stored).isTrue();
       founder.host.crash();
       founder.host.disk().wipe();
+      founder.host.keyDisk().wipe();
     }
     pact.world.runFor(10_000);
     founders.forEach(Replica::restart);

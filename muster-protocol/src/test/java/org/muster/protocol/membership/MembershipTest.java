@@ -15,6 +15,8 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.protocol.overlay.Cells;
 import org.muster.testkit.SeededPact;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.muster.testkit.world.SimulatedDisk;
 
 class MembershipTest {
@@ -160,6 +162,55 @@ class MembershipTest {
 
     assertThat(pact.world.runUntil(60_000, founder::isReady)).isTrue();
     assertThat(admitted).allMatch(founder::knows);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+  void foundersThatLostTheirRostersAreNotThePactHoweverLongTheyAreCutOff(
+      int count, boolean earlyBackup) {
+    RosterPeers pact = RosterPeers.founded(11, count);
+    pact.useHellos();
+    pact.world.runFor(1_000);
+    List<Replica> founders = pact.all();
+    var backups = founders.stream().map(founder -> founder.host.disk().backUp()).toList();
+    List<Replica> admitted = List.of(pact.join(), pact.join(), pact.join(), pact.join());
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    pact.world.runFor(10_000);
+    var cut = pact.world.network().partition(pact.names(0, count));
+    for (int index = 0; index < count; index++) {
+      Replica founder = founders.get(index);
+      founder.host.crash();
+      founder.host.disk().wipe();
+      if (earlyBackup) {
+        founder.host.disk().restore(backups.get(index));
+      }
+    }
+    founders.forEach(Replica::restart);
+
+    assertThat(pact.world.runUntil(120_000, pact.get(0)::isReady)).isFalse();
+    assertThat(pact.get(0).membership.awaitsFormerMembers()).isTrue();
+    cut.cancel();
+    assertThat(pact.eventually(60_000, Replica::isReady)).isTrue();
+    assertThat(admitted).allMatch(pact.get(0)::knows);
+  }
+
+  @Test
+  void theOperatorCanSayThatAFounderIsAloneAgain() {
+    RosterPeers pact = RosterPeers.founded(11, 1);
+    pact.useHellos();
+    Replica other = pact.join();
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    other.host.crash();
+    Replica founder = pact.get(0);
+    founder.restartWithEmptyDisk();
+    assertThat(pact.world.runUntil(20_000, founder::isReady)).isFalse();
+
+    founder.membership.acceptLoss();
+    assertThat(pact.world.runUntil(20_000, founder::isReady)).isTrue();
+    pact.world.runFor(1_000);
+    founder.host.crash();
+    founder.restart();
+    assertThat(pact.world.runUntil(20_000, founder::isReady)).isTrue();
   }
 
   @Test

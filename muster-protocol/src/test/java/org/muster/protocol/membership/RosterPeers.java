@@ -146,7 +146,7 @@ final class RosterPeers {
           new Overlay(
               site(), host.loop(), host.transport(), fresh, ModelNotary.of(fresh.get(), site()));
       try {
-        membership = Membership.open(overlay, fresh, host.disk());
+        membership = Membership.open(overlay, fresh, host.disk(), host.keyDisk());
         census = new Census(overlay, host.disk(), "1.0.0", Map::of);
       } catch (IOException e) {
         throw new UncheckedIOException(requireNonNull(e.getMessage()), e);

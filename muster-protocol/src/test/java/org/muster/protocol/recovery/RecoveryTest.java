@@ -28,6 +28,9 @@ import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Flakiness;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.SimulatedDisk;
+import java.util.function.Supplier;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.roster.SignedRecord;
 import org.muster.testkit.world.World;
 
 class RecoveryTest {
@@ -169,7 +172,7 @@ class RecoveryTest {
   void aJoinerDoesNotWaitForOneDeadWitness() {
     Site joiner = join();
     joiner.witnesses().getFirst().host.crash();
-    world.runFor(WitnessInquiry.PATIENCE_MILLIS - 500);
+    world.runFor(4_500);
     assertThat(joiner.standing()).isEqualTo(INTACT);
   }
 
@@ -187,7 +190,7 @@ class RecoveryTest {
     witnesses.subList(0, wipedWitnesses).forEach(Site::wipe);
     witnesses.subList(0, wipedWitnesses).forEach(Site::boot);
     joiner.boot();
-    world.runFor(WitnessInquiry.PATIENCE_MILLIS - 500);
+    world.runFor(4_500);
     assertThat(joiner.standing()).isEqualTo(CHECKING);
     witnesses.getLast().boot();
     world.runFor(10_000);
@@ -274,6 +277,199 @@ class RecoveryTest {
   }
 
   @Test
+  void anOlderDiskWaitsWhileThoseWhoNotedItsBatchesAreAway() {
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    Backup old = site.backUp();
+    site.ingest();
+    site.restore(old);
+    Cancellable cut = world.network().partition(names(witnesses));
+    site.boot();
+    world.runFor(120_000);
+    assertThat(site.standing()).isEqualTo(CHECKING);
+
+    cut.cancel();
+    world.runFor(30_000);
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void anIntactDiskComesBackByItselfWhenItsWitnessesDo() {
+    Site site = startPact();
+    site.ingest();
+    site.host.crash();
+    List<Site> away = site.witnesses().subList(0, Witnesses.COUNT / 2);
+    away.forEach(witness -> witness.host.crash());
+    assertThat(site.restart()).isEqualTo(CHECKING);
+
+    away.getFirst().boot();
+    world.runFor(10_000);
+    assertThat(site.standing()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void formerWitnessesCannotVouchForWhatTheirSubstitutesNoted() {
+    Site site = startPact();
+    Backup old = site.backUp();
+    Cancellable cut = world.network().partition(names(site.witnesses()));
+    site.ingest();
+    world.runFor(10_000);
+    site.ingest();
+    List<Site> substitutes = site.witnesses();
+    site.restore(old);
+    cut.cancel();
+    substitutes.forEach(substitute -> substitute.host.crash());
+    site.boot();
+    world.runFor(120_000);
+    assertThat(site.standing()).isEqualTo(CHECKING);
+  }
+
+  @Test
+  void everyWitnessHasANoteOnDiskBeforeItsBatchIsAcknowledged() {
+    roster = SeededPact.of(5).roster();
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    Backup old = site.backUp();
+    site.ingest();
+    sites.values().forEach(each -> each.host.losePower());
+    witnesses.subList(0, 3).forEach(Site::wipe);
+    site.restore(old);
+    witnesses.forEach(Site::boot);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void witnessesThatLostTheirOwnDisksVouchForNothing(boolean wholly) {
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    List<Site> forgetful = witnesses.subList(0, Witnesses.COUNT - 1);
+    List<Backup> backups = forgetful.stream().map(Site::backUp).toList();
+    Backup old = site.backUp();
+    forgetful.forEach(Site::ingest);
+    site.ingest();
+    site.restore(old);
+    witnesses.getLast().host.crash();
+    for (int index = 0; index < forgetful.size(); index++) {
+      forgetful.get(index).restore(backups.get(index));
+    }
+    if (wholly) {
+      forgetful.forEach(Site::wipe);
+    }
+    forgetful.forEach(Site::boot);
+    site.boot();
+    world.runFor(120_000);
+    assertThat(site.standing()).isEqualTo(CHECKING);
+
+    witnesses.getLast().boot();
+    world.runFor(30_000);
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void theOnlyWitnessInReachPassesTheNoteOn() {
+    roster = SeededPact.of(5).roster();
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    Backup old = site.backUp();
+    witnesses.stream().skip(1).forEach(other -> world.network().cutPair(site.name, other.name));
+    site.ingest();
+    witnesses.getFirst().host.crash();
+    site.restore(old);
+    world.network().heal();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aBatchThatComesDuringTheCheckIsNotedToo() {
+    Site site = startPact();
+    site.host.crash();
+    Backup old = site.backUp();
+    List<Site> away = site.witnesses().subList(0, Witnesses.COUNT / 2);
+    away.forEach(witness -> witness.host.crash());
+    assertThat(site.restart()).isEqualTo(CHECKING);
+    site.ingest();
+    site.restore(old);
+    away.forEach(Site::boot);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aNoteFollowsItsSiteWhenThePactGrowsInItsAbsence() {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    site.ingest();
+    site.wipe();
+    roster = SeededPact.of(150).roster();
+    roster.members().forEach(member -> sites.computeIfAbsent(member.site(), Site::new));
+    world.runFor(20_000);
+    assertThat(Witnesses.candidatesOf(site.name, site.overlay))
+        .doesNotContain(SeededPact.siteName(1), SeededPact.siteName(2));
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aFounderWithADiskFromWhenItWasAloneAsksTheFirstMembersThatItLearnsOf() {
+    Roster alone = SeededPact.of(1).roster();
+    Roster grown = SeededPact.of(4).roster();
+    roster = alone;
+    Site site = startPact();
+    Backup old = site.backUp();
+    roster = grown;
+    startPact();
+    site.ingest();
+    site.restore(old);
+    site.knownRoster = () -> alone;
+    assertThat(site.restart()).isEqualTo(INTACT);
+
+    site.knownRoster = () -> grown;
+    assertThat(site.standing()).isEqualTo(CHECKING);
+    assertThat(world.runUntil(5_000, () -> site.standing() != CHECKING)).isTrue();
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void notesOutlastAResignation() {
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.ingest();
+    site.restore(old);
+    SeededPact pact = SeededPact.of(sites.size());
+    SignedRecord resignation =
+        new Records(pact.charter()).resignation(site.name, 0, pact.key(site.name));
+    roster = roster.with(List.of(Records.alone(resignation)));
+    sites.values().stream().filter(other -> !other.equals(site)).forEach(Site::ingest);
+    world.runFor(2 * Witness.LAZY_SAVE_MILLIS);
+    replaceFirstSitesKey();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aNewKeyOutranksWhateverAThiefSignedWithTheOldOne() throws IOException {
+    Site site = startPact();
+    Backup own = site.backUp();
+    site.wipe();
+    site.host
+        .disk()
+        .write(
+            "incarnation",
+            Incarnation.newBuilder().setNumber(Long.MAX_VALUE).build().toByteString());
+    site.restart();
+    site.ingest();
+    site.restore(own);
+    replaceFirstSitesKey();
+    site.restart();
+    site.accept();
+    world.runFor(2 * Announcer.REPEAT_EVERY_MILLIS);
+    Backup old = site.backUp();
+    assertThat(site.restart()).isEqualTo(INTACT);
+
+    site.ingest();
+    site.restore(old);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
   void theOnlyMemberNeedsNoWitness() {
     roster = SeededPact.of(1).roster();
     assertThat(startPact().ingest()).isZero();
@@ -313,6 +509,10 @@ class RecoveryTest {
     return first;
   }
 
+  private static List<String> names(List<Site> some) {
+    return some.stream().map(site -> site.name).toList();
+  }
+
   private void replaceFirstSitesKey() {
     SeededPact stewards = SeededPact.of(sites.size());
     SigningKey key = stewards.key("a new key");
@@ -336,6 +536,7 @@ class RecoveryTest {
     final String name;
     final Host host;
     final List<Long> batches = new ArrayList<>();
+    Supplier<Roster> knownRoster = () -> roster;
     Overlay overlay;
     Recovery recovery;
 
@@ -378,14 +579,14 @@ class RecoveryTest {
       overlay =
           new Overlay(
               name, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, name));
-      Note invented = NoteSignatures.sign(overlay, Note.newBuilder().setSequence(1L << 40).build());
+      Note invented = Notes.sign(overlay, Note.newBuilder().setSequence(1L << 40).build());
       NoteReply lie = NoteReply.newBuilder().setEarlier(invented).build();
       overlay.calls().serve(Witness.NOTE, (_, responder) -> responder.reply(lie));
       overlay.start();
     }
 
     List<Site> witnesses() {
-      return Witnesses.toTell(overlay).stream().map(sites::get).toList();
+      return Witnesses.inReach(overlay).stream().map(sites::get).toList();
     }
 
     Backup backUp() {
@@ -419,14 +620,14 @@ class RecoveryTest {
     private void build() {
       overlay =
           new Overlay(
-              name, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, name));
+              name, host.loop(), host.transport(), () -> knownRoster.get(), ModelNotary.of(roster, name));
       try {
         recovery = new Recovery(overlay, host.disk(), this, () -> true);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
       overlay.start();
-      recovery.start();
+      recovery.start(false);
       recovery.check();
     }
 

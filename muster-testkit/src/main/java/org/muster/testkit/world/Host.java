@@ -11,6 +11,7 @@ public final class Host {
   private final Network network;
   private final SplittableRandom random;
   private final SimulatedDisk disk;
+  private final SimulatedDisk keyDisk;
   final Line upward;
   final Line downward;
   private SimulatedLoop loop;
@@ -24,7 +25,9 @@ public final class Host {
     this.events = events;
     this.network = network;
     this.random = random;
-    disk = new SimulatedDisk(random.split());
+    SplittableRandom forDisks = random.split();
+    disk = new SimulatedDisk(forDisks);
+    keyDisk = new SimulatedDisk(forDisks);
     upward = new Line(megabits);
     downward = new Line(megabits);
     loop = new SimulatedLoop(this, events, random.split());
@@ -47,6 +50,11 @@ public final class Host {
 
   public SimulatedDisk disk() {
     return disk;
+  }
+
+  /** Returns the disk that holds the site's key, which does not share the other's faults. */
+  public SimulatedDisk keyDisk() {
+    return keyDisk;
   }
 
   /** Whether there is a process, paused or not. */

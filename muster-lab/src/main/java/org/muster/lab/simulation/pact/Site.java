@@ -180,6 +180,7 @@ public final class Site {
               rosterDisk(),
               answersDisk(),
               host.disk().folder("recovery"),
+              host.keyDisk(),
               model,
               answerLimits,
               pact.rowLimits());

@@ -10,6 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.testkit.world.SimulatedDisk;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.muster.protocol.recovery.NoteRequest;
 import org.muster.testkit.world.World;
 
 /** Whole peers, in a pact with three founders, from their start until they are ready. */
@@ -78,6 +83,54 @@ class BecomingReadyTest {
         .extracting(reply -> ((Reply.Refused) reply).refusal())
         .extracting(refusal -> refusal.getReached() + refusal.getMissingCount())
         .containsOnly(16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void aBareMajorityCanRestartOneByOne(int sites) {
+    Pact pact = readyPact(sites);
+    pact.sites().subList(sites / 2 + 1, sites).forEach(site -> site.stop(false));
+    world.runFor(30_000);
+
+    for (Site site : pact.sites().subList(0, sites / 2 + 1)) {
+      site.stop(false);
+      site.start();
+      assertThat(world.runUntil(60_000, site.stack()::isReady)).as(site.name()).isTrue();
+    }
+  }
+
+  /** No client waits for the model's batches, as none does for a collector's. */
+  @Test
+  void aSnapshotIsNotedBeforeAnAnswerCountsIt() {
+    Pact pact = readyPact(5);
+    Site site = pact.sites().getLast();
+    long[] noted = {0};
+    world
+        .network()
+        .observe(
+            (from, _, frame) -> {
+              if (from.equals(site.name()) && frame.getRequest().getProcedure().equals("note")) {
+                noted[0] = Math.max(noted[0], sequenceIn(frame.getRequest().getBody()));
+              }
+            });
+    Terms everyone = Terms.newBuilder().setMinCoverage(1).setDeadlineMillis(20_000).build();
+    SimulatedClients clients = new SimulatedClients(world);
+
+    for (int question = 0; question < 5; question++) {
+      world.runFor(1_500);
+      long counted = site.model().newest().sequence();
+      Reply reply = world.await(30_000, done -> clients.ask(site, Shape.HISTOGRAM, everyone, done));
+      assertThat(reply).isInstanceOf(Reply.Answered.class);
+      assertThat(noted[0]).isGreaterThanOrEqualTo(counted);
+    }
+  }
+
+  private static long sequenceIn(ByteString request) {
+    try {
+      return NoteRequest.parseFrom(request).getNote().getSequence();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private Pact readyPact(int sites) {

@@ -44,7 +44,29 @@ class CatchingUpOnAnswersTest {
   }
 
   @Test
-  void replicasThatAreGoneForGoodKeepNobodyFromBecomingReady() {
+  void wipedReplicasDoNotVouchForEachOther() {
+    AnswerPact trial = new AnswerPact(48);
+    String id = trial.store(trial.pact.sites().getFirst(), 1).getFirst();
+    trial.world.runFor(60_000);
+    List<Site> holders = trial.holdersOf(id);
+    List<Site> wiped = holders.subList(0, 9);
+    List<Cancellable> outages =
+        holders.stream().skip(9).map(site -> trial.faults.strike(site, Outage.CRASH)).toList();
+    wiped.forEach(site -> wipe(trial, site));
+
+    assertThat(
+            trial.world.runUntil(
+                60_000, () -> wiped.stream().anyMatch(site -> site.stack().isReady())))
+        .isFalse();
+    outages.forEach(Cancellable::cancel);
+    for (Site site : wiped) {
+      assertThat(trial.world.runUntil(60_000, site.stack()::isReady)).isTrue();
+      assertThat(trial.holdersOf(id)).contains(site);
+    }
+  }
+
+  @Test
+  void replicasThatAreGoneForGoodAreAwaitedUntilTheOperatorAcceptsTheLoss() {
     AnswerPact trial = new AnswerPact(48);
     String id = trial.store(trial.pact.sites().getFirst(), 1).getFirst();
     trial.world.runFor(10_000);
@@ -53,6 +75,8 @@ class CatchingUpOnAnswersTest {
     holders.stream().skip(2).forEach(trial.faults::destroy);
     wipe(trial, wiped);
 
+    assertThat(trial.world.runUntil(60_000, wiped.stack()::isReady)).isFalse();
+    wiped.stack().acceptLoss(_ -> {});
     assertThat(trial.world.runUntil(60_000, wiped.stack()::isReady)).isTrue();
     assertThat(trial.holdersOf(id)).contains(wiped);
   }

@@ -188,7 +188,7 @@ first -> job.<List<Bundle>>compute(
                 "a witness's note is believed",
                 "hostile member",
                 "recovery/Recovery.java",
-                "NoteSignatures.isOwn(overlay, note)",
+                "Notes.isSignedBy(overlay, overlay.self(), note)",
                 "true"),
             Bug.of(
                 "the asking peer does not compare the answer with its question",

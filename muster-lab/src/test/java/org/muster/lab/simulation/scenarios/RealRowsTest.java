@@ -191,6 +191,7 @@ class RealRowsTest {
               disk.folder("roster"),
               disk.folder("answers"),
               disk.folder("recovery"),
+host.keyDisk(),
               new UnchangingLogs(),
               AnswerLimits.DEFAULT,
               LIMITS);

@@ -1,26 +1,34 @@
 package org.muster.protocol.recovery;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Signs and checks a site's notes. A site believes only notes that bear its own signature.
+ * Signs, checks and orders a site's notes. A site believes only notes that bear its own signature.
  * Otherwise any witness could take the site out of all answers, by saying that it had once got
  * further than its disk shows.
  */
-final class NoteSignatures {
+final class Notes {
+  /** Puts a site's older notes before its newer ones. */
+  static final Comparator<Note> PROGRESS =
+      Comparator.comparingLong(Note::getGeneration)
+          .thenComparingLong(Note::getIncarnation)
+          .thenComparingLong(Note::getSequence)
+          .thenComparingLong(Note::getRevision);
+
   private static final String PURPOSE = "recovery note";
 
-  private NoteSignatures() {}
+  private Notes() {}
 
   static Note sign(Overlay overlay, Note note) {
     return note.toBuilder().setSignature(overlay.notary().sign(PURPOSE, content(note))).build();
   }
 
-  static boolean isOwn(Overlay overlay, Note note) {
+  static boolean isSignedBy(Overlay overlay, String site, Note note) {
     return overlay
         .notary()
-        .verify(overlay.keyOf(overlay.self()), PURPOSE, content(note), note.getSignature());
+        .verify(overlay.keyOf(site), PURPOSE, content(note), note.getSignature());
   }
 
   private static ByteString content(Note note) {
