@@ -1,5 +1,7 @@
 # Witnesses: how a site learns that its disk went back
 
+The rules for whom a site awaits, and for who writes to disk, have since become [quorums](bugs/older-disk-counted-without-its-batches.md).
+
 ## The problem
 
 A site that returns with an empty or older disk would be counted, and would look quiet. Nothing on

@@ -113,9 +113,10 @@ class JoiningIT {
     await().atMost(PATIENCE).until(() -> problems(founder).contains("departed"));
     assertThat(founder.status().ready()).isFalse();
 
-    // With an empty disk and no contacts, it takes itself for the whole pact.
+    // With an empty disk, no marks and no contacts, it takes itself for the whole pact.
     processes.getFirst().destroyForcibly().waitFor();
     MoreFiles.deleteRecursively(folder(0).resolve("state"));
+    MoreFiles.deleteRecursively(folder(0).resolve("site.key.marks"));
     start(0);
     create(6, address(7406), List.of(address(7401), address(7402)));
     admit(6, charter);

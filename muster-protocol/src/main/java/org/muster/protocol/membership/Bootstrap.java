@@ -26,6 +26,9 @@ import org.muster.protocol.overlay.Overlay;
  *
  * <p>Contacts that the peer's own disk or the charter already accounts for are not waited for,
  * since the roll call counts them. An ordinary restart therefore skips all this.
+ *
+ * <p>The substitutes may themselves have been expelled, and hide it. So a contact that was outvoted
+ * is dialled until its roster has been copied, in this run and in later ones.
  */
 final class Bootstrap {
   /** How long every contact is awaited before the others may outvote it. */
@@ -36,6 +39,9 @@ final class Bootstrap {
    * every site of a starting pact knows them and they would be swamped.
    */
   private static final long FOUNDERS_SPARED_MILLIS = 30_000;
+
+  /** How often a contact is dialled once the peer has gone on without it. */
+  private static final long OUTVOTED_GAP_MILLIS = 5_000;
 
   /** How many members are asked at a time, beyond the number that would be enough. */
   private static final int SPARE_CALLS = 2;
@@ -95,12 +101,18 @@ final class Bootstrap {
     return contacts.areOutdated(overlay.roster());
   }
 
+  /** Returns the contacts for which a later start need not wait. */
+  List<String> accountedFor() {
+    List<String> unheard = silentContacts().toList();
+    return contacts.addresses().stream().filter(address -> !unheard.contains(address)).toList();
+  }
+
   private void tryAgain(int attempt) {
     finishIfDue();
-    if (finished) {
+    if (finished && silentContacts().findAny().isEmpty()) {
       return;
     }
-    for (String address : contacts.addresses()) {
+    for (String address : finished ? silentContacts().toList() : contacts.addresses()) {
       String site = siteAtAddress.get(address);
       if (site != null) {
         ask(site);
@@ -108,10 +120,11 @@ final class Bootstrap {
         contacts.identifier().identify(address, answerer -> authenticated(address, answerer));
       }
     }
-    if (elapsedMillis() >= GRACE_MILLIS) {
+    if (!finished && elapsedMillis() >= GRACE_MILLIS) {
       substitutes().forEach(this::ask);
     }
-    overlay.loop().schedule(Membership.retryGapMillis(attempt), () -> tryAgain(attempt + 1));
+    long gap = finished ? OUTVOTED_GAP_MILLIS : Membership.retryGapMillis(attempt);
+    overlay.loop().schedule(gap, () -> tryAgain(attempt + 1));
   }
 
   private void authenticated(String address, String site) {
@@ -142,7 +155,7 @@ final class Bootstrap {
   }
 
   private void ask(String site) {
-    if (finished || copied.contains(site) || !beingAsked.add(site)) {
+    if (copied.contains(site) || !beingAsked.add(site)) {
       return;
     }
     Attempt.call(

@@ -1,5 +1,7 @@
 package org.muster.protocol.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -231,7 +233,7 @@ public final class Membership {
           if (tally.filter(isEnough).filter(this::isCredible).isPresent()) {
             files.keep(
                 standing.toBuilder()
-                    .addAllContacts(contacts.addresses())
+                    .addAllContacts(requireNonNull(bootstrap).accountedFor())
                     .setAlone(files.standing().getAlone() && directory.get().digest() == 0)
                     .build());
             becomeReady();

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.membership.RosterPeers.Replica;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.testkit.SeededPact;
 
 /** How a site that knows only the charter finds a pact that has moved on. */
@@ -61,6 +62,26 @@ class BootstrapTest {
     assertThat(pact.world.runUntil(120_000, wiped::isReady)).isFalse();
     cut.cancel();
     assertJoinsTheTruePact(wiped);
+  }
+
+  @Test
+  void aContactThatExpelledSitesOutvotedIsHeardWhenItReturns() {
+    Replica newcomer = joinAmongExpelledSites();
+    pact.world.runFor(30_000);
+
+    members.getLast().restart();
+    pact.world.runFor(30_000);
+
+    assertThat(founders).noneMatch(newcomer::knows);
+    assertThat(members.subList(2, ADMITTED)).allMatch(newcomer::knows);
+  }
+
+  @Test
+  @ExpectedFailure("expelled-sites-capture-a-newcomer")
+  void expelledSitesDoNotOutvoteAContact() {
+    Replica newcomer = joinAmongExpelledSites();
+
+    assertThat(pact.world.runUntil(30_000, newcomer::isReady)).isFalse();
   }
 
   @Test
@@ -146,6 +167,15 @@ class BootstrapTest {
         .extracting(Roster::digest)
         .containsOnly(pact.get(1).directory.get().digest());
     assertThat(largest[0]).isLessThan(1_100_000);
+  }
+
+  /** The founder and two members are expelled and start anew, and the one contact is down. */
+  private Replica joinAmongExpelledSites() {
+    grow(1);
+    founders = List.of(founders.getFirst(), members.get(0), members.get(1));
+    expelFoundersAndRestartThemEmpty();
+    members.getLast().host.crash();
+    return pact.join(members.getLast());
   }
 
   private void grow(int count) {

@@ -17,6 +17,11 @@ import org.muster.protocol.overlay.Cells;
 import org.muster.testkit.SeededPact;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.muster.core.testing.ExpectedFailure;
+import org.muster.testkit.world.Host;
+import org.muster.core.roster.Roster;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.testkit.ModelNotary;
 import org.muster.testkit.world.SimulatedDisk;
 
 class MembershipTest {
@@ -214,6 +219,36 @@ class MembershipTest {
   }
 
   @Test
+  @ExpectedFailure("one-member-makes-a-peer-ready")
+  void oneMemberCannotPassForAMajority() {
+    RosterPeers pact = RosterPeers.founded(7, 5);
+    pact.all().forEach(founder -> founder.host.crash());
+    Host liar = pact.get(0).host;
+    liar.restart();
+    Roster roster = pact.pact.roster();
+    Overlay overlay =
+        new Overlay(
+            liar.site(),
+            liar.loop(),
+            liar.transport(),
+            () -> roster,
+            ModelNotary.of(roster, liar.site()));
+    overlay
+        .calls()
+        .serve(
+            RollCallCoordinator.COORDINATE,
+            (_, responder) -> responder.reply(Tally.newBuilder().setAnswered(4).build()));
+    overlay.start();
+
+    List<Replica> restarted = List.of(pact.get(1), pact.get(2), pact.get(3), pact.get(4));
+    for (Replica replica : restarted) {
+      replica.restart();
+      assertThat(pact.world.runUntil(30_000, replica::isReady)).isFalse();
+      replica.host.crash();
+    }
+  }
+
+  @Test
   void aDamagedFileIsRefilled() {
     RosterPeers pact = RosterPeers.founded(7, 5);
     Replica newcomer = pact.join();
@@ -242,7 +277,7 @@ class MembershipTest {
       members += 60;
       pact.world.runFor(6_000);
       if (step == 0) {
-        assertThat(replica.host.disk().names()).containsExactly("roster-recent");
+        assertThat(replica.host.disk().names()).containsExactly("roster-recent", "standing");
       }
       replica.host.losePower();
       replica.restart();

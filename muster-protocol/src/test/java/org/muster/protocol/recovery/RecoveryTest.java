@@ -31,6 +31,7 @@ import org.muster.testkit.world.SimulatedDisk;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.roster.SignedRecord;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.testkit.world.World;
 
 class RecoveryTest {
@@ -378,6 +379,20 @@ class RecoveryTest {
     site.restore(old);
     world.network().heal();
     assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  @ExpectedFailure("older-disk-counted-without-its-batches")
+  void aWitnessThatWasCutOffWithTheSiteIsWaitedFor() {
+    Site site = startPact();
+    Site companion = site.witnesses().getFirst();
+    Backup old = site.backUp();
+    Cancellable cut = world.network().partition(List.of(site.name, companion.name));
+    site.ingest();
+    companion.host.crash();
+    site.restore(old);
+    cut.cancel();
+    assertThat(site.restart()).isNotEqualTo(INTACT);
   }
 
   @Test

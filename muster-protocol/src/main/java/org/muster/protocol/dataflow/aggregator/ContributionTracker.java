@@ -311,13 +311,15 @@ final class ContributionTracker implements Cancellable {
       session = null;
       hasOffered = false;
       hasReplied = true;
-      if (reply.getOtherMembersList().stream().allMatch(job.context().overlay().roster()::knows)) {
+      Roster roster = job.context().overlay().roster();
+      if (reply.getOtherMembersList().stream().allMatch(site -> roster.find(site).isPresent())) {
         examine(reply);
         job.reviewSoon();
         return;
       }
-      // The site names members that are unknown here, so fetch their signed records from it first.
-      // Invented members would lower every answer's coverage.
+      // The site names members that are unknown here, or have departed and may have been admitted
+      // again, so fetch their signed records from it first. Invented members would lower every
+      // answer's coverage.
       job.learnFrom(
           name,
           learnt -> {

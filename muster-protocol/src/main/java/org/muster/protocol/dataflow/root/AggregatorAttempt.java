@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Seal;
+import java.util.Set;
+import java.util.HashSet;
 import org.muster.protocol.dht.Holder;
 
 /** One holder of an aggregator's role, and the newest sound report that the root has from it. */
@@ -15,6 +17,10 @@ final class AggregatorAttempt {
   static final int DELIVERED = 2;
 
   final Holder holder;
+
+  /** The sites whose records have been fetched from this aggregator. */
+  final Set<String> lookedUp = new HashSet<>();
+
   AggregateReport report = AggregateReport.getDefaultInstance();
 
   /** A newer report that names members of whom the root must first learn. */

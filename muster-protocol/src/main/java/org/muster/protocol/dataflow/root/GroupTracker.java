@@ -30,6 +30,7 @@ import org.muster.protocol.dataflow.wire.RoleKeys;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
+import org.muster.core.roster.Roster;
 import org.muster.protocol.dht.Put;
 
 /**
@@ -191,8 +192,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   /**
-   * Checks a report. If it names members that this peer has not heard of, their signed records are
-   * first fetched from its sender.
+   * Checks a report. If it names members that this peer has not heard of, or that have departed
+   * and may have been admitted again, their signed records are first fetched from its sender.
    */
   @Override
   public void reported(Holder holder, AggregateReport report) {
@@ -202,12 +203,31 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (isLearning) {
       return;
     }
-    if (knowsAllOf(report)) {
+    learnOrCheck(attempt);
+  }
+
+  private void learnOrCheck(AggregatorAttempt attempt) {
+    Roster roster = job.context().overlay().roster();
+    List<String> doubtful =
+        namesIn(requireNonNull(attempt.unchecked))
+            .filter(site -> roster.find(site).isEmpty() && !attempt.lookedUp.contains(site))
+            .toList();
+    if (doubtful.isEmpty()) {
       check(attempt);
       job.reviewSoon();
-    } else {
-      job.learnFrom(holder.site(), _ -> check(attempt));
+      return;
     }
+    job.learnFrom(
+        attempt.holder.site(),
+        learnt -> {
+          if (learnt && doubtful.stream().allMatch(job.context().overlay().roster()::knows)) {
+            attempt.lookedUp.addAll(doubtful);
+            learnOrCheck(attempt);
+          } else {
+            attempt.unchecked = null;
+            put.decline(attempt.holder);
+          }
+        });
   }
 
   @Override
@@ -238,9 +258,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private void check(AggregatorAttempt attempt) {
     AggregateReport report = requireNonNull(attempt.unchecked);
     attempt.unchecked = null;
-    if (!knowsAllOf(report)) {
-      put.decline(attempt.holder);
-    } else if (!isSound(attempt, report)) {
+    if (!isSound(attempt, report)) {
       dismiss(attempt.holder);
     } else {
       attempt.report = report;
@@ -250,9 +268,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     }
   }
 
-  private boolean knowsAllOf(AggregateReport report) {
-    return Stream.concat(sitesOf(report), report.getOtherMembersList().stream())
-        .allMatch(job.context().overlay().roster()::knows);
+  private static Stream<String> namesIn(AggregateReport report) {
+    return Stream.concat(sitesOf(report), report.getOtherMembersList().stream());
   }
 
   /** Whether the report says only what this group's aggregator may, and takes back no seal. */

@@ -20,6 +20,9 @@ import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
+import java.util.Set;
+import java.util.HashSet;
+import org.muster.core.query.MissingSite;
 import org.muster.protocol.overlay.Procedure;
 
 /**
@@ -36,6 +39,7 @@ final class RootContext {
   private final FailureReports.Tally failures;
   private final Consumer<String> onFailure;
   private final Map<String, Appointment> appointments = new HashMap<>();
+  private final Set<String> outdated = new HashSet<>();
 
   /**
    * @param onFailure hears of a failure of the query once that is believed
@@ -97,9 +101,16 @@ final class RootContext {
     }
   }
 
-  /** Weighs the failures that an aggregator has heard from its sites. */
-  void heard(AggregateReport report) {
+  /** Whether an aggregator has said that the site's version cannot compute this plan. */
+  boolean isOutdated(String site) {
+    return outdated.contains(site);
+  }
 
+  /** Weighs the failures that an aggregator has heard from its sites, and notes the outdated. */
+  void heard(AggregateReport report) {
+    report.getMissingList().stream()
+        .filter(missing -> missing.getReason() == MissingSite.Reason.OUTDATED)
+        .forEach(missing -> outdated.add(missing.getSite()));
     failures.add(report.getFailuresList()).ifPresent(onFailure);
   }
 }
