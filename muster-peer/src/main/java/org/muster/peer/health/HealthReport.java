@@ -76,12 +76,17 @@ record HealthReport(
   /**
    * The logs, and the disk that holds them.
    *
-   * @param newestRecordAge empty if the site holds no log record
+   * @param newestRecordAge empty if the site holds no log record. It leaves out those that were
+   *     dated far ahead when they came
+   * @param datedAhead by how much the latest such record was ahead, if one came in the last day
+   * @param trouble what is wrong with the store's files
    * @param failingSources the name and the trouble of each log source that is held up, or that
    *     stores little or nothing
    */
   public record Storage(
       Optional<Duration> newestRecordAge,
+      Optional<Duration> datedAhead,
+      Optional<String> trouble,
       long freeBytes,
       long totalBytes,
       List<String> failingSources,
@@ -190,6 +195,7 @@ record HealthReport(
   }
 
   private void addStorageProblems(List<Problem> problems) {
+    storage.trouble().ifPresent(why -> problems.add(new Problem(Kind.STORE_DAMAGED, why)));
     Optional<Duration> age = storage.newestRecordAge();
     if (age.isEmpty()) {
       problems.add(
@@ -200,12 +206,13 @@ record HealthReport(
               Kind.NO_LOGS,
               "The newest log record is %s old, so this site looks clean. Check its log sources."
                   .formatted(roughly(age.get()))));
-    } else if (age.get().negated().compareTo(LONGEST_QUIET) > 0) {
+    }
+    if (storage.datedAhead().isPresent()) {
       problems.add(
           new Problem(
               Kind.LOGS_FROM_THE_FUTURE,
-              "A log record is dated %s ahead. Check the clocks and time zones of the log sources."
-                  .formatted(roughly(age.get().abs()))));
+              "A log record was dated %s ahead. Check the clocks and time zones of the log sources."
+                  .formatted(roughly(storage.datedAhead().get()))));
     }
     if (!storage.failingSources().isEmpty()) {
       problems.add(
@@ -231,6 +238,12 @@ record HealthReport(
               Kind.LOGS_NEARLY_FULL,
               "The logs take %d%% of retention.gigabytes. At the limit, records are dropped before their days are over. Raise it, or keep fewer days."
                   .formatted(Math.round(100 * storage.limits().logsShare()))));
+    }
+    if (storage.limits().auditFailing()) {
+      problems.add(
+          new Problem(
+              Kind.AUDIT_FAILING,
+              "The audit log cannot be written, so this site declines every question. Make room on the state folder's disk, or mend it."));
     }
     if (storage.limits().auditNearlyFull()) {
       problems.add(

@@ -14,6 +14,7 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Layout;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
@@ -35,7 +36,10 @@ final class NameEngine implements Engine {
   private final Loop loop;
   private final List<Runnable> held = new ArrayList<>();
   private boolean isHolding;
+  private boolean isStarting;
   private int padding;
+  private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
+  private boolean isLogSlow;
 
   NameEngine(String site, Loop loop) {
     this.site = site;
@@ -70,6 +74,32 @@ final class NameEngine implements Engine {
         .collect(Collectors.joining());
   }
 
+  /** From now on, whatever is to be logged waits for {@link #finishLogging}. */
+  void holdLog() {
+    isLogSlow = true;
+  }
+
+  void finishLogging(boolean isOnDisk) {
+    isLogSlow = false;
+    unlogged.forEach(done -> loop.execute(() -> done.accept(isOnDisk)));
+    unlogged.clear();
+  }
+
+  /** Stands in for the site's audit log. */
+  void log(Consumer<Boolean> done) {
+    if (isLogSlow) {
+      unlogged.add(done);
+    } else {
+      done.accept(true);
+    }
+  }
+
+  @Override
+  public void release(
+      Query query, Contribution.Rows rows, String recipient, Consumer<Boolean> done) {
+    log(done);
+  }
+
   /** Takes work from now on, but finishes none until it is released. */
   void hold() {
     isHolding = true;
@@ -79,6 +109,11 @@ final class NameEngine implements Engine {
     isHolding = false;
     held.forEach(loop::execute);
     held.clear();
+  }
+
+  /** While it is starting, a site says that it is recovering. */
+  void setStarting(boolean starting) {
+    isStarting = starting;
   }
 
   /** Makes this site's contribution so many bytes larger. */
@@ -94,6 +129,9 @@ final class NameEngine implements Engine {
         .setBundle(bundle(0, ROWS, site + " ".repeat(padding)))
         .getSnapshotBuilder()
         .setSite(site);
+    if (isStarting) {
+      contribution.setAbsent(MissingSite.Reason.RECOVERING);
+    }
     return run(() -> done.accept(contribution.build()));
   }
 

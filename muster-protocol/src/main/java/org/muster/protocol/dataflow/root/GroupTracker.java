@@ -137,9 +137,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return splitBits == 0 ? List.of() : Groups.split(group, splitBits);
   }
 
-  void dismiss(Holder holder) {
+  void dismiss(Holder holder, String reason) {
     attempts.remove(holder);
-    put.dismiss(holder);
+    rootContext.dismissLiar(put, holder, reason);
   }
 
   void close() {
@@ -220,7 +220,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     job.learnFrom(
         attempt.holder.site(),
         learnt -> {
-          if (learnt && doubtful.stream().allMatch(job.context().overlay().roster()::knows)) {
+          Roster now = job.context().overlay().roster();
+          if (doubtful.stream()
+              .allMatch(site -> learnt ? now.knows(site) : now.find(site).isPresent())) {
             attempt.lookedUp.addAll(doubtful);
             learnOrCheck(attempt);
           } else {
@@ -259,7 +261,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     AggregateReport report = requireNonNull(attempt.unchecked);
     attempt.unchecked = null;
     if (!isSound(attempt, report)) {
-      dismiss(attempt.holder);
+      dismiss(attempt.holder, "it reported seals or sites that it may not");
     } else {
       attempt.report = report;
       int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.trust.FailureReports;
 import org.muster.protocol.dataflow.wire.AggregateReport;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.HashSet;
 import org.muster.core.query.MissingSite;
 import org.muster.protocol.overlay.Procedure;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a root's trackers share. It builds the common part of the requests to aggregators and
@@ -99,6 +101,21 @@ final class RootContext {
     if (ending.hasFailure() || ending.hasOutdated()) {
       put.dismiss(holder);
     }
+  }
+
+  /** Takes the role from a holder whose report cannot be true, for the rest of the query. */
+  void dismissLiar(Put<?, ?> put, Holder holder, String reason) {
+    // A site that has just left the pact has no key here, so even its true reports fail.
+    if (!job.context().overlay().roster().hasDeparted(holder.site())) {
+      LoggerFactory.getLogger(RootContext.class)
+          .warn(
+              "event=dismissed site={} holder={} reason=\"{}\"",
+              job.context().self(),
+              holder.site(),
+              reason);
+      job.context().counters().add(Counter.LIARS_DISMISSED, 1);
+    }
+    put.dismiss(holder);
   }
 
   /** Whether an aggregator has said that the site's version cannot compute this plan. */
