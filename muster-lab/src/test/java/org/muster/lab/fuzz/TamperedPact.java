@@ -87,7 +87,7 @@ public final class TamperedPact {
               host.disk().folder("roster"),
               host.disk().folder("answers"),
               host.disk().folder("recovery"),
-host.keyDisk(),
+              host.keyDisk(),
               new NoBatches(),
               AnswerLimits.DEFAULT,
               Limits.forHeap(1L << 30)));

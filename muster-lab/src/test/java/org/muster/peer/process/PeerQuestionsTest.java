@@ -207,7 +207,7 @@ class PeerQuestionsTest {
             host.disk().folder("roster"),
             host.disk().folder("answers"),
             host.disk().folder("recovery"),
-host.keyDisk(),
+            host.keyDisk(),
             site,
             AnswerLimits.DEFAULT,
             Limits.forHeap(1L << 30)));

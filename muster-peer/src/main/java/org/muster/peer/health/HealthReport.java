@@ -180,7 +180,7 @@ record HealthReport(
           case AWAITING_WITNESSES ->
               "This site waits for other members to say whether its disk has lost logs."
                   + silentWitnesses();
-          case AWAITING_ANSWERS -> 
+          case AWAITING_ANSWERS ->
               "This site is fetching its share of the stored answers. After a lost disk it waits for"
                   + " their other holders; if those are gone for good, run `muster site accept-loss`.";
           case READY -> null;

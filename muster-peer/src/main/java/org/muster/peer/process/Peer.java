@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -68,7 +69,6 @@ import org.muster.runtime.transport.LinkSettings;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.store.SiteStore;
 import org.slf4j.Logger;
-import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /** One site, running: its store and engine, its links and protocol, and its servers for clients. */

@@ -20,7 +20,8 @@ class HealthReportTest {
   private static final long GIGABYTE = 1L << 30;
 
   private Standing standing =
-      new Standing(Readiness.READY, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
+      new Standing(
+          Readiness.READY, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
   private Network network = new Network(List.of(0L, 20L, -30L), false);
   private Storage storage = storage(Duration.ofMinutes(9), 50);
 
@@ -72,7 +73,13 @@ class HealthReportTest {
     Tally tally = Tally.newBuilder().setAnswered(1).setSilent(2).build();
     standing =
         new Standing(
-            Readiness.AWAITING_MAJORITY, false, false, 4, Optional.of("a:1"), Optional.of(tally), List.of());
+            Readiness.AWAITING_MAJORITY,
+            false,
+            false,
+            4,
+            Optional.of("a:1"),
+            Optional.of(tally),
+            List.of());
     assertThat(problems()).singleElement().asString().contains("Only 1 of 3");
 
     network = new Network(List.of(), false);
@@ -82,7 +89,8 @@ class HealthReportTest {
   @Test
   void aPeerThatIsNotReadyAlwaysSaysWhy() {
     for (Readiness readiness : EnumSet.complementOf(EnumSet.of(Readiness.READY))) {
-      standing = new Standing(readiness, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
+      standing =
+          new Standing(readiness, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
       assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.STARTING);
     }
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -25,7 +26,6 @@ import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
-import java.util.function.BooleanSupplier;
 import org.muster.protocol.overlay.Responder;
 
 /** One peer's part in storing and fetching answers. */

@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.muster.core.roster.Member;
 import java.util.function.BooleanSupplier;
+import org.muster.core.roster.Member;
 import org.muster.protocol.overlay.Overlay;
 
 /**

@@ -4,10 +4,10 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.muster.protocol.answers.wire.Offer;
 import org.muster.protocol.answers.wire.OfferReply;
 import org.muster.protocol.dht.Dht;
-import java.util.function.BooleanSupplier;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -46,7 +46,12 @@ final class Repair {
   /**
    * @param isIncomplete whether this peer may have lost copies that it has not fetched again
    */
-  Repair(Overlay overlay, Placement placement, ReplicaStore replicaStore, RepairFetcher fetcher, BooleanSupplier isIncomplete) {
+  Repair(
+      Overlay overlay,
+      Placement placement,
+      ReplicaStore replicaStore,
+      RepairFetcher fetcher,
+      BooleanSupplier isIncomplete) {
     this.overlay = overlay;
     this.placement = placement;
     this.replicaStore = replicaStore;
@@ -64,7 +69,11 @@ final class Repair {
     dht.subscribe(
         AnswerProcedures.ASK_FOR_OFFER,
         (_, responder) ->
-            responder.reply(offers().getOrDefault(responder.caller(), Offer.newBuilder()).setIncomplete(isIncomplete.getAsBoolean()).build()));
+            responder.reply(
+                offers()
+                    .getOrDefault(responder.caller(), Offer.newBuilder())
+                    .setIncomplete(isIncomplete.getAsBoolean())
+                    .build()));
     dht.subscribe(
         AnswerProcedures.LIST,
         (request, responder) -> replicaStore.list(request, LOCATORS_PER_PAGE, responder::reply));

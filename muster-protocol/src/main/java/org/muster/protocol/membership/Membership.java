@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Roster;
@@ -13,7 +14,6 @@ import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Disk;
 import org.muster.protocol.overlay.Overlay;
 import org.slf4j.Logger;
-import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -280,7 +280,10 @@ public final class Membership {
     return wasEstablished() && isBootstrapped();
   }
 
-  /** Whether a majority has ever stored this site's admission. True of founders from the start, until they lose their disks. */
+  /**
+   * Whether a majority has ever stored this site's admission. True of founders from the start,
+   * until they lose their disks.
+   */
   private boolean wasEstablished() {
     return files.standing().getGeneration() == directory.get().generationOf(directory.site());
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.InvalidRecordException;
@@ -19,7 +20,6 @@ import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.GroupCommit;
 import org.muster.core.runtime.Loop;
 import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -54,6 +54,7 @@ public final class Recovery {
 
   /** Whether this run has found that its disk is empty or older. */
   private boolean wentBack;
+
   private int comparisonsUnderWay;
 
   /**

@@ -10,8 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.core.testing.ExpectedFailure;
+import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.testkit.SeededPact;
 
 /** How a site that knows only the charter finds a pact that has moved on. */
@@ -186,7 +186,9 @@ class BootstrapTest {
     assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
   }
 
-  /** They have no contacts or marks, so they hear of nobody else and take themselves for the pact. */
+  /**
+   * They have no contacts or marks, so they hear of nobody else and take themselves for the pact.
+   */
   private void expelFoundersAndRestartThemEmpty() {
     for (Replica founder : founders) {
       boolean stored =

@@ -8,20 +8,20 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Records;
+import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.protocol.overlay.Cells;
-import org.muster.testkit.SeededPact;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.muster.core.testing.ExpectedFailure;
-import org.muster.testkit.world.Host;
-import org.muster.core.roster.Roster;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.testkit.ModelNotary;
+import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Host;
 import org.muster.testkit.world.SimulatedDisk;
 
 class MembershipTest {

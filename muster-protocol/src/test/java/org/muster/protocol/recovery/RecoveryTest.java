@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +21,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
+import org.muster.core.roster.SignedRecord;
 import org.muster.core.roster.SiteDetails;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.OwnBatches.Mark;
 import org.muster.testkit.ModelNotary;
@@ -28,10 +32,6 @@ import org.muster.testkit.SeededPact;
 import org.muster.testkit.world.Flakiness;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.SimulatedDisk;
-import java.util.function.Supplier;
-import org.muster.core.runtime.Cancellable;
-import org.muster.core.roster.SignedRecord;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.testkit.world.World;
 
 class RecoveryTest {
@@ -635,7 +635,11 @@ class RecoveryTest {
     private void build() {
       overlay =
           new Overlay(
-              name, host.loop(), host.transport(), () -> knownRoster.get(), ModelNotary.of(roster, name));
+              name,
+              host.loop(),
+              host.transport(),
+              () -> knownRoster.get(),
+              ModelNotary.of(roster, name));
       try {
         recovery = new Recovery(overlay, host.disk(), this, () -> true);
       } catch (IOException e) {

@@ -117,6 +117,18 @@ public final class Site {
     return diskHarmedAt >= time;
   }
 
+  /** Whether the site waits for witnesses, all of which have been destroyed. */
+  public boolean awaitsDestroyedWitnesses() {
+    List<String> awaited = stack().recovery().awaitedWitnesses();
+    return !awaited.isEmpty() && awaited.stream().map(pact::site).allMatch(Site::isDestroyed);
+  }
+
+  /** Does what an operator does with {@code muster site accept-loss}. */
+  public void acceptLoss() {
+    pact.tell("the operator of " + name() + " accepts a loss");
+    stack().acceptLoss(_ -> {});
+  }
+
   public SortedMap<String, Long> counters() {
     return host.isUp() ? stack().counters() : new TreeMap<>();
   }

@@ -18,6 +18,11 @@ import org.muster.testkit.world.World;
 public final class Progress {
   private static final String NAME = "progress";
   private static final long READY_WITHIN_MILLIS = 60_000;
+
+  /** How long before that limit an operator acts, where one must. */
+  private static final long OPERATOR_STEPS_IN_MILLIS = 15_000;
+
+  private static final int WITNESS_QUORUM = 4;
   private static final long SETTLING_MILLIS = 20_000;
   private static final long FETCH_WITHIN_MILLIS = 30_000;
   private static final long FORGET_WITHIN_MILLIS = 60_000;
@@ -41,9 +46,23 @@ public final class Progress {
     for (Site site : pact.sites()) {
       while (!site.running().isGood() && !site.isExpelled() && !site.isDestroyed()) {
         BrokenPromise.unless(world.now() < limit, NAME, "%s is not ready after a minute", site);
+        if (world.now() >= limit - OPERATOR_STEPS_IN_MILLIS && cannotEverTell(site)) {
+          site.acceptLoss();
+        }
         world.runFor(STEP_MILLIS);
       }
     }
+  }
+
+  /**
+   * Whether a note of the site may have been held only by members that have since been destroyed,
+   * expelled or wiped. It is then right to wait for its operator.
+   */
+  private boolean cannotEverTell(Site site) {
+    return site.host().isUp()
+        && site.awaitsDestroyedWitnesses()
+        && pact.sites().stream().filter(other -> other.diskWasHarmedSince(0)).count()
+            >= WITNESS_QUORUM;
   }
 
   /** Checks all of that. Call it once every fault is repaired. */

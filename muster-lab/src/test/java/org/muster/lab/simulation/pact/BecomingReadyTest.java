@@ -2,19 +2,19 @@ package org.muster.lab.simulation.pact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.muster.core.query.Terms;
-import org.muster.lab.simulation.model.Shape;
-import org.muster.testkit.world.SimulatedDisk;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import org.muster.core.query.Terms;
+import org.muster.lab.simulation.model.Shape;
 import org.muster.protocol.recovery.NoteRequest;
+import org.muster.testkit.world.SimulatedDisk;
 import org.muster.testkit.world.World;
 
 /** Whole peers, in a pact with three founders, from their start until they are ready. */

@@ -32,13 +32,18 @@ class ReadmissionTest {
     List<Site> cell =
         pact.sites().stream().filter(site -> pact.areCellMates(site.name(), asker.name())).toList();
     Site publisher =
-        pact.sites().stream().skip(1).filter(site -> !cell.contains(site)).findFirst().orElseThrow();
+        pact.sites().stream()
+            .skip(1)
+            .filter(site -> !cell.contains(site))
+            .findFirst()
+            .orElseThrow();
     SeededPact keys = pact.keys();
     SiteDetails details = keys.charter().getFounders(0);
     returner.stop(false);
     publisher.publish(
         Records.alone(
-            new Records(keys.charter()).resignation(returner.name(), 0, keys.key(returner.name()))));
+            new Records(keys.charter())
+                .resignation(returner.name(), 0, keys.key(returner.name()))));
     world.runFor(30_000);
     Cancellable cut = new Faults(pact).cutOff(cell, true, true);
     world.runFor(60_000);

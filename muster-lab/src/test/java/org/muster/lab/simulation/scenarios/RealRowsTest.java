@@ -191,7 +191,7 @@ class RealRowsTest {
               disk.folder("roster"),
               disk.folder("answers"),
               disk.folder("recovery"),
-host.keyDisk(),
+              host.keyDisk(),
               new UnchangingLogs(),
               AnswerLimits.DEFAULT,
               LIMITS);

@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Seal;
-import java.util.Set;
-import java.util.HashSet;
 import org.muster.protocol.dht.Holder;
 
 /** One holder of an aggregator's role, and the newest sound report that the root has from it. */

@@ -18,6 +18,7 @@ import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Snapshots;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.wire.AggregateReport;
@@ -30,7 +31,6 @@ import org.muster.protocol.dataflow.wire.RoleKeys;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
-import org.muster.core.roster.Roster;
 import org.muster.protocol.dht.Put;
 
 /**
@@ -192,8 +192,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   /**
-   * Checks a report. If it names members that this peer has not heard of, or that have departed
-   * and may have been admitted again, their signed records are first fetched from its sender.
+   * Checks a report. If it names members that this peer has not heard of, or that have departed and
+   * may have been admitted again, their signed records are first fetched from its sender.
    */
   @Override
   public void reported(Holder holder, AggregateReport report) {

@@ -54,7 +54,10 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
     Key key = RoleKeys.reducer(query.getKey(), query.getCellBits(), home, partition);
     this.put = rootContext.put(key, Procedures.REDUCE, this);
     // The first partition runs the last stage, whose rows are needed here.
-    put.avoid(partition == 0 ? site -> !site.equals(job.context().self()) : isReducer.or(rootContext::isOutdated));
+    put.avoid(
+        partition == 0
+            ? site -> !site.equals(job.context().self())
+            : isReducer.or(rootContext::isOutdated));
     // This peer can always be the reducer, so the asker never has to see other sites' rows.
     if (!query.getAskingSite().equals(job.context().self())) {
       put.exclude(query.getAskingSite());

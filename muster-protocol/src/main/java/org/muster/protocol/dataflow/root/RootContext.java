@@ -2,9 +2,12 @@ package org.muster.protocol.dataflow.root;
 
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.role.Counters.Counter;
@@ -21,9 +24,6 @@ import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
-import java.util.Set;
-import java.util.HashSet;
-import org.muster.core.query.MissingSite;
 import org.muster.protocol.overlay.Procedure;
 import org.slf4j.LoggerFactory;
 
