@@ -37,6 +37,11 @@ public final class Recovery {
   private final Witness witness;
   private final WitnessInquiry inquiry;
   private final SavedFile file;
+
+  /** Holds the newest note that too few witnesses could take. */
+  private final SavedFile unwitnessed;
+
+  private final Optional<Note> unwitnessedAtStart;
   private final long run;
   private final Mark atStart;
   private final List<Runnable> afterCheck = new ArrayList<>();
@@ -51,6 +56,7 @@ public final class Recovery {
   private volatile boolean checkedAlone;
 
   private long provisionalSequence;
+  private long markedSequence;
 
   /** Whether this run has found that its disk is empty or older. */
   private boolean wentBack;
@@ -66,9 +72,10 @@ public final class Recovery {
   /**
    * Loads the saved state. It reads the disk, so it blocks.
    *
+   * @param marks a disk that is not lost together with the other
    * @param rosterCaughtUp whether the roster is good enough to say who the witnesses are
    */
-  public Recovery(Overlay overlay, Disk disk, OwnBatches history, BooleanSupplier rosterCaughtUp)
+  public Recovery(Overlay overlay, Disk disk, Disk marks, OwnBatches history, BooleanSupplier rosterCaughtUp)
       throws IOException {
     this.overlay = overlay;
     this.history = history;
@@ -77,6 +84,8 @@ public final class Recovery {
     witness = new Witness(overlay, disk, this::heardStartOf);
     file = new SavedFile(loop, disk, "incarnation");
     incarnation = file.load(Incarnation.parser()).orElse(Incarnation.getDefaultInstance());
+    unwitnessed = new SavedFile(loop, marks, "unwitnessed-note");
+    unwitnessedAtStart = unwitnessed.load(Note.parser());
     standing = incarnation.getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
     run = loop.random().nextLong();
     atStart = history.newest();
@@ -93,6 +102,7 @@ public final class Recovery {
     if (diskWasLost) {
       diskWentBack();
     }
+    unwitnessedAtStart.ifPresent(this::compare);
     witness.start();
   }
 
@@ -119,8 +129,8 @@ public final class Recovery {
 
   /** Runs the task once others have noted every batch committed so far, or after a second. */
   public void whenNoted(Runnable task) {
-    Runnable once = new Once(task);
-    loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, once);
+    Once once = new Once(task);
+    limitWait(once);
     if (announcer != null) {
       announcer.whenAllHaveNoted(once);
     } else {
@@ -138,8 +148,25 @@ public final class Recovery {
     Once once = new Once(task);
     requireNonNull(announcer).whenQuorumHas(sequence, once);
     if (!once.done) {
-      loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, once);
+      limitWait(once);
     }
+  }
+
+  /**
+   * Runs the task after a second at the latest. If it is still waiting halfway there, the site
+   * writes a note beside its own key, which shows the loss of the state folder alone.
+   */
+  private void limitWait(Once task) {
+    loop.schedule(ACKNOWLEDGE_WITHIN_MILLIS, task);
+    loop.schedule(
+        ACKNOWLEDGE_WITHIN_MILLIS / 2,
+        () -> {
+          if (!task.done && history.newest().sequence() > markedSequence) {
+            Note note = Notes.sign(overlay, present().build());
+            markedSequence = note.getSequence();
+            unwitnessed.save(note::toByteString, _ -> {});
+          }
+        });
   }
 
   /** Begins to have the newest batch noted, unless it has been. Only an intact site may call it. */

@@ -396,6 +396,19 @@ class RecoveryTest {
   }
 
   @Test
+  void theMarkBesideTheKeyShowsTheLossOfABatchThatNobodyNoted() {
+    Site site = startPact();
+    Backup old = site.backUp();
+    Cancellable cut = world.network().partition(List.of(site.name));
+    site.ingest();
+    SimulatedDisk.Backup marks = site.host.keyDisk().backUp();
+    site.restore(old);
+    site.host.keyDisk().restore(marks);
+    cut.cancel();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
   void aBatchThatComesDuringTheCheckIsNotedToo() {
     Site site = startPact();
     site.host.crash();
@@ -614,9 +627,11 @@ class RecoveryTest {
       batches.addAll(backup.batches());
     }
 
+    /** Loses the whole machine, with the marks beside its key. */
     void wipe() {
       host.crash();
       host.disk().wipe();
+      host.keyDisk().wipe();
       batches.clear();
     }
 
@@ -641,7 +656,7 @@ class RecoveryTest {
               () -> knownRoster.get(),
               ModelNotary.of(roster, name));
       try {
-        recovery = new Recovery(overlay, host.disk(), this, () -> true);
+        recovery = new Recovery(overlay, host.disk(), host.keyDisk(), this, () -> true);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

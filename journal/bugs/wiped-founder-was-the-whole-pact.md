@@ -1,0 +1,17 @@
+# A founder that had lost its disk answered as the whole pact
+
+**Partly fixed.** Wrong answer. It was D1, K2 and P2 in the review of f9e5d496.
+
+**How it showed.** A sole founder with an empty disk said "1 of 1" five seconds after its start. When the others found it, they counted it without its logs for a minute.
+
+**Cause.** An empty disk looked like the pact's first start, and neither the check with witnesses nor the catching up on answers ran again when the roster grew.
+
+**Fix.** A peer writes a mark beside its key once it has known other members. With the mark, an empty roster or one from before the first admission is a lost one. The site then has no vote, and waits for an established member
+or for its operator. That holds for several founders too. A founder that does start alone is not counted among the first members that it learns of until it has asked them, and fetches its answers again if they show a loss.
+A mark that `site init` leaves in the state folder was tried first, and dropped: a volume that is mounted there afterwards hides it, and the pact then never starts.
+
+**Test.** `MembershipTest.foundersThatLostTheirRostersAreNotThePactHoweverLongTheyAreCutOff` and `RecoveryTest.aFounderWithADiskFromWhenItWasAloneAsksTheFirstMembersThatItLearnsOf`.
+
+**Cost.** There is a new folder, `site.key.marks`, which the systemd unit makes writable. A pact whose sites have all lost their disks needs `muster site accept-loss` at one founder.
+
+**Still open.** A sole founder without contacts that loses the marks beside its key as well as its disk answers as a pact of one until a member dials it. No fix is possible, since its files are then those of its first start. Give founders contacts.
