@@ -73,7 +73,8 @@ public final class ProtocolStack {
     this.membership = Membership.open(overlay, directory, storage.roster(), storage.marks());
     this.portCheck = new PortCheck(overlay, transport, membership);
     this.recovery =
-        new Recovery(overlay, storage.recovery(), storage.marks(), storage.history(), membership::isReady);
+        new Recovery(
+            overlay, storage.recovery(), storage.marks(), storage.history(), membership::isReady);
     this.answers = new Answers(overlay, notary, storage.answers(), storage.answerLimits());
     Engine gated = new GatedEngine(loop, engine, membership::isReady, recovery);
     this.dataflow =

@@ -75,7 +75,8 @@ public final class Recovery {
    * @param marks a disk that is not lost together with the other
    * @param rosterCaughtUp whether the roster is good enough to say who the witnesses are
    */
-  public Recovery(Overlay overlay, Disk disk, Disk marks, OwnBatches history, BooleanSupplier rosterCaughtUp)
+  public Recovery(
+      Overlay overlay, Disk disk, Disk marks, OwnBatches history, BooleanSupplier rosterCaughtUp)
       throws IOException {
     this.overlay = overlay;
     this.history = history;
