@@ -8,13 +8,20 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Records;
+import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.protocol.overlay.Cells;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.testkit.ModelNotary;
 import org.muster.testkit.SeededPact;
+import org.muster.testkit.world.Host;
 import org.muster.testkit.world.SimulatedDisk;
 
 class MembershipTest {
@@ -162,6 +169,85 @@ class MembershipTest {
     assertThat(admitted).allMatch(founder::knows);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+  void foundersThatLostTheirRostersAreNotThePactHoweverLongTheyAreCutOff(
+      int count, boolean earlyBackup) {
+    RosterPeers pact = RosterPeers.founded(11, count);
+    pact.useHellos();
+    pact.world.runFor(1_000);
+    List<Replica> founders = pact.all();
+    var backups = founders.stream().map(founder -> founder.host.disk().backUp()).toList();
+    List<Replica> admitted = List.of(pact.join(), pact.join(), pact.join(), pact.join());
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    pact.world.runFor(10_000);
+    var cut = pact.world.network().partition(pact.names(0, count));
+    for (int index = 0; index < count; index++) {
+      Replica founder = founders.get(index);
+      founder.host.crash();
+      founder.host.disk().wipe();
+      if (earlyBackup) {
+        founder.host.disk().restore(backups.get(index));
+      }
+    }
+    founders.forEach(Replica::restart);
+
+    assertThat(pact.world.runUntil(120_000, pact.get(0)::isReady)).isFalse();
+    assertThat(pact.get(0).membership.awaitsFormerMembers()).isTrue();
+    cut.cancel();
+    assertThat(pact.eventually(60_000, Replica::isReady)).isTrue();
+    assertThat(admitted).allMatch(pact.get(0)::knows);
+  }
+
+  @Test
+  void theOperatorCanSayThatAFounderIsAloneAgain() {
+    RosterPeers pact = RosterPeers.founded(11, 1);
+    pact.useHellos();
+    Replica other = pact.join();
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    other.host.crash();
+    Replica founder = pact.get(0);
+    founder.restartWithEmptyDisk();
+    assertThat(pact.world.runUntil(20_000, founder::isReady)).isFalse();
+
+    founder.membership.acceptLoss();
+    assertThat(pact.world.runUntil(20_000, founder::isReady)).isTrue();
+    pact.world.runFor(1_000);
+    founder.host.crash();
+    founder.restart();
+    assertThat(pact.world.runUntil(20_000, founder::isReady)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("one-member-makes-a-peer-ready")
+  void oneMemberCannotPassForAMajority() {
+    RosterPeers pact = RosterPeers.founded(7, 5);
+    pact.all().forEach(founder -> founder.host.crash());
+    Host liar = pact.get(0).host;
+    liar.restart();
+    Roster roster = pact.pact.roster();
+    Overlay overlay =
+        new Overlay(
+            liar.site(),
+            liar.loop(),
+            liar.transport(),
+            () -> roster,
+            ModelNotary.of(roster, liar.site()));
+    overlay
+        .calls()
+        .serve(
+            RollCallCoordinator.COORDINATE,
+            (_, responder) -> responder.reply(Tally.newBuilder().setAnswered(4).build()));
+    overlay.start();
+
+    List<Replica> restarted = List.of(pact.get(1), pact.get(2), pact.get(3), pact.get(4));
+    for (Replica replica : restarted) {
+      replica.restart();
+      assertThat(pact.world.runUntil(30_000, replica::isReady)).isFalse();
+      replica.host.crash();
+    }
+  }
+
   @Test
   void aDamagedFileIsRefilled() {
     RosterPeers pact = RosterPeers.founded(7, 5);
@@ -191,7 +277,7 @@ class MembershipTest {
       members += 60;
       pact.world.runFor(6_000);
       if (step == 0) {
-        assertThat(replica.host.disk().names()).containsExactly("roster-recent");
+        assertThat(replica.host.disk().names()).containsExactly("roster-recent", "standing");
       }
       replica.host.losePower();
       replica.restart();

@@ -17,6 +17,10 @@ final class AggregatorAttempt {
   static final int DELIVERED = 2;
 
   final Holder holder;
+
+  /** The sites whose records have been fetched from this aggregator. */
+  final Set<String> lookedUp = new HashSet<>();
+
   AggregateReport report = AggregateReport.getDefaultInstance();
 
   /** A newer report that names members of whom the root must first learn. */
