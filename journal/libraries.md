@@ -34,6 +34,7 @@ None can run under a seeded simulator, either. The overlay that we wrote is abou
 | storing logs, running stages | DuckDB 1.5.6 | [site-store.md](site-store.md), [engine.md](engine.md) |
 | parsing SQL | DuckDB's copy of PostgreSQL's grammar | **not Calcite**, as first planned: [sql-front-end.md](sql-front-end.md) |
 | batches of rows | our own packing | **not Arrow**, as first planned: [engine.md](engine.md), [merging-and-packing.md](merging-and-packing.md) |
+| regular expressions | RE2/J | DuckDB's own RE2 cannot be interrupted: [bugs/like-never-ended.md](bugs/like-never-ended.md) |
 | links, HTTP | Netty, BoringSSL | [links.md](links.md) |
 | messages | Protocol Buffers | |
 | signatures, hashes | Corretto's provider, with Bouncy Castle where it has no native code | [roster.md](roster.md) |

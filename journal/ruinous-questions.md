@@ -16,7 +16,8 @@ A second try then found that fifteen nested `initcap`s outlasted their deadline.
 argument where our own limit on a statement's length cannot see it: 109 ms to plan eight, and 1.6 s for eleven. `initcap`, `reverse` and
 `split_part` now name their text once too.
 
-This closes the ways that were found, and is no proof. A long text that is copied for each row of a table is still outside the limit.
+This closes the ways that were found, and is no proof. A long text that was copied for each row of a table was still outside the limit.
+`GrowingText` has since been [replaced by a budget](bugs/long-texts-took-gigabytes.md).
 
 ## Thousands of alternatives
 

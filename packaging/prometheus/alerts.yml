@@ -23,7 +23,7 @@ groups:
 
       # In these states the site's part of an answer is missing or misleading, or soon will be.
       - alert: MusterSiteAtRisk
-        expr: muster_problem{code=~"recovering|no_logs|source_failing|disk_nearly_full|internal_error"} == 1
+        expr: muster_problem{code=~"recovering|no_logs|source_failing|disk_nearly_full|work_stuck|internal_error"} == 1
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -31,7 +31,7 @@ groups:
 
       # Every other problem, including any that a later release adds. MusterNotReady covers `starting`.
       - alert: MusterProblem
-        expr: muster_problem{code!~"recovering|no_logs|source_failing|disk_nearly_full|internal_error|starting"} == 1
+        expr: muster_problem{code!~"recovering|no_logs|source_failing|disk_nearly_full|work_stuck|internal_error|starting"} == 1
         for: 30m
         labels: {severity: warning}
         annotations:

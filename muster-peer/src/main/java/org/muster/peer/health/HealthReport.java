@@ -132,7 +132,7 @@ record HealthReport(
           new Problem(
               Kind.INTERNAL_ERROR,
               ("%d of this peer's callbacks failed, because of a bug. Please report the lines"
-                      + " after event=callback_failed in its log, and restart it.")
+                      + " after event=callback_failed in its log. The peer may soon end, to be started again.")
                   .formatted(failedCallbacks)));
     }
     return problems;

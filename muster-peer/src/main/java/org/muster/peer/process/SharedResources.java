@@ -120,8 +120,11 @@ final class SharedResources implements Closeable {
     ingestThreads = pool("ingest", Math.min(peers, 8));
     var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
     var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);
-    StuckWork watchdog =
-        new StuckWork(this::longestStuck, new Random(), () -> Runtime.getRuntime().exit(1));
+    Watchdog watchdog =
+        new Watchdog(
+            () -> Comparators.max(longestStuck(), loops.inDoubtFor()),
+            new Random(),
+            () -> Runtime.getRuntime().exit(1));
     var _ = housekeeping.scheduleWithFixedDelay(watchdog, 10, 10, TimeUnit.SECONDS);
     closer.register(housekeeping::shutdown);
     closer.register(logKeeping::shutdown);

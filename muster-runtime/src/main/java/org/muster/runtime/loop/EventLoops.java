@@ -16,8 +16,11 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The threads of one process. They are capped, because a machine may run thousands of peers. */
 public final class EventLoops implements AutoCloseable {
@@ -26,6 +29,8 @@ public final class EventLoops implements AutoCloseable {
 
   private final EventLoopGroup group;
   private final ThreadPoolExecutor offload;
+
+  private final AtomicReference<@Nullable Long> firstLostTaskNanos = new AtomicReference<>();
 
   /** Starts threads in proportion to the number of peers that this process hosts. */
   public EventLoops(int peers) {
@@ -67,7 +72,20 @@ public final class EventLoops implements AutoCloseable {
   }
 
   NettyLoop newLoop(Clock wallClock) {
-    return new NettyLoop(group.next(), offload, wallClock);
+    return new NettyLoop(
+        group.next(),
+        offload,
+        wallClock,
+        () -> firstLostTaskNanos.compareAndSet(null, System.nanoTime()));
+  }
+
+  /**
+   * How long ago a timer, a task or offloaded work first threw, or zero if none has. Whatever it
+   * was to schedule or to finish will never happen.
+   */
+  public Duration inDoubtFor() {
+    Long since = firstLostTaskNanos.get();
+    return since == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - since);
   }
 
   /** Closes every socket, and gives work that has been offloaded a moment to finish. */

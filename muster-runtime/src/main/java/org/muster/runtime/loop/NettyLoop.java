@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One peer's share of an event loop. If a callback throws, the exception is logged and counted, and
- * the loop goes on.
+ * the loop goes on. If it was one of the peer's own tasks, that is also reported, so that the
+ * process can be restarted. A link's callback is not, since another member chooses its input.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
@@ -28,12 +29,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final EventLoop eventLoop;
   private final Executor offload;
   private final Clock wallClock;
+  private final Runnable taskLost;
   private final RandomGenerator random = unsharedSecureRandom();
   private final long startNanos = System.nanoTime();
   private final LongAdder failedCallbacks = new LongAdder();
   private volatile boolean closed;
 
-  NettyLoop(EventLoop eventLoop, Executor offload, Clock wallClock) {
+  NettyLoop(EventLoop eventLoop, Executor offload, Clock wallClock, Runnable taskLost) {
+    this.taskLost = taskLost;
     this.eventLoop = eventLoop;
     this.offload = offload;
     this.wallClock = wallClock;
@@ -65,7 +68,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     try {
-      eventLoop.execute(() -> run(task));
+      eventLoop.execute(() -> runTask(task));
     } catch (RejectedExecutionException e) {
       LOG.debug("A task came after the process began to stop", e);
     }
@@ -74,7 +77,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public Cancellable schedule(long delayMillis, Runnable task) {
     try {
-      Future<?> timer = eventLoop.schedule(() -> run(task), delayMillis, MILLISECONDS);
+      Future<?> timer = eventLoop.schedule(() -> runTask(task), delayMillis, MILLISECONDS);
       return () -> timer.cancel(false);
     } catch (RejectedExecutionException e) {
       return Cancellable.NOTHING;
@@ -85,21 +88,30 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public <T> void offload(Supplier<T> work, Consumer<T> done) {
     offload.execute(
         () ->
-            run(
+            runTask(
                 () -> {
                   T result = work.get();
                   execute(() -> done.accept(result));
                 }));
   }
 
-  /** Runs one of this peer's callbacks now, with the same protection as a task. */
+  /** Runs a link's callback now. */
   public void run(Runnable callback) {
+    run(callback, () -> {});
+  }
+
+  private void runTask(Runnable task) {
+    run(task, taskLost);
+  }
+
+  private void run(Runnable callback, Runnable ifItThrows) {
     if (closed) {
       return;
     }
     try {
       callback.run();
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      ifItThrows.run();
       failedCallbacks.increment();
       LOG.error("event=callback_failed: this is a bug", e);
     }

@@ -31,6 +31,21 @@ class NettyLoopTest {
   }
 
   @Test
+  void onlyTheLossOfThePeersOwnTaskPutsItsStateInDoubt() throws Exception {
+    Runnable failing =
+        () -> {
+          throw new IllegalStateException("expected by the test");
+        };
+    loop.run(failing);
+    assertThat(loops.inDoubtFor()).isZero();
+
+    loop.schedule(0, failing);
+    loop.schedule(5, () -> events.add("timer"));
+    assertThat(events.poll(60, SECONDS)).isEqualTo("timer");
+    assertThat(loops.inDoubtFor()).isPositive();
+  }
+
+  @Test
   void offloadedWorkRunsElsewhereAndEndsOnTheLoop() throws Exception {
     loop.offload(
         loop.eventLoop()::inEventLoop,

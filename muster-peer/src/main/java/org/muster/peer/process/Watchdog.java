@@ -6,22 +6,23 @@ import java.util.random.RandomGenerator;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the process if a cancelled job has run on for minutes, since nothing else can take back its
- * thread and its memory. The service manager then starts the peer again.
+ * Ends the process once it has been broken for minutes, in a way that only a restart mends: a
+ * cancelled job runs on, or an exception has cut one of the event loop's own tasks short. The
+ * service manager then starts the peer again.
  *
- * <p>One question runs at every site, so such a job is likely to be stuck at all of them. Each
+ * <p>One question runs at every site, so the same bug is likely to have struck them all. Each
  * process therefore draws its own patience, and the pact does not restart all at once.
  */
-final class StuckWork implements Runnable {
+final class Watchdog implements Runnable {
   private static final Duration LEAST_PATIENCE = Duration.ofMinutes(5);
   private static final Duration MOST_PATIENCE = Duration.ofMinutes(30);
 
-  private final Supplier<Duration> longestStuck;
+  private final Supplier<Duration> brokenFor;
   private final Runnable endProcess;
   private final Duration patience;
 
-  StuckWork(Supplier<Duration> longestStuck, RandomGenerator random, Runnable endProcess) {
-    this.longestStuck = longestStuck;
+  Watchdog(Supplier<Duration> brokenFor, RandomGenerator random, Runnable endProcess) {
+    this.brokenFor = brokenFor;
     this.endProcess = endProcess;
     patience =
         Duration.ofSeconds(random.nextLong(LEAST_PATIENCE.toSeconds(), MOST_PATIENCE.toSeconds()));
@@ -29,10 +30,10 @@ final class StuckWork implements Runnable {
 
   @Override
   public void run() {
-    if (longestStuck.get().compareTo(patience) > 0) {
-      LoggerFactory.getLogger(StuckWork.class)
+    if (brokenFor.get().compareTo(patience) > 0) {
+      LoggerFactory.getLogger(Watchdog.class)
           .error(
-              "A cancelled job has run on for {} minutes, so this peer ends.",
+              "This peer ends, {} minutes after event=job_stuck or event=callback_failed.",
               patience.toMinutes());
       endProcess.run();
     }

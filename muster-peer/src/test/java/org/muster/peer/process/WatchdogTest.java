@@ -8,15 +8,15 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-final class StuckWorkTest {
+final class WatchdogTest {
   private Duration stuckFor = Duration.ZERO;
   private int ended;
 
   @Test
   void peersWithTheSameStuckJobEndAtDifferentTimes() {
     Random random = new Random(1);
-    List<StuckWork> peers =
-        Stream.generate(() -> new StuckWork(() -> stuckFor, random, () -> ended++))
+    List<Watchdog> peers =
+        Stream.generate(() -> new Watchdog(() -> stuckFor, random, () -> ended++))
             .limit(10)
             .toList();
 
@@ -25,10 +25,10 @@ final class StuckWorkTest {
     assertThat(endedAfter(Duration.ofMinutes(30), peers)).isEqualTo(10);
   }
 
-  private int endedAfter(Duration time, List<StuckWork> peers) {
+  private int endedAfter(Duration time, List<Watchdog> peers) {
     stuckFor = time;
     ended = 0;
-    peers.forEach(StuckWork::run);
+    peers.forEach(Watchdog::run);
     return ended;
   }
 }
