@@ -6,12 +6,14 @@ import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -101,7 +103,10 @@ class LackOfMemoryTest {
       Thread.ofPlatform().daemon().start(question);
       begun.await();
 
-      store.append(squeezed(store, flows(0, 3), 0));
+      BulkBatch failing =
+          new BulkBatch(Table.FLOWS, List.of(), "FROM nowhere", HashCode.fromInt(0), 1);
+      assertThatThrownBy(() -> store.appendInBulk(failing)).isInstanceOf(StoreException.class);
+      store.append(flows(0, 3));
 
       assertThatThrownBy(question::get).hasCauseInstanceOf(SQLException.class);
       assertThat(closedUnderIt).isFalse();
