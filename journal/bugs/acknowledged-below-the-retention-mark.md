@@ -9,8 +9,10 @@ that were imported after `days` had been raised.
 
 **Fix.** The mark stops just after the newest record, and [no jump of a clock moves it](wrong-clock-dropped-all-logs.md). A batch's reply
 counts the rows behind the mark as `expired_rows`, also when it is repeated. `rows` stays the size of the batch, as clients expect.
+The summary of an import or a source counts them apart from the stored rows, and an import that has no others fails.
 The upgrade brings a mark that is in the future back to the newest record.
 
-**Test.** `RetentionTest.theMarkStopsAtTheNewestRecordAndAReceiptCountsTheRowsBehindIt` and `anUpgradeBringsAMarkBackFromTheFuture`.
+**Test.** `RetentionTest.theMarkStopsAtTheNewestRecordAndAReceiptCountsTheRowsBehindIt` and `anUpgradeBringsAMarkBackFromTheFuture`, and
+`ImporterTest.rowsThatRetentionHidesAreNotCountedAsStored`.
 
 **Cost.** The ledger has a new column, so the store's format is now 4, which earlier releases refuse to open.

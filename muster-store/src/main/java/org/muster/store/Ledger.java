@@ -12,6 +12,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class Ledger {
   Ledger(Database database) throws SQLException {
     this.database = database;
     connection = database.writer();
-    findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ?");
+    findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ? LIMIT 1");
   }
 
   /**
@@ -77,22 +78,27 @@ final class Ledger {
     return receipt(findKey);
   }
 
-  Optional<Receipt> receiptAt(long sequence) throws SQLException {
-    String sql = SELECT_HEAD + "WHERE row_count IS NOT NULL AND sequence = " + sequence;
+  /** The receipt of the batches from one to another, which must be in the ledger. */
+  Receipt receiptOf(long first, long last) throws SQLException {
+    String sql =
+        SELECT_HEAD
+            + "WHERE row_count IS NOT NULL AND sequence BETWEEN %d AND %d ORDER BY 1"
+                .formatted(first, last);
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      return receipt(statement);
+      return receipt(statement).orElseThrow();
     }
   }
 
   private static Optional<Receipt> receipt(PreparedStatement query) throws SQLException {
+    List<Receipt> receipts = new ArrayList<>();
     try (ResultSet line = query.executeQuery()) {
-      if (!line.next()) {
-        return Optional.empty();
+      while (line.next()) {
+        Head head = head(line);
+        receipts.add(
+            new Receipt(line.getLong(7), line.getLong(8), head.sequence(), head.snapshot()));
       }
-      Head head = head(line);
-      return Optional.of(
-          new Receipt(line.getLong(7), line.getLong(8), head.sequence(), head.snapshot()));
     }
+    return receipts.stream().reduce(Receipt::and);
   }
 
   /** Whether the batches up to a recent head are the ones that it names. */
@@ -143,13 +149,29 @@ final class Ledger {
     return Database.number(connection, "SELECT min(batch) FROM (" + newest + ")").orElse(0);
   }
 
-  Optional<String> position(String source) throws SQLException {
-    String sql = "SELECT arg_max(position, sequence) FROM ledger WHERE source = ?";
+  /** The last position of each of the sources that has one. */
+  Map<String, String> positions(Collection<String> sources) throws SQLException {
+    String sql =
+        """
+        SELECT source, position FROM ledger WHERE source IS NOT NULL AND sequence IN
+          (SELECT max(sequence) FROM ledger WHERE source IN (SELECT unnest(?)) GROUP BY source)""";
+    Map<String, String> positions = new HashMap<>();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setString(1, source);
+      statement.setObject(1, connection.createArrayOf("TEXT", sources.toArray()));
       try (ResultSet line = statement.executeQuery()) {
-        line.next();
-        return Optional.ofNullable(line.getString(1));
+        while (line.next()) {
+          positions.put(line.getString(1), line.getString(2));
+        }
+      }
+    }
+    return positions;
+  }
+
+  private void checkReplaced(@Nullable Bookmark bookmark) throws SQLException {
+    if (bookmark != null && bookmark.replaces() != null) {
+      String present = positions(List.of(bookmark.source())).getOrDefault(bookmark.source(), "");
+      if (!bookmark.replaces().equals(Bookmark.digest(present))) {
+        throw new StaleBookmarkException();
       }
     }
   }
@@ -167,6 +189,9 @@ final class Ledger {
    */
   List<Commit> commit(Head before, List<LogBatch> batches, SiteNetworks networks, long nowMillis)
       throws SQLException {
+    for (LogBatch batch : batches) {
+      checkReplaced(batch.bookmark());
+    }
     database.execute("BEGIN");
     List<Commit> commits = new ArrayList<>();
     for (LogBatch batch : batches) {

@@ -14,4 +14,10 @@ public record Receipt(long rows, long expiredRows, long sequence, ByteString sna
   public String snapshotText() {
     return HexFormat.of().formatHex(snapshot.toByteArray());
   }
+
+  /** The receipt of this batch and the next together. */
+  Receipt and(Receipt next) {
+    return new Receipt(
+        rows + next.rows, expiredRows + next.expiredRows, next.sequence, next.snapshot);
+  }
 }

@@ -4,13 +4,13 @@ import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpNetwork;
-import org.muster.core.schema.Row;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.SiteNetworks;
 import org.muster.store.ReopeningDatabase.Open;
@@ -94,8 +93,8 @@ public final class SiteStore implements Closeable {
   }
 
   /**
-   * Appends batches as {@link #append} does, but all or none of them. The last one's key and
-   * receipt stand for them all.
+   * Appends batches as {@link #append} does, but all or none of them. The last one's key stands for
+   * them all, and a repeat under it gives that batch's receipt.
    */
   public Receipt appendTogether(List<LogBatch> batches) throws StoreException {
     String key = batches.getLast().key();
@@ -104,7 +103,7 @@ public final class SiteStore implements Closeable {
         open -> {
           if (head().sequence() >= attempted.get()) {
             // The first attempt failed only after its commit had reached the disk.
-            return open.ledger().receiptAt(attempted.get()).orElseThrow();
+            return open.ledger().receiptOf(attempted.get() - batches.size() + 1, attempted.get());
           }
           Optional<Receipt> earlier =
               key == null ? Optional.empty() : open.ledger().receiptFor(key);
@@ -124,33 +123,14 @@ public final class SiteStore implements Closeable {
             }
           }
           pins.publish(commits.getLast().head());
-          return commits.getLast().receipt();
+          return commits.stream().map(Ledger.Commit::receipt).reduce(Receipt::and).orElseThrow();
         });
   }
 
-  /**
-   * Appends RFC 4180 text with a header line. Other batches wait while it is read, so that must not
-   * depend on a client. It may be opened twice, and its streams may be left unclosed.
-   *
-   * @throws BadRowException naming the first bad line; nothing has been stored
-   */
-  public Receipt appendCsv(Table table, ByteSource csv, @Nullable String key)
-      throws StoreException {
-    Iterable<Row> rows =
-        () -> {
-          try {
-            return CsvRows.strict(table, csv.openStream());
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        };
-    return append(LogBatch.of(table, rows).withKey(key));
-  }
-
-  /** The same, for text that is in memory. */
+  /** Appends text that is in memory; see {@link LogBatch#ofCsv}. */
   public Receipt appendCsv(Table table, ByteArrayInputStream csv, @Nullable String key)
       throws StoreException {
-    return appendCsv(table, ByteSource.wrap(csv.readAllBytes()), key);
+    return append(LogBatch.ofCsv(table, ByteSource.wrap(csv.readAllBytes())).withKey(key));
   }
 
   /** Appends a batch that is too large to pass row by row. It is stored whole or not at all. */
@@ -269,7 +249,12 @@ public final class SiteStore implements Closeable {
 
   /** The position in the last {@link Bookmark} that was committed for the source. */
   public Optional<String> position(String source) throws StoreException {
-    return storage.exclusively(open -> open.ledger().position(source));
+    return Optional.ofNullable(positions(List.of(source)).get(source));
+  }
+
+  /** The {@link #position} of each of the sources that has one. */
+  public Map<String, String> positions(Collection<String> sources) throws StoreException {
+    return storage.exclusively(open -> open.ledger().positions(sources));
   }
 
   /** To be called about once a minute. The system's own cache keeps what this lets go of. */

@@ -7,11 +7,13 @@ import static org.muster.store.SampleRows.flows;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -90,6 +92,8 @@ class LackOfMemoryTest {
                 Database.number(
                     reader.connection(), "SELECT max(hash(range)) FROM range(1e15::BIGINT)");
               } catch (SQLException cancelled) {
+                // Time for a closing that does not wait.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
                 closedUnderIt.set(first.isClosed() || !held.next() || held.getInt(1) != 7);
               }
             }

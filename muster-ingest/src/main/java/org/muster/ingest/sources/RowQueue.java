@@ -67,6 +67,10 @@ final class RowQueue implements RecordSink, Closeable {
     status.malformed(place, problem);
   }
 
+  SourceStatus status() {
+    return status;
+  }
+
   /** Returns whether the queue is filling up, so that senders which can wait should do so. */
   boolean isCrowded() {
     return queue.size() > CAPACITY / 2;
@@ -105,7 +109,7 @@ final class RowQueue implements RecordSink, Closeable {
                   batches.add(LogBatch.of(table, some).withKey(UUID.randomUUID().toString())));
     }
     while (!batches.isEmpty()) {
-      status.stored(store.append(batches.getFirst()).rows());
+      status.stored(store.append(batches.getFirst()));
       batches.removeFirst();
     }
   }
