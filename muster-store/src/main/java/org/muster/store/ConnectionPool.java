@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.duckdb.DuckDBConnection;
@@ -33,7 +32,7 @@ final class ConnectionPool {
   /** Never runs a statement, so making a connection from it never waits for one. */
   private final DuckDBConnection origin;
 
-  private final Map<Connection, Watched> all = new IdentityHashMap<>();
+  private final IdentityHashMap<Connection, Watched> all = new IdentityHashMap<>();
   private final Deque<Connection> idle = new ArrayDeque<>();
   private volatile boolean stopped;
 

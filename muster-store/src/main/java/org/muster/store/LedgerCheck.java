@@ -27,6 +27,7 @@ record LedgerCheck(Connection connection, Head head) {
    * of expired rows, has more rows in segments than its line counts, and a replaced blocklist may
    * have been deleted.
    */
+  @SuppressWarnings("InlineFormatString") // Inline, it would bury the method that uses it.
   private static final String WRONG_BATCHES =
       """
       WITH lines AS (
