@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -93,20 +94,20 @@ public final class MusterClient {
   }
 
   /**
-   * Works like {@link #ingest}, but returns false if the peer had seen the key before, and so
-   * stored nothing.
+   * Works like {@link #ingest}, but returns how many of the rows are older than the site retains.
+   * Empty if the peer had seen the key before, and so stored nothing.
    *
    * @param progress an import's Import-Progress header, or empty
    */
-  public boolean ingestIfNew(
+  public OptionalLong ingestIfNew(
       String table, BodyPublisher csv, String idempotencyKey, Optional<String> progress)
       throws IOException {
     HttpRequest.Builder request = batch(table, csv, idempotencyKey);
     progress.ifPresent(text -> request.header("Import-Progress", text));
-    return !successful(request, INGEST_PATIENCE)
-        .headers()
-        .allValues("Idempotent-Replayed")
-        .contains("true");
+    HttpResponse<String> reply = successful(request, INGEST_PATIENCE);
+    return reply.headers().allValues("Idempotent-Replayed").contains("true")
+        ? OptionalLong.empty()
+        : OptionalLong.of(Json.MAPPER.readTree(reply.body()).path("expired_rows").asLong());
   }
 
   /** Returns the progress of each of the named logs that the site has stored something of. */

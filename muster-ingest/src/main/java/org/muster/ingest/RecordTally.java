@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 public final class RecordTally {
   private final LongAdder stored = new LongAdder();
   private final LongAdder alreadyStored = new LongAdder();
+  private final LongAdder expired = new LongAdder();
   private final LongAdder skipped = new LongAdder();
   private final Map<DropReason, Long> malformed = new EnumMap<>(DropReason.class);
   private final Map<DropReason, String> latest = new EnumMap<>(DropReason.class);
@@ -26,6 +27,15 @@ public final class RecordTally {
   /** Rows that the site did not store, because it had them already. */
   public void addAlreadyStored(long rows) {
     alreadyStored.add(rows);
+  }
+
+  /** Rows that the site took, and that its retention hides at once. */
+  public void addExpired(long rows) {
+    expired.add(rows);
+  }
+
+  public long expired() {
+    return expired.sum();
   }
 
   public void addSkipped() {
@@ -66,12 +76,15 @@ public final class RecordTally {
             .collect(joining(", ", " (", ")"));
     return String.format(
         Locale.ROOT,
-        "%,d rows stored; %s%,d other records skipped; %,d malformed%s",
+        "%,d rows stored; %s%s%,d other records skipped; %,d malformed%s",
         stored(),
         alreadyStored() == 0
             ? ""
             : String.format(
                 Locale.ROOT, "%,d already stored by an earlier import; ", alreadyStored()),
+        expired() == 0
+            ? ""
+            : String.format(Locale.ROOT, "%,d older than the site retains; ", expired()),
         skipped(),
         malformedInAll(),
         malformedInAll() > 0 ? reasons : "");

@@ -93,8 +93,8 @@ public final class SiteStore implements Closeable {
   }
 
   /**
-   * Appends batches as {@link #append} does, but all or none of them. The last one's key and
-   * receipt stand for them all.
+   * Appends batches as {@link #append} does, but all or none of them. The last one's key stands for
+   * them all, and a repeat under it gives that batch's receipt.
    */
   public Receipt appendTogether(List<LogBatch> batches) throws StoreException {
     String key = batches.getLast().key();
@@ -103,7 +103,7 @@ public final class SiteStore implements Closeable {
         open -> {
           if (head().sequence() >= attempted.get()) {
             // The first attempt failed only after its commit had reached the disk.
-            return open.ledger().receiptAt(attempted.get()).orElseThrow();
+            return open.ledger().receiptOf(attempted.get() - batches.size() + 1, attempted.get());
           }
           Optional<Receipt> earlier =
               key == null ? Optional.empty() : open.ledger().receiptFor(key);
@@ -123,7 +123,7 @@ public final class SiteStore implements Closeable {
             }
           }
           pins.publish(commits.getLast().head());
-          return commits.getLast().receipt();
+          return commits.stream().map(Ledger.Commit::receipt).reduce(Receipt::and).orElseThrow();
         });
   }
 

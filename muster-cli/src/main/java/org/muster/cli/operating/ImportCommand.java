@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
@@ -94,7 +95,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     @Override
-    public boolean send(Table table, byte[] csv, String key, @Nullable Bookmark bookmark)
+    public OptionalLong send(Table table, byte[] csv, String key, @Nullable Bookmark bookmark)
         throws IOException {
       Optional<String> progress =
           Optional.ofNullable(bookmark)
@@ -117,6 +118,9 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private static String whyNothing(LogFormat known, RecordTally tally) {
+    if (tally.expired() > 0) {
+      return "the site's retention has already dropped the logs of that time";
+    }
     if (known.isLineLog() && tally.malformed().containsKey(DropReason.NO_VERDICT)) {
       return "the lines name no verdict. If they all had the same one, give it with --default-action";
     }

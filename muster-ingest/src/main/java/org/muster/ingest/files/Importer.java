@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
@@ -27,8 +28,11 @@ public final class Importer implements RecordSink {
 
   /** The peer that takes the rows. */
   public interface Site extends KnownLog.Finder {
-    /** Stores one batch. Returns false if the peer had seen the key, and so stored nothing. */
-    boolean send(Table table, byte[] csv, String idempotencyKey, @Nullable Bookmark bookmark)
+    /**
+     * Stores one batch, and returns how many of its rows are older than the site retains. Empty if
+     * the peer had seen the key, and so stored nothing.
+     */
+    OptionalLong send(Table table, byte[] csv, String idempotencyKey, @Nullable Bookmark bookmark)
         throws IOException;
   }
 

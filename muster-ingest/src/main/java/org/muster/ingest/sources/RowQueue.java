@@ -109,7 +109,7 @@ final class RowQueue implements RecordSink, Closeable {
                   batches.add(LogBatch.of(table, some).withKey(UUID.randomUUID().toString())));
     }
     while (!batches.isEmpty()) {
-      status.stored(store.append(batches.getFirst()).rows());
+      status.stored(store.append(batches.getFirst()));
       batches.removeFirst();
     }
   }

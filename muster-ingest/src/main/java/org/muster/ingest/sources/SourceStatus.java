@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
+import org.muster.store.Receipt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,6 +87,11 @@ public final class SourceStatus {
 
   private Optional<String> describe(String lack) {
     return Optional.of(lack + " (" + tally.summary() + ")");
+  }
+
+  void stored(Receipt receipt) {
+    tally.addExpired(receipt.expiredRows());
+    stored(receipt.rows() - receipt.expiredRows());
   }
 
   synchronized void stored(long rows) {

@@ -17,11 +17,13 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +38,7 @@ import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Retention;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -67,6 +70,22 @@ class ImporterTest {
 
     assertThat(count(store, Table.FIREWALL)).isEqualTo(2);
     assertThat(problems).singleElement().asString().startsWith(file + ":4: proto");
+  }
+
+  @Test
+  void rowsThatRetentionHidesAreNotCountedAsStored() throws Exception {
+    long day = Duration.ofDays(1).toMillis();
+    long now = System.currentTimeMillis();
+    store.append(SampleRows.flows(now - day, 1));
+    new Retention(store, Duration.ZERO, OptionalLong.empty()).apply(now);
+    Importer importer = new Importer(LogFormat.CSV, new LocalSite(store), problems::add);
+
+    importer.read(
+        file("ts,src_ip,dst_ip,proto,action\n2001-01-01T00:00:00Z,::1,::2,6,drop\n"),
+        Findings.OPTIONS);
+    importer.finish();
+
+    assertThat(importer.tally().summary()).startsWith("0 rows stored; 1 older than the site");
   }
 
   @Test
