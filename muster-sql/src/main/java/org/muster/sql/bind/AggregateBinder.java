@@ -1,5 +1,7 @@
 package org.muster.sql.bind;
 
+import org.muster.sql.typing.Digits;
+import java.util.Optional;
 import com.google.common.collect.ImmutableSet;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -134,8 +136,8 @@ final class AggregateBinder {
               arguments.terms().stream().map(Conversions::settle).toList());
       case "sum" -> sum(summand());
       case "avg" -> average(summand());
-      case "min" -> same(Kind.MIN, comparand());
-      case "max" -> same(Kind.MAX, comparand());
+      case "min" -> extreme(Kind.MIN);
+      case "max" -> extreme(Kind.MAX);
       case "bool_and", "every" -> same(Kind.BOOL_AND, arguments.as(0, SqlType.BOOLEAN));
       case "bool_or" -> same(Kind.BOOL_OR, arguments.as(0, SqlType.BOOLEAN));
       case "bit_and", "bit_or" ->
@@ -159,6 +161,13 @@ final class AggregateBinder {
     };
   }
 
+  private Term extreme(Kind kind) {
+    Term value = comparand();
+    return Digits.asFraction(value)
+        .map(fraction -> fraction.withDividend(same(kind, fraction.dividend())))
+        .orElseGet(() -> same(kind, value));
+  }
+
   /** PostgreSQL compares networks as inets, and gives the least or greatest as one. */
   private Term comparand() {
     Term value = Conversions.settle(ArrayValues.rejectArray(arguments.get(0)));
@@ -177,6 +186,11 @@ final class AggregateBinder {
               value.type().equals(SqlType.DAYLESS) ? value.type() : SqlType.INTERVAL,
               List.of(value))
           : IntervalParts.sum(value, part -> measure(Kind.SUM, part.type(), List.of(part)));
+    }
+    // A constant divisor is applied after the sum, which is then exact.
+    Optional<Digits.Fraction> fraction = Digits.asFraction(value);
+    if (fraction.isPresent()) {
+      return fraction.get().withDividend(sum(fraction.get().dividend()));
     }
     SqlType type =
         switch (value.type().kind()) {

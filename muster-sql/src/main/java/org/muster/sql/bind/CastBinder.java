@@ -98,6 +98,10 @@ final class CastBinder {
               .map(Integer::valueOf)
               .toList());
     }
+
+    boolean isText() {
+      return name.equals("text") || name.equals("varchar");
+    }
   }
 
   private CastBinder() {}
@@ -112,7 +116,11 @@ final class CastBinder {
       // Such a number may be too large, or too long, to be read as a numeric first.
       return cast(LiteralBinder.asWritten(operand, SqlType.DOUBLE), type);
     }
-    return type.name().equals("cidr") ? network(operand, binder) : cast(binder.bind(operand), type);
+    if (type.name().equals("cidr")) {
+      return network(operand, binder);
+    }
+    Term value = binder.bind(operand);
+    return cast(type.isText() ? Zones.forText(operand, value, binder) : value, type);
   }
 
   /** The written type is then that of the elements. The rest of the parser's type is not needed. */

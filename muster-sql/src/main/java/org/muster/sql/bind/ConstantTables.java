@@ -1,5 +1,6 @@
 package org.muster.sql.bind;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -82,6 +83,10 @@ final class ConstantTables {
       throw new Rejection("generate_series takes integers or timestamps");
     }
     SqlType type = ends.getFirst().type().isInteger() ? whole : SqlType.TIMESTAMP;
+    if (ends.getFirst().type().equals(SqlType.DATE)) {
+      // PostgreSQL makes a series of timestamptz between dates.
+      scope.statement().setMayHaveZonedTimes(true);
+    }
     Term first = Folding.fold(Conversions.coerce(ends.getFirst(), type));
     Term last = Folding.fold(Conversions.coerce(ends.getLast(), type));
     long step = step(stepTerm, type.isInteger() ? SqlType.BIGINT : SqlType.INTERVAL);
@@ -94,10 +99,19 @@ final class ConstantTables {
 
   private static List<Term> steps(Constant start, long last, long step) {
     long first = start.asLong();
-    if (((double) last - first) / step >= MAX_ROWS) {
+    long count =
+        (step > 0 ? last < first : last > first)
+            ? 0
+            : BigInteger.valueOf(last)
+                    .subtract(BigInteger.valueOf(first))
+                    .divide(BigInteger.valueOf(step))
+                    .min(BigInteger.valueOf(MAX_ROWS))
+                    .longValue()
+                + 1;
+    if (count > MAX_ROWS) {
       throw new Rejection(SERIES_TOO_LONG);
     }
-    long count = Math.floorDiv(last - first, step) + 1;
+    // The product may wrap around, and the sum then wraps back.
     return LongStream.range(0, count)
         .<Term>mapToObj(i -> new Constant(start.type(), first + i * step))
         .toList();

@@ -1,5 +1,6 @@
 package org.muster.sql.bind;
 
+import java.util.ArrayList;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,9 @@ import org.muster.sql.tree.Term;
 
 /** Binds the call of a scalar function or an operator. */
 final class FunctionCalls {
+  /** The functions that turn an argument of any type into text. */
+  private static final Set<String> MAKING_TEXT = Set.of("||", "concat", "concat_ws", "format", "text");
+
   private FunctionCalls() {}
 
   /** The name as it was written, where the parser has put DuckDB's in its place. */
@@ -53,7 +57,7 @@ final class FunctionCalls {
     }
 
     if (name.equals("timezone") && children.size() == 2) {
-      return AtTimeZone.bind(children, binder);
+      return Zones.convert(children, binder);
     }
     if (name.equals("host")
         && children.size() == 1
@@ -80,7 +84,17 @@ final class FunctionCalls {
   }
 
   private static Arguments argumentsOf(Syntax call, TermBinder binder) {
-    return binder.arguments(nameOf(call), binder.bindAll(call.children("children")));
+    String name = nameOf(call);
+    List<Term> terms = new ArrayList<>();
+    for (Syntax child : call.children("children")) {
+      Term term = binder.bind(child);
+      terms.add(MAKING_TEXT.contains(name) ? Zones.forText(child, term, binder) : term);
+      // PostgreSQL makes a timestamptz of a date that is given to these.
+      if (term.type().equals(SqlType.DATE) && Set.of("date_trunc", "date_bin").contains(name)) {
+        binder.scope().statement().setMayHaveZonedTimes(true);
+      }
+    }
+    return binder.arguments(name, terms);
   }
 
   static Term apply(Arguments call) {

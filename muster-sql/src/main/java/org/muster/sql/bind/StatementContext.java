@@ -24,6 +24,7 @@ final class StatementContext {
   private final Set<String> countedNames = new HashSet<>();
   private final Multiset<String> tableUses = HashMultiset.create();
   private int queryBlocks;
+  private boolean mayHaveZonedTimes;
 
   StatementContext(Syntax statement, Instant asOf, Attachments attachments) {
     this.attachments = attachments;
@@ -63,6 +64,20 @@ final class StatementContext {
 
   void addStored(Set<Variable> columns) {
     stored.addAll(columns);
+  }
+
+  /** From now on, the column also stands for one of another table, which may differ in type. */
+  void removeStored(Term column) {
+    stored.removeIf(column::equals);
+  }
+
+  /** Whether a value that has been bound so far, and can still be read, may be a timestamptz. */
+  boolean mayHaveZonedTimes() {
+    return mayHaveZonedTimes;
+  }
+
+  void setMayHaveZonedTimes(boolean mayHave) {
+    mayHaveZonedTimes = mayHave;
   }
 
   /** Whether the term is a column of one of the four tables, read without a subquery between. */

@@ -67,6 +67,13 @@ final class TermBinder {
   }
 
   Term bind(Syntax syntax) {
+    boolean mayHaveHadZonedTimes = scope.statement().mayHaveZonedTimes();
+    Term term = bindByClass(syntax);
+    Zones.note(syntax, term, this, mayHaveHadZonedTimes);
+    return term;
+  }
+
+  private Term bindByClass(Syntax syntax) {
     try {
       return switch (syntax.text("class")) {
         case "CONSTANT" -> LiteralBinder.read(syntax);
@@ -134,7 +141,11 @@ final class TermBinder {
     }
     if (syntax.is("class", "CAST") && CastBinder.isToArray(syntax)) {
       CastBinder.TypeName type = CastBinder.TypeName.of(syntax);
+      if (type.name().equals("timestamptz")) {
+        scope.statement().setMayHaveZonedTimes(true);
+      }
       return array(syntax.child("child"), ifNull).stream()
+          .map(element -> type.isText() ? Zones.forText(syntax, element, this) : element)
           .map(element -> CastBinder.cast(element, type))
           .toList();
     }

@@ -235,7 +235,10 @@ final class NumberFunctions {
         Constant.integer(0),
         Terms.test(Operator.GREATER_OR_EQUAL, value, high),
         Arithmetic.add(count, Constant.integer(1)),
-        Arithmetic.add(Apply.of(Operator.FLOOR, SqlType.INTEGER, place), Constant.integer(1)));
+        // PostgreSQL adds first, which rounds a double that is just below a boundary up to it.
+        place.type().equals(SqlType.DOUBLE)
+            ? Apply.of(Operator.FLOOR, SqlType.INTEGER, Arithmetic.add(place, Constant.integer(1)))
+            : Arithmetic.add(Apply.of(Operator.FLOOR, SqlType.INTEGER, place), Constant.integer(1)));
   }
 
   private static Term wholeQuotient(Arguments call) {

@@ -16,6 +16,8 @@ public final class PatternFunctions {
   private static final int MAX_GROUP = 9;
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
 
+  private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
+
   private PatternFunctions() {}
 
   static void addTo(Functions functions) {
@@ -49,7 +51,7 @@ public final class PatternFunctions {
 
   /** The group at this position, counted from 1. A pattern without groups counts as one group. */
   private static Term captured(Arguments call, long position, boolean anyCase) {
-    RegularExpression pattern = unambiguous(call);
+    RegularExpression pattern = unambiguous(call, true);
     if (position < 1 || position > Math.max(1, pattern.groups())) {
       return Constant.nullOf(SqlType.TEXT);
     }
@@ -88,7 +90,7 @@ public final class PatternFunctions {
       throw new Rejection(
           "regexp_replace supports the flags g and i, and \\1 to \\9 and \\& in the replacement");
     }
-    RegularExpression pattern = unambiguous(call);
+    RegularExpression pattern = unambiguous(call, GROUP_REFERENCE.matcher(replacement).find());
     if (flags.contains("g") && !replacement.isEmpty() && pattern.isAllOptional()) {
       // PostgreSQL finds an empty match right after another match, and the engine does not.
       throw new Rejection("with the flag g, the pattern must need a character; write + for *");
@@ -111,11 +113,15 @@ public final class PatternFunctions {
   }
 
   /** PostgreSQL takes the longest of several possible matches, and the engine the first. */
-  private static RegularExpression unambiguous(Arguments call) {
+  private static RegularExpression unambiguous(Arguments call, boolean readsGroups) {
     RegularExpression pattern = RegularExpression.of(call.constantText(1));
     if (pattern.hasChoice()) {
       throw new Rejection(
           "alternatives, optional groups and lazy repeats are supported only with ~; use CASE");
+    }
+    if (readsGroups && pattern.repeatsACapture()) {
+      throw new Rejection(
+          "the text of a repeated group is not supported; capture all the repeats, as in ((?:ab)+)");
     }
     return pattern;
   }

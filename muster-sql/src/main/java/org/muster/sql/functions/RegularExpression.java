@@ -1,5 +1,7 @@
 package org.muster.sql.functions;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -49,6 +51,24 @@ record RegularExpression(List<String> tokens) {
       if (token.equals("|")
           || (isRepeat(token) && next.equals("?"))
           || (token.equals(")") && isRepeat(next) && !next.equals("+"))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a repeated group captures, or holds one that does. */
+  boolean repeatsACapture() {
+    Deque<Integer> open = new ArrayDeque<>();
+    int lastCapture = -1;
+    for (int i = 0; i < tokens.size(); i++) {
+      if (tokens.get(i).startsWith("(")) {
+        open.push(i);
+        lastCapture = tokens.get(i).equals("(") ? i : lastCapture;
+      } else if (tokens.get(i).equals(")")
+          && !open.isEmpty()
+          && open.pop() <= lastCapture
+          && isRepeat(after(i))) {
         return true;
       }
     }

@@ -56,7 +56,7 @@ public record AttachedList(
                 .formatted(values.size() + 1, name, column.name(), invalid.getMessage()),
             invalid);
       }
-      SqlType type = values.stream().map(Constant::type).reduce(declared, AttachedList::wider);
+      SqlType type = typeOf(values, declared);
       types.add(type);
       reference.addTypes(type.toPlan(values.stream().anyMatch(Constant::isNull)));
       encoded.add(
@@ -148,6 +148,13 @@ public record AttachedList(
   /** An inet column may turn out to hold networks too, and a numeric one to need a larger scale. */
   private static SqlType wider(SqlType one, SqlType other) {
     return other.equals(SqlType.PREFIXED) || other.scale() > one.scale() ? other : one;
+  }
+
+  private static SqlType typeOf(List<Constant> values, SqlType declared) {
+    SqlType type = values.stream().map(Constant::type).reduce(declared, AttachedList::wider);
+    return values.stream().allMatch(value -> value.isNull() || value.type().scale() == type.scale())
+        ? type
+        : type.withVaryingScale();
   }
 
   private static Constant widened(Constant value, SqlType type) {

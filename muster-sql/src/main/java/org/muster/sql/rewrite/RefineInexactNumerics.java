@@ -196,8 +196,33 @@ public final class RefineInexactNumerics {
           constant.type().equals(SqlType.QUOTIENT) && !constant.isNull()
               ? new Constant(SqlType.DIGITS, constant.asDecimal().toPlainString())
               : null;
+      case Apply call when call.is(Operator.CASE) || call.is(Operator.COALESCE) ->
+          digitsOfBranches(call);
       case Apply call -> digitsOfCall(call);
     };
+  }
+
+  private @Nullable Term digitsOfBranches(Apply choice) {
+    if (!choice.type().equals(SqlType.QUOTIENT) || choice.size() > LARGEST_TERM) {
+      return null;
+    }
+    List<Term> parts = new ArrayList<>();
+    for (Term part : choice.arguments()) {
+      if (part.type().equals(SqlType.BOOLEAN)) {
+        parts.add(part);
+      } else if (part instanceof Constant constant && constant.isNull()) {
+        parts.add(Constant.nullOf(SqlType.DIGITS));
+      } else if (digits(part) instanceof Term digits) {
+        // Adding zero writes an exact number out, so that all branches have one type.
+        parts.add(
+            digits.type().isExact()
+                ? exactly(Operator.SUM_DIGITS, digits, Constant.integer(0))
+                : digits);
+      } else {
+        return null;
+      }
+    }
+    return Apply.of(choice.operator(), SqlType.DIGITS, parts);
   }
 
   private @Nullable Term digitsOfCall(Apply call) {

@@ -79,6 +79,7 @@ record SourceText(String text, LostDetails details, Map<String, String> namesByS
    * @param sql as {@link PlainSpelling} leaves it
    */
   static SourceText of(String sql) {
+    WindowChains.reject(sql);
     char[] folded = sql.toCharArray();
     char[] unquoted = sql.toCharArray();
     Map<String, String> names = new HashMap<>();

@@ -5,10 +5,12 @@ import org.muster.core.plan.Type;
 
 /**
  * A type as PostgreSQL sees it. Only an exact numeric has a scale, and only an array an element.
+ *
+ * @param scaleVaries whether PostgreSQL would write some of the values with another scale
  */
-public record SqlType(Kind kind, int scale, @Nullable SqlType element) {
+public record SqlType(Kind kind, int scale, @Nullable SqlType element, boolean scaleVaries) {
   public SqlType(Kind kind, int scale) {
-    this(kind, scale, null);
+    this(kind, scale, null, false);
   }
 
   /** Numbers are listed so that each converts implicitly to all that follow it. */
@@ -85,12 +87,17 @@ public record SqlType(Kind kind, int scale, @Nullable SqlType element) {
   }
 
   public static SqlType arrayOf(SqlType element) {
-    return new SqlType(Kind.ARRAY, 0, element);
+    return new SqlType(Kind.ARRAY, 0, element, false);
   }
 
   /** The type of a column of the common schema. */
   public static SqlType ofColumn(Type type) {
     return new SqlType(Kind.valueOf(type.getKind().name()), 0);
+  }
+
+  /** This numeric type, for values that PostgreSQL writes with various numbers of decimals. */
+  public SqlType withVaryingScale() {
+    return new SqlType(kind, scale, null, true);
   }
 
   public Type toPlan(boolean nullable) {

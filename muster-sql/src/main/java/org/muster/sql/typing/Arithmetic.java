@@ -99,7 +99,7 @@ public final class Arithmetic {
   }
 
   private static Term onNumbers(Operator operator, Term left, Term right) {
-    List<Term> pair = Conversions.unify(List.of(left, right));
+    List<Term> pair = Conversions.unifyOperands(List.of(left, right));
     SqlType type = pair.getFirst().type();
     if (operator == Operator.MODULO && !type.isExact()) {
       throw new Rejection("% takes exact numbers; round the operands first");
@@ -107,7 +107,8 @@ public final class Arithmetic {
     if (type.kind() == SqlType.Kind.NUMERIC && operator == Operator.MULTIPLY) {
       int scale = left.type().scale() + right.type().scale();
       if (scale <= SqlType.MAX_SCALE) {
-        return Apply.of(operator, SqlType.numeric(scale), asNumeric(left), asNumeric(right));
+        SqlType product = SqlType.numeric(scale);
+        return Apply.of(operator, type.scaleVaries() ? product.withVaryingScale() : product, asNumeric(left), asNumeric(right));
       }
       type = SqlType.QUOTIENT;
     }
@@ -123,7 +124,7 @@ public final class Arithmetic {
   }
 
   private static Term asNumeric(Term exact) {
-    return Conversions.cast(exact, SqlType.numeric(exact.type().scale()));
+    return exact.type().isInteger() ? Conversions.cast(exact, SqlType.WHOLE) : exact;
   }
 
   private static @Nullable Term onTimes(Operator operator, Term left, Term right) {

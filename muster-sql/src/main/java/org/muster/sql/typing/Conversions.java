@@ -44,6 +44,24 @@ public final class Conversions {
 
   /** Converts values that become one column: branches of CASE, sides of UNION. */
   public static List<Term> unify(List<Term> terms) {
+    List<Term> converted = unifyOperands(terms);
+    SqlType type = converted.getFirst().type();
+    if (type.kind() != SqlType.Kind.NUMERIC) {
+      return converted;
+    }
+    List<Term> typed = terms.stream().map(term -> read(term, type)).toList();
+    boolean haveOneScale =
+        typed.stream()
+            .filter(term -> !(term instanceof Constant constant && constant.isNull()))
+            .allMatch(term -> term.type().scale() == type.scale());
+    // Constants are left unfolded, so that a cast to text can find their own scales.
+    return haveOneScale
+        ? converted
+        : typed.stream().map(term -> Terms.cast(term, type.withVaryingScale())).toList();
+  }
+
+  /** Converts the operands of arithmetic, whose result has the greater scale in PostgreSQL too. */
+  static List<Term> unifyOperands(List<Term> terms) {
     if (terms.stream()
         .map(Term::type)
         .collect(Collectors.toSet())
@@ -133,7 +151,9 @@ public final class Conversions {
       return Optional.of(one).filter(other::equals);
     }
     if (one.kind() == other.kind()) {
-      return Optional.of(one.scale() > other.scale() ? one : other);
+      SqlType wider = one.scale() > other.scale() ? one : other;
+      return Optional.of(
+          one.scaleVaries() || other.scaleVaries() ? wider.withVaryingScale() : wider);
     }
     if (one.isInterval() && other.isInterval()) {
       return Optional.of(SqlType.INTERVAL);

@@ -1,5 +1,8 @@
 package org.muster.sql.typing;
 
+import org.muster.sql.tree.Folding;
+import java.math.RoundingMode;
+import java.math.MathContext;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -21,15 +24,70 @@ public final class Digits {
   private static final SqlType KEY = SqlType.numeric(8);
   private static final BigDecimal KEY_LIMIT = BigDecimal.TEN.pow(29).setScale(KEY.scale());
 
+  /** These bound a reciprocal, so that products of quotients have room in 38 digits. */
+  private static final MathContext RECIPROCAL_DIGITS = new MathContext(3, RoundingMode.UNNECESSARY);
+
+  private static final int MOST_DECIMALS = 12;
+
+  /** An exact number, divided by a positive constant. */
+  public record Fraction(Term dividend, Term divisor) {
+    /** Divides something else, such as the sum of the dividends, by the same constant. */
+    public Term withDividend(Term other) {
+      return quotient(other, divisor);
+    }
+  }
+
   private Digits() {}
 
-  /** Constants are left unfolded, so that {@link #inFull} can find the exact operands. */
+  /**
+   * Dividing by a constant such as 8, 1000 or 1e6 is an exact multiplication. Otherwise constants
+   * are left unfolded, so that {@link #inFull} can find the exact operands.
+   */
   static Term quotient(Term dividend, Term divisor) {
+    Optional<BigDecimal> reciprocal =
+        positive(divisor)
+            .flatMap(Digits::reciprocalOf)
+            .filter(factor -> dividend.type().scale() + factor.scale() <= MOST_DECIMALS);
+    if (reciprocal.isPresent()) {
+      SqlType type = SqlType.numeric(reciprocal.get().scale()).withVaryingScale();
+      return Arithmetic.multiply(dividend, new Constant(type, reciprocal.get()));
+    }
     return Arithmetic.quotient(
         Terms.compute(
             Operator.DIVIDE,
             Terms.cast(dividend, SqlType.DOUBLE),
             Terms.cast(divisor, SqlType.DOUBLE)));
+  }
+
+  /** The term as a fraction, if it is one in all the rows where it is not NULL. */
+  public static Optional<Fraction> asFraction(Term term) {
+    List<Term> branches = term.argumentsOf(Operator.CASE);
+    if (branches.size() == 3 && branches.getLast().equals(Constant.nullOf(SqlType.QUOTIENT))) {
+      return asFraction(branches.get(1))
+          .map(part -> new Fraction(Terms.onlyIf(branches.getFirst(), part.dividend), part.divisor));
+    }
+    return inFull(term)
+        .map(digits -> digits.argumentsOf(Operator.QUOTIENT_DIGITS))
+        .filter(operands -> operands.size() == 2 && positive(operands.getLast()).isPresent())
+        .map(operands -> new Fraction(operands.getFirst(), operands.getLast()));
+  }
+
+  private static Optional<BigDecimal> positive(Term term) {
+    return term.variables().isEmpty()
+            && Folding.fold(term) instanceof Constant constant
+            && !constant.isNull()
+        ? Optional.of(constant.asDecimal()).filter(number -> number.signum() > 0)
+        : Optional.empty();
+  }
+
+  /** It has at least one decimal, so that the product is not taken for a whole number. */
+  private static Optional<BigDecimal> reciprocalOf(BigDecimal divisor) {
+    try {
+      BigDecimal reciprocal = BigDecimal.ONE.divide(divisor, RECIPROCAL_DIGITS);
+      return Optional.of(reciprocal).filter(factor -> factor.scale() > 0);
+    } catch (ArithmeticException endless) {
+      return Optional.empty();
+    }
   }
 
   public static Term asQuotient(Term digits) {

@@ -1,5 +1,6 @@
 package org.muster.sql.typing;
 
+import org.muster.sql.tree.Apply;
 import java.math.BigDecimal;
 import java.util.Set;
 import org.muster.core.plan.Call.Operator;
@@ -23,7 +24,13 @@ public final class ExplicitCasts {
       return term;
     }
     if (from.isInterval() && to.equals(SqlType.TEXT)) {
-      return IntervalParts.text(term, to).orElse(Terms.cast(term, to));
+      return IntervalParts.text(term, to).orElseThrow(IntervalParts::unknownDays);
+    }
+    if (from.scaleVaries() && to.equals(SqlType.TEXT)) {
+      return textOfEachBranch(term);
+    }
+    if (from.equals(SqlType.DOUBLE) && to.equals(SqlType.TEXT)) {
+      return textOfDouble(term);
     }
     if (to.equals(SqlType.INET) && (from.isAddress() || from.equals(SqlType.TEXT))) {
       return Conversions.cast(term, SqlType.PREFIXED);
@@ -43,6 +50,34 @@ public final class ExplicitCasts {
       return Conversions.cast(term, to);
     }
     throw new Rejection(from + " cannot be cast to " + to);
+  }
+
+  /** The text of a numeric whose scale depends on the branch that it came from. */
+  private static Term textOfEachBranch(Term number) {
+    if (number.is(Operator.CAST)) {
+      return cast(number.argumentsOf(Operator.CAST).getFirst(), SqlType.TEXT);
+    }
+    if (number instanceof Apply call && (call.is(Operator.CASE) || call.is(Operator.COALESCE))) {
+      return Apply.of(
+          call.operator(),
+          SqlType.TEXT,
+          call.arguments().stream()
+              .map(part -> part.type().equals(SqlType.BOOLEAN) ? part : cast(part, SqlType.TEXT))
+              .toList());
+    }
+    if (number instanceof Constant constant && constant.isNull()) {
+      return Constant.nullOf(SqlType.TEXT);
+    }
+    throw new Rejection("this numeric has no fixed number of digits; write round(x, 2)::text");
+  }
+
+  /** PostgreSQL uses an exponent from 10^15 on, and the engine only later. */
+  private static Term textOfDouble(Term number) {
+    Term text = Conversions.cast(number, SqlType.TEXT);
+    return Terms.failIf(
+        Terms.test(Operator.REGEX_MATCH, text, Constant.text("^-?[0-9]{16}")),
+        "a double of over 15 digits cannot be cast to text; write round(x::numeric)::text",
+        text);
   }
 
   /** A cast to numeric(precision, scale), which fails for a number with too many digits. */

@@ -28,12 +28,13 @@ public final class IntervalParts {
   private IntervalParts() {}
 
   public static Term days(Term interval) {
-    return knownDays(interval)
-        .orElseThrow(
-            () ->
-                new Rejection(
-                    "this depends on how the interval divides into days and hours, which is not known here;"
-                        + " write justify_hours(x) in its place, or use extract(epoch FROM x)"));
+    return knownDays(interval).orElseThrow(IntervalParts::unknownDays);
+  }
+
+  static Rejection unknownDays() {
+    return new Rejection(
+        "this depends on how the interval divides into days and hours, which is not known here;"
+            + " write justify_hours(x) in its place, or use extract(epoch FROM x)");
   }
 
   /** The microseconds that are not part of the days. */
