@@ -27,7 +27,6 @@ import org.muster.sql.lists.AttachedList;
 /** Speaks PostgreSQL's simple and extended query protocols with a client that has logged in. */
 final class QueryProtocol {
   private static final int MOST_PORTALS = 16;
-  private static final int MOST_CHARACTERS = 1 << 20;
 
   /** The most memory that one character of SQL takes while it is cut into tokens. */
   private static final long BYTES_PER_CHARACTER = 200;
@@ -172,8 +171,9 @@ final class QueryProtocol {
       throw new SqlError(State.OVER_LIMIT, "This connection has too many open portals.");
     }
     SqlText statement = parameters.attachLongArrays(new SqlText(prepared.sql()));
-    List<String> literals = parameters.literals();
-    checkLength(statement.boundLength(literals));
+    memory.awaitPeer();
+    List<String> literals = parameters.literals(statement, interpreter);
+    memory.awaitClient();
     portals.put(
         name, new Portal(statement.bind(literals), parameters.lists(), message.formats(), 0));
     output.signal(Signal.BOUND);
@@ -226,15 +226,9 @@ final class QueryProtocol {
   }
 
   private List<SqlText> statementsOf(String sql) throws SqlError {
-    checkLength(sql.length());
+    SqlText.checkLength(sql.length());
     makeRoom(BYTES_PER_CHARACTER * sql.length());
     return new SqlText(sql).statements();
-  }
-
-  private static void checkLength(long characters) throws SqlError {
-    if (characters > MOST_CHARACTERS) {
-      throw new SqlError(State.OVER_LIMIT, "SQL may have " + MOST_CHARACTERS + " characters.");
-    }
   }
 
   /** A statement with its parameters, which is run once and read in as many steps as wanted. */

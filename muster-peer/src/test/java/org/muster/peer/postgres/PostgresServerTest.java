@@ -40,6 +40,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
@@ -285,6 +286,75 @@ class PostgresServerTest {
             "|2001:db8::1|203.0.113.0/24\n",
             "MU002",
             "muster_coverage() can only stand by itself");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT count(*) FROM muster_manifest('answer-1') WHERE reason ~ '^la' | 1
+          SELECT count(*) FROM muster_manifest('answer-1') WHERE reason !~ 'at' | 0
+          SELECT count(*) FROM muster_manifest('answer-1') WHERE reason LIKE 'l\\ate' | 1
+          SELECT site FROM muster_manifest('answer-1') ORDER BY sequence DESC LIMIT 1 | c
+          """)
+  void aManifestIsQueriedByPostgresRules(String sql, String expected) throws SQLException {
+    try (var connection = connect("secret", "")) {
+      ResultSet rows = connection.createStatement().executeQuery(sql);
+      rows.next();
+      assertThat(rows.getString(1)).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reason ~ '\\blate'", "substring(reason, -1) = 'late'"})
+  void whatWouldMeanSomethingElseOfAManifestIsRejected(String condition) throws IOException {
+    assertThat(psql("").run("SELECT site FROM muster_manifest('answer-1') WHERE " + condition))
+        .startsWith("ERROR");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT pg_size_pretty(123456789::bigint)",
+        "SELECT pg_catalog.pg_size_pretty(1::bigint)",
+        "SELECT 'v1.2' ~ '^v1' AS version",
+        "SELECT pg_n FROM (VALUES (1)) t(pg_n)"
+      })
+  void aNameLikeTheCataloguesDoesNotKeepAQuestionFromThePlanner(String sql) throws IOException {
+    psql("").run(sql);
+    assertThat(pact.asked).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          1184 | ts = $1 AT TIME ZONE 'Asia/Tokyo' | CAST('2027-01-04 14:00:00+01' AS timestamptz)
+          0    | ts > $1                           | CAST('2027-01-04 14:00:00+01' AS timestamptz)
+          1043 | ts BETWEEN $1 AND now()           | CAST('2027-01-04 14:00:00+01' AS timestamptz)
+          0    | ts::date = $1                     | = '2027-01-04 14:00:00+01'
+          0    | site = $1                         | = '2027-01-04 14:00:00+01'
+          0    | ts > CAST($1 AS timestamp)        | '2027-01-04 14:00:00' AS timestamp)
+          1114 | ts > $1                           | CAST('2027-01-04 14:00:00' AS timestamp)
+          """)
+  void anOffsetCountsWhereAParameterIsATimestamptz(int type, String condition, String expected)
+      throws IOException {
+    String time = "2027-01-04 14:00:00+01";
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send(
+          'P',
+          "\0SELECT site FROM flows WHERE %s\0\0\1\0\0%c%c"
+              .formatted(condition, type >> 8, type & 0xff));
+      client.send('B', "\0\0\0\0\0\1\0\0\0%c%s\0\0".formatted(time.length(), time));
+      client.send('E', "\0".repeat(5));
+      client.send('S', "");
+      client.readUntil('Z');
+    }
+    assertThat(pact.asked.getLast().sql()).containsIgnoringWhitespaces(expected);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -45,7 +46,7 @@ final class RawClient implements Closeable {
   }
 
   private void sendBody(String body) throws IOException {
-    byte[] bytes = body.getBytes(UTF_8);
+    byte[] bytes = body.getBytes(ISO_8859_1);
     DataOutputStream output = new DataOutputStream(socket.getOutputStream());
     output.writeInt(Integer.BYTES + bytes.length);
     output.write(bytes);

@@ -1,11 +1,10 @@
 package org.muster.sql.bind;
 
-import org.muster.sql.typing.Digits;
-import java.util.Optional;
 import com.google.common.collect.ImmutableSet;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.muster.core.plan.ArrayText;
@@ -23,6 +22,7 @@ import org.muster.sql.tree.Terms;
 import org.muster.sql.typing.Arithmetic;
 import org.muster.sql.typing.ArrayValues;
 import org.muster.sql.typing.Conversions;
+import org.muster.sql.typing.Digits;
 import org.muster.sql.typing.IntervalParts;
 
 /**

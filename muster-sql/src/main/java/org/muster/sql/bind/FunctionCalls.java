@@ -1,7 +1,7 @@
 package org.muster.sql.bind;
 
-import java.util.ArrayList;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,7 +18,8 @@ import org.muster.sql.tree.Term;
 /** Binds the call of a scalar function or an operator. */
 final class FunctionCalls {
   /** The functions that turn an argument of any type into text. */
-  private static final Set<String> MAKING_TEXT = Set.of("||", "concat", "concat_ws", "format", "text");
+  private static final Set<String> MAKING_TEXT =
+      Set.of("||", "concat", "concat_ws", "format", "text");
 
   private FunctionCalls() {}
 

@@ -86,7 +86,8 @@ final class JoinBinder {
           default -> typed.getFirst();
         };
     // A timestamp that is merged with a timestamptz becomes one.
-    if (scope.statement().mayHaveZonedTimes() && !pair.stream().allMatch(scope.statement()::isStored)) {
+    if (scope.statement().mayHaveZonedTimes()
+        && !pair.stream().allMatch(scope.statement()::isStored)) {
       scope.statement().removeStored(value);
     }
     columns.replaceAll(

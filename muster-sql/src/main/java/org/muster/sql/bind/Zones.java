@@ -60,8 +60,7 @@ final class Zones {
     if (!value.type().equals(SqlType.TIMESTAMP)) {
       statement.setMayHaveZonedTimes(before);
     } else if (!written.is("class", "COLUMN_REF") || written.flag("keyword")) {
-      boolean ifUnknown =
-          statement.mayHaveZonedTimes() || written.is("function_name", "timezone");
+      boolean ifUnknown = statement.mayHaveZonedTimes() || written.is("function_name", "timezone");
       statement.setMayHaveZonedTimes(before || isZoned(written, binder).orElse(ifUnknown));
     }
   }
@@ -76,7 +75,8 @@ final class Zones {
       return Optional.of(CastBinder.TypeName.of(time).name().equals("timestamptz"));
     }
     if (time.is("class", "COLUMN_REF") && time.flag("keyword")) {
-      return Optional.of(true).filter(_ -> time.texts("column_names").contains("current_timestamp"));
+      return Optional.of(true)
+          .filter(_ -> time.texts("column_names").contains("current_timestamp"));
     }
     if (time.is("class", "COLUMN_REF")) {
       return Optional.of(false).filter(_ -> binder.scope().statement().isStored(binder.bind(time)));

@@ -238,7 +238,8 @@ final class NumberFunctions {
         // PostgreSQL adds first, which rounds a double that is just below a boundary up to it.
         place.type().equals(SqlType.DOUBLE)
             ? Apply.of(Operator.FLOOR, SqlType.INTEGER, Arithmetic.add(place, Constant.integer(1)))
-            : Arithmetic.add(Apply.of(Operator.FLOOR, SqlType.INTEGER, place), Constant.integer(1)));
+            : Arithmetic.add(
+                Apply.of(Operator.FLOOR, SqlType.INTEGER, place), Constant.integer(1)));
   }
 
   private static Term wholeQuotient(Arguments call) {

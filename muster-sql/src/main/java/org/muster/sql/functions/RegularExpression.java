@@ -1,8 +1,8 @@
 package org.muster.sql.functions;
 
+import com.google.common.base.Ascii;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;

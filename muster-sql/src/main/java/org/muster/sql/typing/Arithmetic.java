@@ -108,7 +108,11 @@ public final class Arithmetic {
       int scale = left.type().scale() + right.type().scale();
       if (scale <= SqlType.MAX_SCALE) {
         SqlType product = SqlType.numeric(scale);
-        return Apply.of(operator, type.scaleVaries() ? product.withVaryingScale() : product, asNumeric(left), asNumeric(right));
+        return Apply.of(
+            operator,
+            type.scaleVaries() ? product.withVaryingScale() : product,
+            asNumeric(left),
+            asNumeric(right));
       }
       type = SqlType.QUOTIENT;
     }

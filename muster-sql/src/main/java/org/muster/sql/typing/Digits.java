@@ -1,14 +1,14 @@
 package org.muster.sql.typing;
 
-import org.muster.sql.tree.Folding;
-import java.math.RoundingMode;
-import java.math.MathContext;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Folding;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
@@ -64,7 +64,8 @@ public final class Digits {
     List<Term> branches = term.argumentsOf(Operator.CASE);
     if (branches.size() == 3 && branches.getLast().equals(Constant.nullOf(SqlType.QUOTIENT))) {
       return asFraction(branches.get(1))
-          .map(part -> new Fraction(Terms.onlyIf(branches.getFirst(), part.dividend), part.divisor));
+          .map(
+              part -> new Fraction(Terms.onlyIf(branches.getFirst(), part.dividend), part.divisor));
     }
     return inFull(term)
         .map(digits -> digits.argumentsOf(Operator.QUOTIENT_DIGITS))

@@ -1,10 +1,10 @@
 package org.muster.sql.typing;
 
-import org.muster.sql.tree.Apply;
 import java.math.BigDecimal;
 import java.util.Set;
 import org.muster.core.plan.Call.Operator;
 import org.muster.sql.syntax.Rejection;
+import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
@@ -24,7 +24,9 @@ public final class ExplicitCasts {
       return term;
     }
     if (from.isInterval() && to.equals(SqlType.TEXT)) {
-      return IntervalParts.text(term, to).orElseThrow(IntervalParts::unknownDays);
+      return from.equals(SqlType.JUSTIFIED)
+          ? Terms.cast(term, to)
+          : IntervalParts.text(term, to).orElseThrow(IntervalParts::unknownDays);
     }
     if (from.scaleVaries() && to.equals(SqlType.TEXT)) {
       return textOfEachBranch(term);

@@ -11,6 +11,7 @@ import org.muster.core.schema.Schema;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.ValueType;
+import org.muster.sql.functions.Functions;
 
 /**
  * Recognises the queries with which clients explore the schema, and translates them for the {@link
@@ -64,9 +65,25 @@ final class Catalogue {
     boolean ping = statement.size() == 2 && statement.has(0, "select", "1");
     return ping
         || (names(statement).noneMatch(index -> isTable(statement, index))
-            && names(statement)
-                .mapToObj(statement::value)
-                .anyMatch(name -> name.startsWith("pg_") || NAMES.contains(name)));
+            && names(statement).anyMatch(index -> refersToCatalogue(statement, index)));
+  }
+
+  /** Whether the name is a table or a function of the catalogue, and not an alias like one. */
+  private static boolean refersToCatalogue(SqlText statement, int index) {
+    String name = statement.value(index);
+    boolean isCall = statement.has(index + 1, "(");
+    if (statement.has(index - 1, "as") || Functions.names().contains(name)) {
+      return false;
+    } else if (name.equals("version")) {
+      return isCall;
+    } else if (name.startsWith("pg_")) {
+      return isCall
+          || statement.has(index - 1, "from")
+          || statement.has(index - 1, "join")
+          || statement.has(index - 2, "pg_catalog", ".")
+          || CatalogueContents.hasTable(name);
+    }
+    return NAMES.contains(name);
   }
 
   static boolean isTable(SqlText statement, int index) {

@@ -47,6 +47,10 @@ final class CatalogueContents {
     return SCRIPT.contains("MACRO " + name + "(");
   }
 
+  static boolean hasTable(String name) {
+    return SCRIPT.contains("TABLE " + name + " ");
+  }
+
   private static String readScript() {
     try {
       return Resources.toString(

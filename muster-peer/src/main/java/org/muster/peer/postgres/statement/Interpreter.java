@@ -15,6 +15,20 @@ public final class Interpreter {
   private static final String ANSWER = "muster_answer";
   private static final String MANIFEST = "muster_manifest";
 
+  private static final AttachedList EMPTY_MANIFEST =
+      AttachedList.of(
+          MANIFEST,
+          List.of(
+              new AttachedList.Column("site", "text"),
+              new AttachedList.Column("covered", "boolean"),
+              new AttachedList.Column("reason", "text"),
+              new AttachedList.Column("snapshot", "text"),
+              new AttachedList.Column("sequence", "bigint"),
+              new AttachedList.Column("newest_record", "timestamp"),
+              new AttachedList.Column("retained_from", "timestamp"),
+              new AttachedList.Column("masked", "boolean")),
+          List.of());
+
   private final SessionCommands session;
   private final PactQuestions pact;
   private final Catalogue catalogue;
@@ -36,6 +50,7 @@ public final class Interpreter {
       return storedAnswer(statement);
     } else if (statement.find(MANIFEST, "(") >= 0) {
       Call call = Call.in(statement, MANIFEST);
+      checkDialect(call.asTable());
       Answer answer = pact.fetch(call.id()).answer();
       return catalogue
           .query(call.asTable(), Optional.of(answer))
@@ -61,6 +76,11 @@ public final class Interpreter {
         : pact.describe(statement);
   }
 
+  /** Why the planner would reject the statement, if it would. */
+  Optional<String> objectionTo(SqlText statement, List<AttachedList> lists) throws SqlError {
+    return pact.objectionTo(statement, lists).map(SqlError::getMessage);
+  }
+
   /** Notes that the client is given an error, which fails its transaction. */
   public void noteError() {
     session.noteError();
@@ -77,6 +97,23 @@ public final class Interpreter {
   /** Stops the question that is under way, if there is one. It may be called from any thread. */
   public void cancel() {
     pact.cancel();
+  }
+
+  /**
+   * The catalogue's database answers a question about a manifest, so the question may use only what
+   * means the same there as in PostgreSQL.
+   */
+  private void checkDialect(SqlText statement) throws SqlError {
+    Optional<SqlError> objection = pact.objectionTo(statement, List.of(EMPTY_MANIFEST));
+    if (objection.isPresent()) {
+      throw objection.get();
+    }
+    for (String function : List.of("substring", "substr", "array_agg")) {
+      if (statement.find(function, "(") >= 0) {
+        throw new SqlError(State.UNSUPPORTED, function + " cannot be applied to a manifest.")
+            .withHint("Use LIKE, ~ or string_agg.");
+      }
+    }
   }
 
   private Result storedAnswer(SqlText statement) throws SqlError {

@@ -55,7 +55,7 @@ final class PactQuestions {
     String sql = coverage.question().toString();
     try {
       List<ResultColumn> fields = new ArrayList<>();
-      plan(sql)
+      plan(sql, List.of())
           .getColumnsList()
           .forEach(
               column ->
@@ -69,8 +69,19 @@ final class PactQuestions {
     }
   }
 
+  /** Why the planner rejects the question, if it does. */
+  Optional<SqlError> objectionTo(SqlText statement, List<AttachedList> lists) throws SqlError {
+    String sql = new CoverageColumns(unqualified(statement)).question().toString();
+    try {
+      plan(sql, lists);
+      return Optional.empty();
+    } catch (InvalidQueryException problem) {
+      return Optional.of(invalid(problem, sql));
+    }
+  }
+
   /** Plans on this connection's own thread, until it is cancelled or the deadline passes. */
-  private Plan plan(String sql) throws InvalidQueryException, SqlError {
+  private Plan plan(String sql, List<AttachedList> lists) throws InvalidQueryException, SqlError {
     Interruption interruption = new Interruption();
     CompletableFuture<Void> planning = new CompletableFuture<>();
     var _ =
@@ -84,7 +95,7 @@ final class PactQuestions {
               new Planner()
                   .firstPass(
                       sql,
-                      new Attachments(List.of(), NO_NETWORKS),
+                      new Attachments(lists, NO_NETWORKS),
                       Instant.ofEpochMilli(settings.asOfMillis()),
                       CostEstimator.TYPICAL,
                       PassPlanner.NEVER)

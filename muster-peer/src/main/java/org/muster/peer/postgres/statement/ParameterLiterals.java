@@ -48,7 +48,8 @@ public final class ParameterLiterals {
       case TEXT, VARCHAR -> Optional.empty();
       case SMALLINT -> Optional.of("integer");
       case REAL -> Optional.of("double precision");
-      case TIMESTAMP, INSTANT -> Optional.of("timestamp");
+      case TIMESTAMP -> Optional.of("timestamp");
+      case INSTANT -> Optional.of("timestamptz");
       case BOOLEAN, INTEGER, BIGINT, DOUBLE, NUMERIC, DATE, INTERVAL, INET, CIDR ->
           Optional.of(type.sqlName());
       default -> castTarget(type.element().orElseThrow()).map(element -> element + "[]");

@@ -24,6 +24,9 @@ import org.muster.sql.syntax.Rejection;
 public final class Parameters {
   private static final int LONGEST_WRITTEN_ARRAY = 1_000;
 
+  /** The statement is planned once for each. With more, their offsets are rejected. */
+  private static final int MOST_UNTYPED_TIMES = 64;
+
   /**
    * The types that an array without one may turn out to have, in the order in which they are tried.
    */
@@ -77,10 +80,44 @@ public final class Parameters {
     return edit.result();
   }
 
-  public List<String> literals() {
+  /** The SQL to put in the place of each parameter of the statement. */
+  public List<String> literals(SqlText statement, Interpreter interpreter) throws SqlError {
     List<String> literals = new ArrayList<>();
-    texts.forEach(text -> literals.add(ParameterLiterals.of(types.get(literals.size()), text)));
+    Map<Integer, String> undecided = new LinkedHashMap<>();
+    for (String text : texts) {
+      int number = literals.size() + 1;
+      int type = types.get(number - 1);
+      if (text == null || !TimeOffsets.hasOffset(text)) {
+        literals.add(ParameterLiterals.of(type, text));
+      } else if (type == ValueType.TIMESTAMP.oid()
+          || (isUntyped(type) && TimeOffsets.isCastToTimestamp(statement, number))) {
+        literals.add(ParameterLiterals.of(type, TimeOffsets.withoutOffset(text)));
+      } else {
+        literals.add(ParameterLiterals.of(type, text));
+        if (isUntyped(type)) {
+          undecided.put(number, text);
+        }
+      }
+    }
+    if (undecided.size() <= MOST_UNTYPED_TIMES) {
+      List<String> others = new ArrayList<>(literals);
+      undecided.forEach(
+          (number, text) -> others.set(number - 1, SqlText.quote(TimeOffsets.withoutOffset(text))));
+      SqlText.checkLength(statement.boundLength(others));
+      for (Map.Entry<Integer, String> time : undecided.entrySet()) {
+        if (TimeOffsets.isReadAsTime(
+            statement, time.getKey(), others, probe -> interpreter.objectionTo(probe, lists()))) {
+          literals.set(
+              time.getKey() - 1, ParameterLiterals.of(ValueType.INSTANT.oid(), time.getValue()));
+        }
+      }
+    }
+    SqlText.checkLength(statement.boundLength(literals));
     return literals;
+  }
+
+  private static boolean isUntyped(int oid) {
+    return ValueType.withOid(oid).flatMap(ParameterLiterals::castTarget).isEmpty();
   }
 
   public List<AttachedList> lists() {
@@ -120,8 +157,10 @@ public final class Parameters {
 
   private static AttachedList listOf(
       String name, List<Optional<String>> elements, Optional<String> type) {
+    boolean ignoresOffsets = type.equals(Optional.of("timestamp"));
     List<List<@Nullable String>> rows =
         elements.stream()
+            .map(element -> ignoresOffsets ? element.map(TimeOffsets::withoutOffset) : element)
             .map(element -> Collections.<@Nullable String>singletonList(element.orElse(null)))
             .toList();
     List<String> candidates = type.map(List::of).orElse(GUESSES);

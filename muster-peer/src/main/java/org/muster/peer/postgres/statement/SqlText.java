@@ -3,6 +3,8 @@ package org.muster.peer.postgres.statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.sql.syntax.Lexeme;
 import org.muster.sql.syntax.Lexeme.Kind;
 
@@ -11,6 +13,8 @@ import org.muster.sql.syntax.Lexeme.Kind;
  * which words are not inside strings or comments. Parsing is the planner's business.
  */
 public final class SqlText {
+  private static final int MOST_CHARACTERS = 1 << 20;
+
   /**
    * @param value a word in lower case; a name or a plain string without its quotes
    * @param depth how many brackets are open around it
@@ -32,6 +36,12 @@ public final class SqlText {
             new Token(kind, valueOf(lexeme.kind(), found), lexeme.start(), lexeme.end(), depth));
         depth += found.equals("(") ? 1 : 0;
       }
+    }
+  }
+
+  public static void checkLength(long characters) throws SqlError {
+    if (characters > MOST_CHARACTERS) {
+      throw new SqlError(State.OVER_LIMIT, "SQL may have " + MOST_CHARACTERS + " characters.");
     }
   }
 
@@ -73,7 +83,7 @@ public final class SqlText {
   }
 
   /** Returns an upper bound on the length of what {@link #bind} would give. */
-  public long boundLength(List<String> literals) {
+  long boundLength(List<String> literals) {
     return text.length()
         + tokens.stream()
             .filter(token -> token.kind() == Kind.PARAMETER)

@@ -3,6 +3,7 @@
 
 SET integer_division = true;
 SET preserve_identifier_case = false;
+SET default_null_order = 'nulls_last_on_asc_first_on_desc';
 
 CREATE TABLE muster_manifest (
   site TEXT, covered BOOLEAN, reason TEXT, snapshot TEXT, sequence BIGINT,
@@ -17,6 +18,9 @@ CREATE TYPE name AS TEXT;
 CREATE MACRO short(text) AS CASE WHEN length(text::TEXT) > 1000 THEN error('text too long') ELSE text::TEXT END;
 CREATE MACRO replace(text, old, new) AS system.main.replace(short(text), old, short(new));
 
+-- DuckDB reads the operator ~ as this function, which would match only a whole text.
+CREATE MACRO regexp_full_match(text, pattern) AS regexp_matches(text, pattern, 's');
+
 CREATE MACRO version() AS 'PostgreSQL 15.0 (Muster)';
 CREATE MACRO current_database() AS (SELECT database_name FROM session);
 CREATE MACRO current_catalog() AS (SELECT database_name FROM session);
@@ -30,7 +34,7 @@ CREATE MACRO format_type(wanted, modifier) AS (SELECT sql_name FROM types WHERE 
 CREATE MACRO pg_table_is_visible(relation) AS true;
 CREATE MACRO pg_type_is_visible(type) AS true;
 CREATE MACRO pg_table_size(relation) AS NULL::BIGINT;
-CREATE MACRO pg_size_pretty(bytes) AS NULL::TEXT;
+CREATE MACRO pg_size_pretty(bytes) AS CASE WHEN bytes IS NOT NULL THEN error('no size can be shown here')::TEXT END;
 CREATE MACRO pg_get_userbyid(role) AS 'muster';
 CREATE MACRO pg_encoding_to_char(number) AS 'UTF8';
 CREATE MACRO pg_get_expr(expression, relation, pretty := true) AS NULL::TEXT;
