@@ -103,7 +103,8 @@ final class Database {
         database.upgrade(format);
       }
       database.execute(
-          "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold'];"
+          "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold',"
+              + " 'enable_caching_operators'];"
               + " SET lock_configuration = true");
       database.files = new OpenFiles(folder);
       database.files.cutAfter(database.blockBytes("total_blocks"));
