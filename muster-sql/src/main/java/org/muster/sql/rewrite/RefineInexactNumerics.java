@@ -212,14 +212,16 @@ public final class RefineInexactNumerics {
         parts.add(part);
       } else if (part instanceof Constant constant && constant.isNull()) {
         parts.add(Constant.nullOf(SqlType.DIGITS));
-      } else if (digits(part) instanceof Term digits) {
+      } else {
+        Term digits = digits(part);
+        if (digits == null) {
+          return null;
+        }
         // Adding zero writes an exact number out, so that all branches have one type.
         parts.add(
             digits.type().isExact()
                 ? exactly(Operator.SUM_DIGITS, digits, Constant.integer(0))
                 : digits);
-      } else {
-        return null;
       }
     }
     return Apply.of(choice.operator(), SqlType.DIGITS, parts);
