@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.muster.core.plan.ArrayText;
@@ -22,6 +23,7 @@ import org.muster.sql.tree.Variable;
 import org.muster.sql.typing.Arithmetic;
 import org.muster.sql.typing.ArrayValues;
 import org.muster.sql.typing.Conversions;
+import org.muster.sql.typing.Digits;
 import org.muster.sql.typing.IntervalParts;
 
 /**
@@ -140,8 +142,8 @@ final class AggregateBinder {
               arguments.terms().stream().map(Conversions::settle).toList());
       case "sum" -> sum(summand());
       case "avg" -> average(summand());
-      case "min" -> same(Kind.MIN, comparand());
-      case "max" -> same(Kind.MAX, comparand());
+      case "min" -> extreme(Kind.MIN);
+      case "max" -> extreme(Kind.MAX);
       case "bool_and", "every" -> same(Kind.BOOL_AND, arguments.as(0, SqlType.BOOLEAN));
       case "bool_or" -> same(Kind.BOOL_OR, arguments.as(0, SqlType.BOOLEAN));
       case "bit_and", "bit_or" ->
@@ -165,6 +167,13 @@ final class AggregateBinder {
     };
   }
 
+  private Term extreme(Kind kind) {
+    Term value = comparand();
+    return Digits.asFraction(value)
+        .map(fraction -> fraction.withDividend(same(kind, fraction.dividend())))
+        .orElseGet(() -> same(kind, value));
+  }
+
   /** PostgreSQL compares networks as inets, and gives the least or greatest as one. */
   private Term comparand() {
     Term value = Conversions.settle(ArrayValues.rejectArray(arguments.get(0)));
@@ -183,6 +192,11 @@ final class AggregateBinder {
               value.type().equals(SqlType.DAYLESS) ? value.type() : SqlType.INTERVAL,
               List.of(value))
           : IntervalParts.sum(value, part -> measure(Kind.SUM, part.type(), List.of(part)));
+    }
+    // A constant divisor is applied after the sum, which is then exact.
+    Optional<Digits.Fraction> fraction = Digits.asFraction(value);
+    if (fraction.isPresent()) {
+      return fraction.get().withDividend(sum(fraction.get().dividend()));
     }
     SqlType type =
         switch (value.type().kind()) {
