@@ -1,5 +1,8 @@
 package org.muster.client.lists;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CommentStrategy;
@@ -9,7 +12,9 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -21,12 +26,31 @@ final class FileRecords {
   private static final Splitter WORDS =
       Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf(",;"))).omitEmptyStrings();
 
+  /**
+   * What shows that a line holds a range or a network in several words: a dash or a word such as
+   * "to" between numbers, a prefix length that stands apart, or a mask.
+   */
+  private static final Pattern RANGE =
+      Pattern.compile(
+          "(?i)(?:[0-9:]|:[0-9a-f]{1,4})"
+              + "(?:\\h++(?:[\\p{Pd}\\u2212~/\\u2026]++|\\.{2,}+|to|through|thru|until)"
+              + "\\h*+(?:[0-9]{1,3}+(?![0-9])|[0-9a-f]{1,4}:)"
+              + "|[\\h,;]++(?:mask\\h++|netmask\\h++)?(?:255\\.[0-9]++|0\\.0)\\.[0-9]++\\.[0-9])");
+
+  /** It is put after a CSV file's last line. If it is not the last record, a quote is open. */
+  private static final String END = "end of the file";
+
+  private static final int MOST_DOUBTS_SHOWN = 5;
+
   /** The fields are trimmed. */
   record Line(long number, List<String> fields) {}
 
-  private FileRecords() {}
+  private final List<Line> records = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
+  private int doubts;
 
-  static List<Line> of(String file) {
+  /** Throws {@link IllegalArgumentException} if the file is CSV, and malformed. */
+  FileRecords(String file) {
     String text = CharMatcher.is('\uFEFF').trimLeadingFrom(file);
     String first =
         text.lines()
@@ -37,56 +61,104 @@ final class FileRecords {
     Optional<Character> separator =
         Stream.of(',', '\t', ';').filter(each -> first.indexOf(each) >= 0).findFirst();
     boolean onlyAddresses =
-        WORDS
-            .splitToStream(IndicatorText.refanged(first))
-            .allMatch(word -> IndicatorText.addressIn(word).isPresent());
-    return separator.isEmpty() || onlyAddresses ? plain(text) : delimited(text, separator.get());
+        WORDS.splitToStream(IndicatorText.refanged(first)).allMatch(FileRecords::isAddress);
+    if (separator.isEmpty() || onlyAddresses) {
+      long number = 0;
+      for (String line : text.lines().toList()) {
+        readPlain(++number, line);
+      }
+    } else {
+      readDelimited(text, separator.get());
+    }
+    if (doubts > MOST_DOUBTS_SHOWN) {
+      notes.add(
+          String.format(
+              Locale.ROOT, "There are %,d more such places.", doubts - MOST_DOUBTS_SHOWN));
+    }
   }
 
-  /** Every address of a line is a record. A line without one is kept whole, to be reported. */
-  private static List<Line> plain(String text) {
-    List<Line> records = new ArrayList<>();
-    long number = 0;
-    for (String whole : text.lines().toList()) {
-      number++;
-      String line = withoutComment(whole);
-      List<String> words = WORDS.splitToList(IndicatorText.refanged(line));
-      // The two ends of a range must not pass for two single addresses.
-      List<String> found =
-          words.size() == 1 || words.contains("-")
-              ? List.of()
-              : words.stream().filter(word -> IndicatorText.addressIn(word).isPresent()).toList();
-      for (String field :
-          found.isEmpty() && !line.isEmpty()
-              ? List.of(words.size() == 1 ? words.getFirst() : line)
-              : found) {
-        records.add(new Line(number, List.of(field)));
-      }
-    }
+  List<Line> records() {
     return records;
   }
 
-  private static List<Line> delimited(String text, char separator) {
+  /** Sentences about the addresses that are in no record, or that may have been meant otherwise. */
+  List<String> notes() {
+    return notes;
+  }
+
+  /** Every address of a line is a record. A line without one is kept whole, to be reported. */
+  private void readPlain(long number, String whole) {
+    Matcher comment = COMMENT.matcher(whole);
+    if (comment.find()) {
+      leaveOut(number, "a comment", comment.group());
+    }
+    String line = withoutComment(whole);
+    List<String> words = WORDS.splitToList(IndicatorText.withUnspacedDots(line));
+    List<String> found = words.stream().filter(FileRecords::isAddress).toList();
+    // The two ends of a range must not pass for two single addresses.
+    if (found.isEmpty() || RANGE.matcher(IndicatorText.refanged(line)).find()) {
+      if (!line.isEmpty()) {
+        records.add(new Line(number, List.of(words.size() == 1 ? words.getFirst() : line)));
+      }
+      return;
+    }
+    found.forEach(word -> records.add(new Line(number, List.of(word))));
+    words.stream()
+        .filter(word -> !isAddress(word))
+        .forEach(word -> leaveOut(number, "a word", word));
+    if (found.size() > 1 + CharMatcher.anyOf(",;").countIn(line)) {
+      doubt(number, "has several addresses, which are read one by one and not as a range", line);
+    }
+  }
+
+  private void readDelimited(String text, char separator) {
+    List<CsvRecord> all;
     try (CsvReader<CsvRecord> csv =
         CsvReader.builder()
             .fieldSeparator(separator)
-            .commentStrategy(CommentStrategy.SKIP)
+            .commentStrategy(CommentStrategy.READ)
             .allowExtraFields(true)
             .allowMissingFields(true)
             .trimWhitespacesAroundQuotes(true)
-            .ofCsvRecord(text)) {
-      return csv.stream()
-          .map(
-              record ->
-                  new Line(
-                      record.getStartingLineNumber(),
-                      record.getFields().stream().map(String::strip).toList()))
-          .filter(line -> !line.fields().stream().allMatch(String::isEmpty))
-          .toList();
+            .ofCsvRecord(text + "\n" + END)) {
+      all = csv.stream().toList();
     } catch (CsvParseException | IOException malformed) {
       throw new IllegalArgumentException(
           "The file is not valid CSV: " + malformed.getMessage(), malformed);
     }
+    checkArgument(
+        all.getLast().getFields().equals(List.of(END)),
+        "The file is not valid CSV: a quote in line %s is never closed.",
+        all.getLast().getStartingLineNumber());
+    for (CsvRecord record : all.subList(0, all.size() - 1)) {
+      long number = record.getStartingLineNumber();
+      List<String> fields = record.getFields().stream().map(String::strip).toList();
+      if (record.isComment()) {
+        leaveOut(number, "a comment", "#" + record.getField(0));
+      } else if (!fields.stream().allMatch(String::isEmpty)) {
+        records.add(new Line(number, fields));
+        // Two stray quotes make one field of all the lines between them.
+        record.getFields().stream()
+            .flatMap(field -> field.lines().skip(1))
+            .forEach(inside -> leaveOut(number, "a quoted field of several lines", inside));
+      }
+    }
+  }
+
+  private void leaveOut(long number, String place, String text) {
+    if (IndicatorText.mentionsAddress(text)) {
+      doubt(number, "has an address in " + place + ", which is not read as an indicator", text);
+    }
+  }
+
+  private void doubt(long number, String what, String text) {
+    if (++doubts <= MOST_DOUBTS_SHOWN) {
+      notes.add("Line %d %s: %s".formatted(number, what, Ascii.truncate(text.strip(), 60, "...")));
+    }
+  }
+
+  private static boolean isAddress(String word) {
+    return IndicatorText.addressIn(word).isPresent();
   }
 
   private static String withoutComment(String line) {

@@ -49,7 +49,8 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
    * unusable.
    */
   public static IndicatorFile parse(String text) {
-    List<Line> all = FileRecords.of(text);
+    FileRecords file = new FileRecords(text);
+    List<Line> all = file.records();
     checkArgument(!all.isEmpty(), "The file has no rows.");
     int width = all.getFirst().fields().size();
     int key = addressColumn(all, width);
@@ -75,6 +76,7 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
     if (skipped > MOST_LINES_SHOWN) {
       notes.add(String.format(Locale.ROOT, "So are %,d more lines.", skipped - MOST_LINES_SHOWN));
     }
+    notes.addAll(file.notes());
     int repeats = records.size() - skipped - rows.size();
     if (repeats > 0) {
       notes.add(
@@ -113,7 +115,11 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
 
   /** A host name, a hash or a number is not taken for a column's name. */
   private static boolean isHeader(List<String> fields) {
-    return fields.stream().noneMatch(field -> IndicatorText.addressIn(field).isPresent())
+    return fields.stream()
+            .noneMatch(
+                field ->
+                    IndicatorText.addressIn(field).isPresent()
+                        || IndicatorText.mentionsAddress(field))
         && (fields.size() > 1
             ? fields.stream()
                 .noneMatch(field -> field.contains(".") || WHOLE_NUMBER.matcher(field).matches())

@@ -19,9 +19,21 @@ final class IndicatorText {
   private static final Pattern PLAIN =
       Pattern.compile("[0-9a-fA-F]*+[.:][0-9a-fA-F.:]++(?:/[0-9]++)?");
 
+  private static final Pattern LIKE_AN_ADDRESS =
+      Pattern.compile("(?i)[0-9](?:\\.[0-9]{1,3}){3}|\\b[0-9a-f]{1,4}::|(?:[0-9a-f]{1,4}:){3}");
+
   private IndicatorText() {}
 
-  /** The canonical text. A network's host bits are cleared, as a firewall would clear them. */
+  /** Whether something like an address is anywhere in the text, however it is wrapped. */
+  static boolean mentionsAddress(String text) {
+    return LIKE_AN_ADDRESS.matcher(refanged(text)).find();
+  }
+
+  /**
+   * The canonical text. A network's host bits are cleared, as a firewall would clear them. But a
+   * defanged address with such a suffix, as in {@code 203.0.113[.]9/1}, may as well be a URL
+   * without its scheme, and gives nothing.
+   */
   static Optional<String> addressIn(String indicator) {
     String text = PLAIN.matcher(indicator).matches() ? indicator : hostOf(refanged(indicator));
     Matcher withPort = WITH_PORT.matcher(text);
@@ -33,11 +45,23 @@ final class IndicatorText {
     }
     try {
       IpNetwork network = IpNetwork.parseMasking(text);
+      if (text.contains("/")
+          && !refanged(indicator).equals(indicator)
+          && !IpNetwork.parseMasking(text.substring(0, text.indexOf('/')))
+              .address()
+              .equals(network.address())) {
+        return Optional.empty();
+      }
       boolean isHost = network.bits() == network.address().width();
       return Optional.of(isHost ? network.address().toString() : network.toString());
     } catch (IllegalArgumentException noAddress) {
       return Optional.empty();
     }
+  }
+
+  /** Keeps the text defanged, but makes one word of such as {@code 203 [.] 0}. */
+  static String withUnspacedDots(String text) {
+    return DEFANGED_DOT.matcher(text).replaceAll("[.]");
   }
 
   static String refanged(String text) {

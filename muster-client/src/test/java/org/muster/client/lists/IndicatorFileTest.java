@@ -46,6 +46,46 @@ class IndicatorFileTest {
             "Rows that repeat an earlier one are left out: 1.");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      192.0.2.1|203.0.113.1 – 203.0.113.9 => 1 => Line 2 has no address
+      192.0.2.1|203.0.113.1 to 203.0.113.9 => 1 => Line 2 has no address
+      192.0.2.1|203.0.113.1 -9 => 1 => Line 2 has no address
+      192.0.2.1|2001:db8::1 .. 2001:db8::9 => 1 => Line 2 has no address
+      192.0.2.1|203.0.113.0 255.255.255.0 => 1 => Line 2 has no address
+      192.0.2.1|203.0.113.0 0.0.0.255 => 1 => Line 2 has no address
+      192.0.2.1|203.0.113.0 /24 => 1 => Line 2 has no address
+      192.0.2.1|203.0.113[.]9/1 => 1 => Line 2 has no address
+      192.0.2.1|203.0.113.1 bis 203.0.113.9 => 3 => Line 2 has several addresses
+      192.0.2.1|203.0.113.2, "203.0.113.3" => 2 => Line 2 has an address in a word
+      192.0.2.1|203.0.113.2 (2001:db8::1) => 2 => Line 2 has an address in a word
+      192.0.2.1|203.0.113.2 ; 203.0.113[.]3 => 2 => Line 2 has an address in a comment
+      ticket,ip|#4711,203.0.113.7|4712,203.0.113.8 => 1 => Line 2 has an address in a comment
+      ip,note|192.0.2.1,"C2|192.0.2.2,a 3.5"|192.0.2.3,b => 2 => Line 2 has an address in a quoted
+      """)
+  void noAddressIsLostWithoutANote(String lines, int rows, String note) {
+    IndicatorFile file = IndicatorFile.parse(lines.replace('|', '\n'));
+    assertThat(file.table().rows()).hasSize(rows);
+    assertThat(file.notes()).singleElement().asString().startsWith(note);
+  }
+
+  @Test
+  void anOrdinaryFeedNeedsNoNote() {
+    String feed = "# as of 2027-01-04 13:00:00\n192.0.2.1 talks to bots\n203.0.113[.]0/24 ; SBL1\n";
+    IndicatorFile file = IndicatorFile.parse(feed);
+    assertThat(file.table().rows()).hasSize(2);
+    assertThat(file.notes()).isEmpty();
+  }
+
+  @Test
+  void aQuoteThatIsNeverClosedIsRejected() {
+    assertThatThrownBy(() -> IndicatorFile.parse("ip,note\n192.0.2.1,\"C2\n192.0.2.2,scanner\n"))
+        .hasMessageContaining("a quote in line 2 is never closed");
+  }
+
   @Test
   void readsCsvWithItsNamesAndTypes() {
     IndicatorFile file =

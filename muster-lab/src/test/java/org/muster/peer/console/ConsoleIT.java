@@ -268,6 +268,12 @@ class ConsoleIT {
     browser.click("#view th button");
     browser.see("#view tbody tr", "site-0003");
 
+    browser.ask("SELECT n * INTERVAL '1 day' AS span FROM generate_series(2, 10) n ORDER BY n");
+    browser.see("#view tbody tr", "2 days");
+    browser.click("#view th button");
+    browser.click("#view th button");
+    browser.see("#view tbody tr", "10 days");
+
     browser.ask("SELECT ts, src_ip, dst_ip, dst_port FROM flows WHERE site = 'site-0000'");
     browser.see("#missing", "1 declined by disclosed_rows: site-0000");
     browser.see("#legend", "3 reached");

@@ -20,7 +20,18 @@ export const isPseudonym = (address) => /^e[0-9a-f]{3}:/.test(address);
 /** Returns a value that sorts, with `<`, as the given one does in SQL. */
 export function sortKey(value, column) {
   if (value instanceof Numeral) return /^-?\d+$/.test(value.text) ? BigInt(value.text) : Number(value);
-  return value !== null && isAddress(column) ? addressKey(value) : value;
+  if (value === null) return null;
+  if (column.type === "interval") return intervalKey(value);
+  return isAddress(column) ? addressKey(value) : value;
+}
+
+/** Returns the microseconds in an interval such as `-1 days +02:03:04.5`. */
+function intervalKey(text) {
+  const [, days = 0] = /(-?\d+) day/.exec(text) ?? [];
+  const [, sign, hours = 0, minutes = 0, seconds = 0, fraction = ""] = /(-?)(\d+):(\d+):(\d+)\.?(\d*)/.exec(text) ?? [];
+  const wholeSeconds = (BigInt(hours) * 60n + BigInt(minutes)) * 60n + BigInt(seconds);
+  const time = wholeSeconds * 1_000_000n + BigInt(fraction.padEnd(6, "0"));
+  return BigInt(days) * 86_400_000_000n + (sign ? -time : time);
 }
 
 /** Returns text that sorts as addresses do: by number, and IPv4 first. */
