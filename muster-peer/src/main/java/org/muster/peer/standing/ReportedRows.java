@@ -3,6 +3,7 @@ package org.muster.peer.standing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import java.math.MathContext;
 import java.time.Duration;
@@ -13,10 +14,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.muster.client.Answer;
+import org.muster.sql.bind.GroupedColumns;
 
 /**
  * The rows that a standing question has reported, against which each new answer is compared.
@@ -45,7 +48,10 @@ record ReportedRows(
   private static final long HOLD_MILLIS = Duration.ofHours(1).toMillis();
   private static final double CLEAR_GROWTH = 0.25;
 
-  /** The types of counts, sums, averages and times. By default, all other columns are keys. */
+  /**
+   * The types of counts, sums, averages and times. By default, all other columns are keys, and so
+   * is any column by which the question groups.
+   */
   private static final Set<String> VALUE_TYPES =
       Set.of("bigint", "numeric", "double precision", "timestamp", "interval");
 
@@ -100,12 +106,18 @@ record ReportedRows(
           "The answer has %d rows, and a standing question may have %d. Add a LIMIT."
               .formatted(answer.rows().size(), MOST_ROWS));
     }
-    List<Integer> keys = keysOf(answer.columns(), settings.keyColumns());
+    List<Integer> keys = keysOf(answer, settings.keyColumns());
+    if (settings.onlyNew() && keys.isEmpty() && answer.rows().size() > 1) {
+      throw new IllegalArgumentException(
+          "No column tells this answer's rows apart, so a new row would never be reported. Name the key columns.");
+    }
+    IntPredicate isRounded =
+        at -> !keys.contains(at) && answer.columns().get(at).type().startsWith("double precision");
     Map<Long, List<List<JsonNode>>> unknown =
         answer.rows().stream()
             .collect(
                 Collectors.groupingBy(
-                    row -> hash(keys.stream().map(row::get).toList()),
+                    row -> hash(keys.stream().map(row::get).toList(), _ -> false),
                     LinkedHashMap::new,
                     Collectors.toList()));
     Set<String> missing =
@@ -135,7 +147,7 @@ record ReportedRows(
           }
           continue;
         }
-        Values values = valuesOf(rows, now);
+        Values values = valuesOf(rows, isRounded, now);
         if (values.digest() == reported.digest() || settings.onlyNew()) {
           latest.rows().put(known.getKey(), values);
         } else if (hasSameSites || values.hasClearlyOutgrown(reported)) {
@@ -149,7 +161,7 @@ record ReportedRows(
         next.add(held);
       }
     }
-    unknown.forEach((key, rows) -> latest.rows().put(key, valuesOf(rows, now)));
+    unknown.forEach((key, rows) -> latest.rows().put(key, valuesOf(rows, isRounded, now)));
     Set<List<JsonNode>> changedRows = new HashSet<>(changed);
     return new News(
         unknown.values().stream().flatMap(List::stream).toList(),
@@ -157,15 +169,19 @@ record ReportedRows(
         new ReportedRows(answer.sql(), answer.columns(), settings.keyColumns(), next));
   }
 
-  private static List<Integer> keysOf(List<Answer.Column> columns, List<String> named) {
+  private static List<Integer> keysOf(Answer answer, List<String> named) {
+    List<Answer.Column> columns = answer.columns();
     List<String> names = columns.stream().map(Answer.Column::name).toList();
     if (!names.containsAll(named)) {
       throw new IllegalArgumentException(
           "The key columns must be among the answer's: " + String.join(", ", names) + ".");
     }
+    Set<String> grouped = named.isEmpty() ? GroupedColumns.of(answer.sql()) : Set.of();
     Predicate<Answer.Column> isKey =
         named.isEmpty()
-            ? column -> !VALUE_TYPES.contains(column.type()) && !column.type().endsWith("[]")
+            ? column ->
+                grouped.contains(Ascii.toLowerCase(column.name()))
+                    || (!VALUE_TYPES.contains(column.type()) && !column.type().endsWith("[]"))
             : column -> named.contains(column.name());
     return IntStream.range(0, columns.size())
         .filter(at -> isKey.test(columns.get(at)))
@@ -173,23 +189,30 @@ record ReportedRows(
         .toList();
   }
 
-  private static Values valuesOf(List<List<JsonNode>> rows, long now) {
+  private static Values valuesOf(List<List<JsonNode>> rows, IntPredicate isRounded, long now) {
     List<Double> totals = new ArrayList<>(List.of((double) rows.size()));
     for (int column = 0; column < rows.getFirst().size(); column++) {
       int at = column;
       totals.add(rows.stream().mapToDouble(row -> row.get(at).doubleValue()).sum());
     }
-    return new Values(rows.stream().mapToLong(ReportedRows::hash).sum(), totals, now);
+    return new Values(rows.stream().mapToLong(row -> hash(row, isRounded)).sum(), totals, now);
   }
 
-  private static long hash(List<JsonNode> values) {
-    String text = values.stream().map(ReportedRows::canonical).collect(Collectors.joining(","));
+  private static long hash(List<JsonNode> values, IntPredicate isRounded) {
+    String text =
+        IntStream.range(0, values.size())
+            .mapToObj(at -> canonical(values.get(at), isRounded.test(at)))
+            .collect(Collectors.joining(","));
     return Hashing.sha256().hashString(text, UTF_8).asLong();
   }
 
-  private static String canonical(JsonNode value) {
+  private static String canonical(JsonNode value, boolean isRounded) {
     return value.isFloatingPointNumber()
-        ? value.decimalValue().round(RELIABLE_DIGITS).stripTrailingZeros().toPlainString()
+        ? value
+            .decimalValue()
+            .round(isRounded ? RELIABLE_DIGITS : MathContext.UNLIMITED)
+            .stripTrailingZeros()
+            .toPlainString()
         : value.toString();
   }
 }

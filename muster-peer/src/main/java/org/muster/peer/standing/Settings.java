@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param name the saved question to ask
  * @param analyst in whose name it is asked
  * @param lifetimeMillis how long it lasts from each renewal
- * @param keyColumns the columns that identify a row, or none to choose them by their types
+ * @param keyColumns the columns that identify a row, or none to choose them by the question and
+ *     their types
  * @param onlyNew whether to ignore changes in the other columns
  */
 record Settings(

@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.client.Answer;
 
 class ReportedRowsTest {
@@ -22,6 +24,7 @@ class ReportedRowsTest {
 
   private Settings settings = settings(List.of(), false);
   private ReportedRows reported = ReportedRows.NONE;
+  private String sql = "SELECT";
   private long now;
 
   @Test
@@ -66,6 +69,41 @@ class ReportedRowsTest {
     assertThatThrownBy(() -> news("")).hasMessageContaining("src_ip, sites, mean");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT src_ip, port AS sites, avg(x) AS mean FROM t GROUP BY src_ip, t.port",
+        "SELECT src_ip, port + 1 AS sites, avg(x) AS mean FROM t GROUP BY 1, 2",
+        "SELECT src_ip, port + 1 AS sites, avg(x) AS mean FROM t GROUP BY src_ip, sites",
+        "SELECT src_ip, port + 1 AS sites, avg(x) AS mean FROM t GROUP BY src_ip, port + 1",
+        "SELECT DISTINCT ON (src_ip, sites) src_ip, sites, mean FROM t",
+        "SELECT * FROM (SELECT src_ip, sites, avg(x) AS mean FROM t GROUP BY 1, 2) g",
+        "WITH g AS (SELECT src_ip, port, avg(x) AS mean FROM t GROUP BY 1, 2)"
+            + " SELECT src_ip, port AS sites, mean FROM g"
+      })
+  void aNumberByWhichTheQuestionGroupsIsAKey(String question) throws IOException {
+    sql = question;
+    settings = settings(List.of(), true);
+    news("['a', 23, 1]");
+    assertThat(news("['a', 23, 7]")).isEqualTo(NOTHING);
+    assertThat(news("['a', 445, 7]")).isEqualTo("[a] []");
+  }
+
+  @Test
+  void keysThatDifferInTheirLastDigitAreDifferent() throws IOException {
+    settings = settings(List.of("mean"), true);
+    news("['a', 1, 1799067600.25]");
+    assertThat(news("['a', 1, 1799067600.25], ['b', 1, 1799067602.25]")).isEqualTo("[b] []");
+  }
+
+  @Test
+  void newRowsCannotBeAskedForIfNothingTellsThemApart() throws IOException {
+    String json = SampleAnswers.json("", "[1, 1, 1], [2, 1, 1]").replace("inet", "bigint");
+    Answer answer = Answer.parse(json);
+    assertThatThrownBy(() -> reported.compare(answer, settings(List.of(), true), now))
+        .hasMessageContaining("Name the key columns");
+  }
+
   /** Logs that do not change, of 100 sources that from 1 to 1,000 of 3,000 sites have seen. */
   @Test
   void aLargePactsChurnMakesLittleNews() throws IOException {
@@ -94,7 +132,7 @@ class ReportedRowsTest {
 
   /** The sources that have appeared, and those that have changed. */
   private String news(String rows, String... missing) throws IOException {
-    Answer answer = Answer.parse(SampleAnswers.json("", rows, missing));
+    Answer answer = Answer.parse(SampleAnswers.json("", rows, missing).replace("SELECT", sql));
     ReportedRows.News news = reported.compare(answer, settings, now);
     reported = JSON.readValue(JSON.writeValueAsBytes(news.next()), ReportedRows.class);
     return sources(news.appeared()) + " " + sources(news.changed());
