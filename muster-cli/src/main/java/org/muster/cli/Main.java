@@ -3,6 +3,7 @@ package org.muster.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -90,6 +91,9 @@ public final class Main {
           AutoComplete.GenerateCompletion.class,
           ManualCommand.class);
 
+  /** What the JVM puts in the place of bytes that it cannot decode. */
+  private static final String UNREADABLE = "\uFFFD";
+
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
@@ -105,19 +109,37 @@ public final class Main {
 
   /** Runs the program with some commands added to the released ones, and exits. */
   public static void run(List<Class<?>> added, String[] arguments) {
+    System.exit(execute(added, arguments, System.out, System.err));
+  }
+
+  /** Runs the program, and returns its exit code. */
+  static int execute(List<Class<?>> added, String[] arguments, PrintStream out, PrintStream err) {
+    if (Stream.of(arguments).anyMatch(argument -> argument.contains(UNREADABLE))) {
+      err.println(
+          "An argument holds bytes that are not text in this locale. Set LC_ALL to a UTF-8 locale"
+              + " that is installed, or give SQL on standard input, with - in its place.");
+      return ExitCode.USAGE;
+    }
     CommandLine program = new CommandLine(new Main());
     commandsFor(Stream.concat(COMMANDS.stream(), added.stream()).toList(), arguments)
         .forEach(program::addSubcommand);
-    System.exit(
+    PrintWriter output = new PrintWriter(out, true, UTF_8);
+    int code =
         program
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Duration.class, Main::duration)
-            .setOut(new PrintWriter(System.out, true, UTF_8))
+            .setOut(output)
             .setExpandAtFiles(false)
             .setOverwrittenOptionsAllowed(true)
             .setParameterExceptionHandler(Main::reportMisuse)
             .setExecutionExceptionHandler(Main::reportTrouble)
-            .execute(arguments));
+            .execute(arguments);
+    // A PrintWriter never throws. This flushes it, and asks whether any write has failed.
+    if (output.checkError()) {
+      err.println("The output is incomplete: its disk is full, or its reader has gone.");
+      return code == ExitCode.OK ? ExitCode.SOFTWARE : code;
+    }
+    return code;
   }
 
   /**

@@ -3,14 +3,15 @@ package org.muster.client;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.muster.core.files.DurableFiles;
 
 /** A user's saved peers and tokens, in a file that only that user can read. */
 public final class Profiles {
@@ -48,9 +49,8 @@ public final class Profiles {
   }
 
   public static void save(SortedMap<String, Profile> profiles) throws IOException {
-    // A temporary file is readable only by its owner from the moment that it is made.
-    Path next = Files.createTempFile(Files.createDirectories(folder()), "profiles", ".next");
-    new TomlMapper().writeValue(next.toFile(), profiles);
-    Files.move(next, file(), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.createFolders(folder());
+    ByteString text = ByteString.copyFrom(new TomlMapper().writeValueAsBytes(profiles));
+    DurableFiles.replace(file(), text, DurableFiles.OWNER_ONLY);
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.muster.core.identity.Notary;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -140,6 +141,11 @@ public final class ProtocolStack {
 
   public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
     answers.fetch(id, done);
+  }
+
+  /** See {@link Dataflow#dateQuestionsFrom}. */
+  public void dateQuestionsFrom(LongSupplier earliestMillis) {
+    dataflow.dateQuestionsFrom(earliestMillis);
   }
 
   /** See {@link Dataflow#keepReceiptsWith}. */

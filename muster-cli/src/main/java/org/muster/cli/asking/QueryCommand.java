@@ -1,7 +1,6 @@
 package org.muster.cli.asking;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.muster.cli.options.ListOptions;
@@ -79,7 +78,14 @@ public final class QueryCommand implements Callable<Integer> {
 
   /** The SQL that an argument stands for. A dash stands for standard input. */
   static String sqlOf(String argument) throws IOException {
-    return argument.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : argument;
+    if (!argument.equals("-")) {
+      return argument;
+    }
+    ByteString text = ByteString.readFrom(System.in);
+    if (!text.isValidUtf8()) {
+      throw new IOException("The SQL on standard input is not in UTF-8. Convert it first.");
+    }
+    return text.toStringUtf8();
   }
 
   /** Says why a question has no answer, and returns the exit code for that. */

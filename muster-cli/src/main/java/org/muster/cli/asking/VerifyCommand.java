@@ -2,6 +2,10 @@ package org.muster.cli.asking;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,12 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.display.TextTable;
 import org.muster.client.lists.IndicatorFile;
 import org.muster.client.lists.ListTable;
 import org.muster.core.attestation.Subject.UsedList;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.query.Attestation;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Terms;
@@ -94,7 +100,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--all-members",
       description =
-          "Fail unless it names every site whose key is known, and not only the founders. For a new answer, or keys that were saved with it.")
+          "Fail unless it names every site whose key is known, and not only the founders, and all its signers still have their keys. For a new answer, or keys that were saved with it.")
   private boolean allMembers;
 
   @Override
@@ -102,7 +108,11 @@ public final class VerifyCommand implements Callable<Integer> {
     ByteString text = ByteString.copyFromUtf8(text().stripTrailing());
     JsonNode roster = roster();
     Map<String, ByteString> keys = keys(roster);
-    Verifier verifier = new Verifier(text, keys);
+    SetMultimap<String, ByteString> accepted = HashMultimap.create(Multimaps.forMap(keys));
+    if (!allMembers) {
+      addFormerKeys(roster, accepted);
+    }
+    Verifier verifier = new Verifier(text, accepted);
     Collection<String> members =
         allMembers
             ? keys.keySet()
@@ -135,6 +145,20 @@ public final class VerifyCommand implements Callable<Integer> {
         manifest.getSealsList().stream().map(Attestation::getSite).distinct().count(),
         manifest.getCoveredCount(),
         manifest.getStepsCount());
+    List<String> formerSigners =
+        Streams.concat(
+                Stream.of(manifest.getRoot()),
+                manifest.getSealsList().stream(),
+                manifest.getStepsList().stream())
+            .filter(signer -> !signer.getPublicKey().equals(keys.get(signer.getSite())))
+            .map(Attestation::getSite)
+            .distinct()
+            .toList();
+    if (!formerSigners.isEmpty()) {
+      out.printf(
+          "These signers have left or changed their keys: %s. That is right only if they did so after it was asked.%n",
+          String.join(", ", formerSigners));
+    }
     for (UsedList list : lists) {
       out.printf(
           "It read the list %s, of %,d rows, with the SHA-256 %s.%n",
@@ -194,9 +218,20 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     JsonNode known = peer.client().get("/v1/keys");
     if (savedKeys != null) {
-      Files.writeString(savedKeys, known.toPrettyString() + "\n");
+      DurableFiles.overwrite(savedKeys, known.toPrettyString() + "\n");
     }
     return known;
+  }
+
+  private static void addFormerKeys(JsonNode roster, SetMultimap<String, ByteString> keys)
+      throws IOException {
+    for (Map.Entry<String, JsonNode> site : roster.path("former_keys").properties()) {
+      for (JsonNode key : site.getValue()) {
+        if (key.isTextual()) {
+          keys.put(site.getKey(), ByteString.copyFrom(key.binaryValue()));
+        }
+      }
+    }
   }
 
   private Map<String, ByteString> keys(JsonNode roster) throws IOException {

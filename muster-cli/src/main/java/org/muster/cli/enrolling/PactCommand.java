@@ -4,13 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.PeerOptions;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.RecordSet;
@@ -65,7 +64,7 @@ public final class PactCommand {
       draft.addFounders(PublicFiles.site(founder));
     }
     Charter charter = Roster.founding(draft.build()).charter();
-    Files.write(Path.of("charter"), charter.toByteArray(), StandardOpenOption.CREATE_NEW);
+    DurableFiles.create(Path.of("charter"), charter.toByteString());
     out().println(RecordText.of(charter, Stewards.of(charter)));
   }
 

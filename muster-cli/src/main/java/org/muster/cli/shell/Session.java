@@ -5,8 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
-import java.nio.file.Files;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +26,7 @@ import org.muster.client.display.ProgressLine;
 import org.muster.client.display.TextTable;
 import org.muster.client.export.Export;
 import org.muster.client.lists.ListTable;
+import org.muster.core.files.DurableFiles;
 
 /** One analyst's settings and last answer. A user's mistake throws an IllegalArgumentException. */
 final class Session {
@@ -178,13 +178,13 @@ final class Session {
 
   private void save(Path file) throws IOException {
     Answer answer = last();
-    try (Writer writer = Files.newBufferedWriter(file)) {
-      if (file.toString().endsWith(".json")) {
-        writer.write(Format.JSON.render(answer));
-      } else {
-        Export.CSV.write(answer, null, writer);
-      }
+    StringWriter text = new StringWriter();
+    if (file.toString().endsWith(".json")) {
+      text.write(Format.JSON.render(answer));
+    } else {
+      Export.CSV.write(answer, null, text);
     }
+    DurableFiles.overwrite(file, text.toString());
     out.print("Saved " + file + ", which " + CoverageText.summary(last()));
   }
 

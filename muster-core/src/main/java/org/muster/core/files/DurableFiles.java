@@ -13,17 +13,37 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Writes, renames and deletes files so that the change is on the disk when the method returns. That
  * takes a sync of the file and another of its folder, which holds its name. Every method blocks.
  */
 public final class DurableFiles {
+  /** For a file that holds a secret. Nobody else can read it from the moment that it is made. */
+  public static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
   private DurableFiles() {}
 
+  /** Writes a new file. It throws if there is one of that name already. */
+  public static void create(Path file, ByteString content, FileAttribute<?>... attributes)
+      throws IOException {
+    writeNew(file, content, attributes);
+    sync(folderOf(file));
+  }
+
+  /** Replaces a file. After a crash it has either its old content or the new. */
+  public static void replace(Path file, ByteString content, FileAttribute<?>... attributes)
+      throws IOException {
+    Path draft = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
+    replace(file, draft, content, attributes);
+  }
+
   /**
-   * Replaces a file. After a crash it has either its old content or the new.
+   * Does the same, for a caller that clears away the drafts which a crash leaves.
    *
    * @param draft where the content is written first: an unused name on the same file system
    */
@@ -36,6 +56,18 @@ public final class DurableFiles {
     } catch (IOException failure) {
       Files.deleteIfExists(draft);
       throw failure;
+    }
+  }
+
+  /**
+   * Writes into a file that a user has named. It keeps its permissions, and may be a link, a pipe
+   * or a device.
+   */
+  public static void overwrite(Path file, String text) throws IOException {
+    Files.writeString(file, text);
+    if (Files.isRegularFile(file)) {
+      sync(file);
+      sync(folderOf(file.toRealPath()));
     }
   }
 
@@ -72,9 +104,13 @@ public final class DurableFiles {
 
   private static void writeNew(Path file, ByteString content, FileAttribute<?>... attributes)
       throws IOException {
-    try (FileChannel channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), attributes)) {
+    FileChannel channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), attributes);
+    try (channel) {
       content.writeTo(Channels.newOutputStream(channel));
       channel.force(false);
+    } catch (IOException failure) {
+      Files.deleteIfExists(file);
+      throw failure;
     }
   }
 

@@ -7,10 +7,9 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.Reader;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
@@ -24,6 +23,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.muster.core.files.DurableFiles;
 
 /** The private Ed25519 key of a site or a steward. */
 public final class SigningKey {
@@ -70,12 +70,11 @@ public final class SigningKey {
 
   /** Writes the key to a file that only its owner can read. An existing file is never replaced. */
   public void write(Path file) throws IOException {
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    try (Writer writer = Files.newBufferedWriter(file, US_ASCII);
-        PemWriter pem = new PemWriter(writer)) {
+    StringWriter text = new StringWriter();
+    try (PemWriter pem = new PemWriter(text)) {
       pem.writeObject(new PemObject("PRIVATE KEY", keyPair().getPrivate().getEncoded()));
     }
+    DurableFiles.create(file, ByteString.copyFromUtf8(text.toString()), DurableFiles.OWNER_ONLY);
   }
 
   /** Returns the public key in X.509 encoding, as certificates and the roster hold it. */

@@ -2,6 +2,7 @@ package org.muster.core.roster;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
@@ -96,6 +97,12 @@ public final class Bucket {
       if (entry.member != null) {
         members.add(entry.member);
       }
+    }
+  }
+
+  void addKeysTo(ImmutableSetMultimap.Builder<String, ByteString> keys) {
+    for (RosterEntry entry : entries) {
+      keys.putAll(entry.site, entry.keys().toList());
     }
   }
 

@@ -3,6 +3,7 @@ package org.muster.core.roster;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.Signatures;
 import org.muster.core.identity.SigningKey;
@@ -22,7 +23,16 @@ public final class Records {
 
   /** A site's request to join, or for a new key. It becomes an admission once stewards sign. */
   public SignedRecord request(SiteDetails details, long generation, SigningKey siteKey) {
+    return request(details, generation, siteKey, List.of());
+  }
+
+  /** Does the same for a site that has had these keys, and so may have signed answers with them. */
+  public SignedRecord request(
+      SiteDetails details, long generation, SigningKey siteKey, List<ByteString> keys) {
     var admission = Statement.Admission.newBuilder().setDetails(details).setGeneration(generation);
+    keys.stream()
+        .filter(key -> !key.equals(details.getPublicKey()))
+        .forEach(admission::addFormerKeys);
     return sign(unsigned(about(details.getSite()).setAdmission(admission)), siteKey);
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Multimaps;
@@ -140,6 +141,17 @@ public final class Roster {
   /** The key that a site has, or had when it departed. */
   public Optional<ByteString> lastKeyOf(String site) {
     return entry(site).map(entry -> entry.details).map(SiteDetails::getPublicKey);
+  }
+
+  /**
+   * Returns every key that each site is known to have had, oldest first, including those of
+   * departed sites. It scans the whole roster.
+   */
+  public ImmutableSetMultimap<String, ByteString> everyKey() {
+    ImmutableSetMultimap.Builder<String, ByteString> keys = ImmutableSetMultimap.builder();
+    charter().getFoundersList().forEach(site -> keys.put(site.getSite(), site.getPublicKey()));
+    buckets.forEach(bucket -> bucket.addKeysTo(keys));
+    return keys.build();
   }
 
   /**

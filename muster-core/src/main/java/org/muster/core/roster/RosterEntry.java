@@ -132,6 +132,14 @@ final class RosterEntry {
     return details != null && details.getAddress().equals(address);
   }
 
+  /** The keys that the site's admission says it has had, and then its last one. */
+  Stream<ByteString> keys() {
+    return Stream.concat(
+        Stream.ofNullable(admission)
+            .flatMap(entry -> entry.statement().getAdmission().getFormerKeysList().stream()),
+        Stream.ofNullable(details).map(SiteDetails::getPublicKey));
+  }
+
   long generation() {
     return admission == null ? 0 : admission.rank();
   }

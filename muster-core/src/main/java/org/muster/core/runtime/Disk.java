@@ -24,8 +24,8 @@ public interface Disk {
   long size(String name);
 
   /**
-   * Deletes a file, and returns whether it existed. The deletion is not synced, so a loss of power
-   * may undo it.
+   * Deletes a file, and returns whether it existed. That is durable, unless the kind of disk says
+   * otherwise.
    */
   boolean delete(String name) throws IOException;
 

@@ -9,6 +9,7 @@ import static org.muster.lab.testpact.Launcher.muster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -170,6 +171,15 @@ class SiteRulesIT {
     assertThat(other.err())
         .contains("another question", "does not cover site-9999")
         .doesNotContain("leaves out");
+
+    ObjectNode allLeft = (ObjectNode) new ObjectMapper().readTree(keys.toFile());
+    ObjectNode former = allLeft.putObject("former_keys");
+    allLeft.remove("keys").forEachEntry((site, key) -> former.putArray(site).add(key));
+    Path formerKeys = Files.writeString(folder.resolve("former.json"), allLeft.toString());
+    assertThat(muster("verify", "--file", saved, "--keys", formerKeys).out())
+        .contains("is sound", "have left or changed their keys");
+    assertThat(muster("verify", "--file", saved, "--keys", formerKeys, "--all-members").exit())
+        .isOne();
 
     edit(saved, "[[" + 3 * FLOWS, "[[1");
     edit(saved, "\"sequence\":", "\"sequence\":9");

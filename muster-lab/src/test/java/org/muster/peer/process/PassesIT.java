@@ -86,9 +86,10 @@ class PassesIT {
     assertThat(text(answer)).isEqualTo("[[198.51.100.1,3000000],[198.51.100.2,1500000]]");
     assertThat(answer.manifest().covered()).hasSize(SITES);
     assertThat(pact.site(2).client().fetch(answer.id()).json()).isEqualTo(answer.json());
+    JsonNode replayed = pact.site(1).client().get("/v1/contributions/" + answer.id());
+    assertThat(replayed.path("matches").asBoolean()).isTrue();
     List<Release> passes = releases(TOP, 2);
     assertThat(passes).allMatch(release -> release.rows() <= 1_000);
-    JsonNode replayed = pact.site(1).client().get("/v1/contributions/" + answer.id());
     assertThat(replayed.path("bytes").asLong()).isEqualTo(passes.getLast().bytes());
   }
 

@@ -3,7 +3,6 @@ package org.muster.peer.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -22,11 +21,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.muster.core.files.DurableFiles;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.configuration.Ownership;
 import org.muster.peer.configuration.SiteConfiguration;
-import org.muster.runtime.files.FileDisk;
 
 /**
  * The file of a site's tokens other than the operator's. Each line holds the hash of one. The file
@@ -108,8 +107,7 @@ public record TokenFile(Path path) {
         return false;
       }
       String text = entries.stream().map(Entry::line).collect(joining("", HEADING, ""));
-      new FileDisk(requireNonNull(path.toAbsolutePath().getParent()))
-          .write(path.getFileName().toString(), ByteString.copyFromUtf8(text));
+      DurableFiles.replace(path, ByteString.copyFromUtf8(text));
       Ownership.inherit(path);
       Ownership.inherit(lockFile);
       return true;

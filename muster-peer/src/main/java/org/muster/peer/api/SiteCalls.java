@@ -53,6 +53,16 @@ public final class SiteCalls {
     for (Member member : status.roster().members()) {
       keys.put(member.site(), member.publicKey().toByteArray());
     }
+    ObjectNode former = reply.putObject("former_keys");
+    status
+        .roster()
+        .everyKey()
+        .forEach(
+            (site, key) -> {
+              if (status.roster().find(site).filter(now -> now.publicKey().equals(key)).isEmpty()) {
+                former.withArrayProperty(site).add(key.toByteArray());
+              }
+            });
     ArrayNode founders = reply.putArray("founders");
     status.roster().members().stream()
         .map(Member::site)

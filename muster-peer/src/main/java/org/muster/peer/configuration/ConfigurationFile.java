@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.schema.IpNetwork;
 
 /** Reads and writes configuration files. A relative path in one counts from the file's folder. */
@@ -112,7 +113,7 @@ public final class ConfigurationFile {
     StringBuilder text = new StringBuilder();
     text.append("# One site of a Muster pact. Run it with `muster peer THIS_FILE`.\n");
     append(text, configuration);
-    Files.writeString(file, text);
+    DurableFiles.overwrite(file, text.toString());
   }
 
   /**

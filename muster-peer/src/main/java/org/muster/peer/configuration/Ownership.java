@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
+import org.muster.core.files.DurableFiles;
 
 /** Lets an administrator run commands as root, on the files of a peer that runs as another user. */
 public final class Ownership {
@@ -24,6 +25,10 @@ public final class Ownership {
           Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS);
       view.setOwner(folder.owner());
       view.setGroup(folder.group());
+      if (!Files.isSymbolicLink(file)) {
+        // After a loss of power, the peer could not read a key that was root's again.
+        DurableFiles.sync(file);
+      }
     }
   }
 }

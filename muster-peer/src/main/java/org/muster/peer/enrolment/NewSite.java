@@ -1,12 +1,13 @@
 package org.muster.peer.enrolment;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.CharterRules;
 import org.muster.core.roster.SiteDetails;
@@ -48,7 +49,8 @@ public record NewSite(
     SigningKey key = SigningKey.generate();
     SiteDetails complete = details.toBuilder().setPublicKey(key.publicKey()).build();
     CharterRules.check(complete);
-    Path configurationFile = Files.createDirectories(folder).resolve("muster.toml");
+    DurableFiles.createFolders(folder);
+    Path configurationFile = folder.resolve("muster.toml");
     if (Files.exists(configurationFile)) {
       throw new FileAlreadyExistsException(configurationFile.toString());
     }
@@ -81,9 +83,7 @@ public record NewSite(
 
   private static String writeToken(Path file) throws IOException {
     String token = Tokens.draw();
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, token + "\n");
+    DurableFiles.create(file, ByteString.copyFromUtf8(token + "\n"), DurableFiles.OWNER_ONLY);
     return token;
   }
 }

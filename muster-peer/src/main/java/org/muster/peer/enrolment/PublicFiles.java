@@ -1,11 +1,5 @@
 package org.muster.peer.enrolment;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -16,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.identity.Signatures;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.RecordSet;
@@ -82,9 +77,7 @@ public final class PublicFiles {
 
   /** Writes a file atomically, so that a crash leaves either the old content or the new. */
   public static void write(Path file, MessageLite content) throws IOException {
-    Path next = file.resolveSibling(file.getFileName() + ".partial");
-    Files.write(next, content.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-    Files.move(next, file, ATOMIC_MOVE);
+    DurableFiles.replace(file, content.toByteString());
   }
 
   private static <T> T read(Path file, Parser<T> parser, String what, Predicate<T> plausible)

@@ -1,6 +1,5 @@
 package org.muster.peer.enrolment;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Records;
@@ -88,7 +88,11 @@ public final class SiteFolder {
     roster
         .find(site)
         .ifPresent(now -> details.setAddress(now.address()).setLinkMegabits(now.linkMegabits()));
-    return records.request(details.build(), after(roster.generationOf(site)), key);
+    return records.request(
+        details.build(),
+        after(roster.generationOf(site)),
+        key,
+        roster.everyKey().get(site).asList());
   }
 
   public Member join(SiteRecords admission) throws IOException {
@@ -103,7 +107,7 @@ public final class SiteFolder {
     Roster admitted = roster.with(List.of(admission));
     Member member = memberOf(admitted);
     if (Files.exists(nextKeyFile) && holdsKeyOf(nextKeyFile, member)) {
-      Files.move(nextKeyFile, keyFile, ATOMIC_MOVE);
+      DurableFiles.move(nextKeyFile, keyFile);
     }
     if (!holdsKeyOf(keyFile, member)) {
       throw new IOException("That admission is for another key than " + keyFile + ".");

@@ -106,6 +106,11 @@ public final class HealthMonitor {
         loop::execute);
   }
 
+  /** Returns the time as most of the linked members have it. Call it on the loop. */
+  public long medianTime() {
+    return network().medianTime(loop.wallClock());
+  }
+
   private HealthReport.Standing standing() {
     Membership membership = stack.membership();
     return new HealthReport.Standing(

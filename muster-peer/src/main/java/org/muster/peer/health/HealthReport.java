@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.muster.peer.health.Problem.Kind;
 import org.muster.protocol.Readiness;
 import org.muster.protocol.answers.AnswerUsage;
@@ -62,6 +63,13 @@ record HealthReport(
    * @param outboundOnly the site has found that other members cannot dial it
    */
   public record Network(List<Long> clocksAheadMillis, boolean outboundOnly) {
+    /** The time by the median of this site's clock and those of the linked sites. */
+    long medianTime(long ownMillis) {
+      List<Long> sorted =
+          Stream.concat(clocksAheadMillis.stream(), Stream.of(0L)).sorted().toList();
+      return ownMillis + sorted.get(sorted.size() / 2);
+    }
+
     /** A time that has come by this clock, and by those of three quarters of the linked sites. */
     OptionalLong confirmedTime(long ownMillis) {
       List<Long> sorted = clocksAheadMillis.stream().sorted().toList();

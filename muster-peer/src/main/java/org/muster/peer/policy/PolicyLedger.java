@@ -128,6 +128,11 @@ public final class PolicyLedger implements AutoCloseable {
         budgets.shareLeft(asker, Resource.DISCLOSED_BYTES));
   }
 
+  /** The earliest date that a new question from this site can bear, and not pass for a replay. */
+  public long earliestIssueTime(String asker) {
+    return recent.floorOf(asker) + 1;
+  }
+
   public Policy policy() {
     return policy;
   }

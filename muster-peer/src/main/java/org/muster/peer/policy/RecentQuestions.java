@@ -23,6 +23,9 @@ final class RecentQuestions {
   /** An aggregator's successor may ask again, a little after the deadline as seen from here. */
   private static final long GRACE_MILLIS = 10_000;
 
+  /** A floor stays this far behind this site's clock, since the asker's may be a little slower. */
+  private static final long SKEW_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
   /** Once this many are remembered, only askers within their reserve are admitted. */
   private static final int SHARED_QUESTIONS = 200_000;
 
@@ -54,7 +57,7 @@ final class RecentQuestions {
       return;
     }
     Declined.unless(
-        issuedAt > floors.getOrDefault(asker, Long.MIN_VALUE),
+        issuedAt > floorOf(asker),
         Rule.REPLAY,
         "it is a replay, or its site's clock has gone back by more than an hour");
     Declined.unless(
@@ -70,6 +73,11 @@ final class RecentQuestions {
     if (questions.putIfAbsent(new Key(asker.intern(), key), question) == null) {
       askers.add(asker);
     }
+  }
+
+  long floorOf(String asker) {
+    forgetOld();
+    return floors.getOrDefault(asker, Long.MIN_VALUE);
   }
 
   Floors floors() {
@@ -93,7 +101,7 @@ final class RecentQuestions {
       oldest.remove();
       askers.remove(asker);
       // Capped, or one question from a clock set years ahead would shut its site out for years.
-      floors.merge(asker, Math.min(question.issuedAt, loop.wallClock()), Math::max);
+      floors.merge(asker, Math.min(question.issuedAt, loop.wallClock() - SKEW_MILLIS), Math::max);
     }
   }
 }

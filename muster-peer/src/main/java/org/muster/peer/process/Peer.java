@@ -135,6 +135,8 @@ final class Peer implements Closeable {
                   new SizeLimits(
                       logs.shareOfSizeLimit(), audit.isFillingTooFast(), !ledger.canRecord()),
               configuration.stateDir());
+      stack.dateQuestionsFrom(
+          () -> Math.max(monitor.medianTime(), ledger.earliestIssueTime(configuration.site())));
       loop.execute(() -> stack.start(contacts));
       loop.execute(monitor::start);
       logs.keepTidy(monitor::confirmedTime);

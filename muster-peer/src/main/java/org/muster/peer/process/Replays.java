@@ -9,9 +9,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -51,8 +49,6 @@ record Replays(
     PeerQuestions questions,
     LocalEngine engine,
     SharedResources resources) {
-  private static final Duration CLOCK_SLACK = Duration.ofHours(1);
-
   void addTo(Routes routes) {
     routes.add("GET /v1/contributions/{id}", Right.ADMINISTER, this::serve);
   }
@@ -76,8 +72,12 @@ record Replays(
       SignedAnswer answer = SignedAnswer.parse(text.get());
       for (CoveredSite snapshot : answer.manifest().getCoveredList()) {
         if (snapshot.getSite().equals(site)) {
-          Plan plan = planOf(answer.subject(), snapshot);
-          return questions.keptLists(plan).thenCompose(lists -> replay(plan, lists, snapshot));
+          LoggedRelease logged =
+              LoggedRelease.find(AuditFiles.under(stateDir), answer.subject(), snapshot);
+          Plan plan = planOf(answer.subject(), logged);
+          return questions
+              .keptLists(plan)
+              .thenCompose(lists -> replay(plan, lists, snapshot, logged));
         }
       }
       return refuse(409, "not_covered", "This answer does not cover " + site + ".");
@@ -90,36 +90,19 @@ record Replays(
    * A plan that followed a hint, or read a list, is in the audit log. Any other is made again from
    * its SQL.
    */
-  private Plan planOf(Subject subject, CoveredSite snapshot) throws IOException {
-    // The answer does not say when it was asked, but that was after its records were logged.
-    long after =
-        snapshot.hasNewestRecordMillis()
-            ? Math.min(subject.asOfMillis(), snapshot.getNewestRecordMillis())
-            : subject.asOfMillis();
-    String key = HexFormat.of().toHexDigits(subject.key());
-    List<byte[]> hinted = new ArrayList<>();
-    AuditFiles.under(stateDir)
-        .read(
-            Instant.ofEpochMilli(after).minus(CLOCK_SLACK),
-            entry -> {
-              if (entry.release() != null
-                  && entry.release().hintedPlan() != null
-                  && entry.asked().query().equals(key)
-                  && entry.asked().site().equals(subject.askingSite())) {
-                hinted.add(entry.release().hintedPlan());
-              }
-            });
+  private Plan planOf(Subject subject, LoggedRelease logged) throws IOException {
+    Optional<byte[]> hinted = logged.hintedPlan();
     if (hinted.isEmpty() && !subject.lists().isEmpty()) {
       throw new IOException(
           "That question read a list, and its plan is no longer in the audit log.");
     }
     return hinted.isEmpty()
         ? resources.planner.plan(subject.sql(), Instant.ofEpochMilli(subject.asOfMillis()))
-        : Plan.parseFrom(hinted.getFirst());
+        : Plan.parseFrom(hinted.get());
   }
 
   private CompletableFuture<JsonNode> replay(
-      Plan plan, List<ByteString> lists, CoveredSite snapshot) {
+      Plan plan, List<ByteString> lists, CoveredSite snapshot, LoggedRelease logged) {
     if (lists.size() < plan.getListsCount()) {
       return refuse(
           410,
@@ -138,21 +121,22 @@ record Replays(
         result ->
             switch (result) {
               case Computed.Value(Contribution.Rows rows) ->
-                  CompletableFuture.completedFuture(describe(plan, snapshot, rows));
+                  CompletableFuture.completedFuture(describe(plan, snapshot, rows, logged));
               case Computed.QueryFault(String why) -> refuse(410, "snapshot_gone", why);
               case Computed.PeerFault(String why) -> refuse(503, "unavailable", why);
             },
         resources.replayThreads);
   }
 
-  private static JsonNode describe(Plan plan, CoveredSite listed, Contribution.Rows rows) {
+  private static JsonNode describe(
+      Plan plan, CoveredSite listed, Contribution.Rows rows, LoggedRelease logged) {
     ObjectNode json =
         JSON.createObjectNode()
             .put("site", listed.getSite())
             .put("snapshot", HexFormat.of().formatHex(listed.getSnapshot().toByteArray()))
             .put("sequence", listed.getSequence());
-    json.put("bytes", rows.getBundle().getSerializedSize())
-        .put("rows_digest", Claim.digestOf(rows.getBundle()).toByteArray());
+    json.put("bytes", rows.getBundle().getSerializedSize());
+    logged.compareWith(Claim.digestOf(rows.getBundle()), json);
     if (!rows.getSnapshot().getSnapshot().equals(listed.getSnapshot())) {
       json.put(
           "since_dropped_before", Timestamps.format(rows.getSnapshot().getRetainedFromMillis()));

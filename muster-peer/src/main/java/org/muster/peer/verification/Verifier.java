@@ -1,5 +1,6 @@
 package org.muster.peer.verification;
 
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
@@ -7,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.muster.core.attestation.Claim;
 import org.muster.core.query.Attestation;
@@ -27,12 +27,12 @@ public final class Verifier {
   private final ByteString text;
   private final SignedAnswer answer;
   private final Manifest manifest;
-  private final Map<String, ByteString> keys;
+  private final SetMultimap<String, ByteString> keys;
 
   /**
-   * @param keys of the sites, from a source that the reader trusts
+   * @param keys those that the sites have or had, from a source that the reader trusts
    */
-  public Verifier(ByteString text, Map<String, ByteString> keys) throws IOException {
+  public Verifier(ByteString text, SetMultimap<String, ByteString> keys) throws IOException {
     this.text = text;
     this.answer = SignedAnswer.parse(text);
     this.manifest = answer.manifest();
@@ -58,7 +58,7 @@ public final class Verifier {
     problems.addAll(
         ManifestRules.problems(
             answer,
-            site -> keys.getOrDefault(site, ByteString.EMPTY),
+            keys::containsEntry,
             Claim::isSigned,
             Cells.plausibleBits(answer.sites().size(), cellSize).lowerEndpoint(),
             members.stream()));
@@ -111,8 +111,9 @@ public final class Verifier {
   }
 
   private boolean isSigned(Receipt receipt) {
-    ByteString key = keys.getOrDefault(receipt.getSnapshot().getSite(), ByteString.EMPTY);
-    return Claim.ofContribution(answer.subject(), receipt.getSnapshot(), receipt.getRowsDigest())
-        .isSigned(key, receipt.getSignature());
+    Claim claim =
+        Claim.ofContribution(answer.subject(), receipt.getSnapshot(), receipt.getRowsDigest());
+    return keys.get(receipt.getSnapshot().getSite()).stream()
+        .anyMatch(key -> claim.isSigned(key, receipt.getSignature()));
   }
 }

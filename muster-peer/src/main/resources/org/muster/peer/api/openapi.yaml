@@ -48,6 +48,10 @@ paths:
                 required: [keys]
                 properties:
                   keys: {type: object, additionalProperties: {type: string}}
+                  former_keys:
+                    description: Keys that were replaced, or whose sites have left. Old answers bear their signatures.
+                    type: object
+                    additionalProperties: {type: array, items: {type: string}}
                   cell_size: {type: integer, description: As in the charter. 0 for the usual size.}
                   founders:
                     description: Those that the charter names with this key, and so every manifest must.
@@ -66,13 +70,16 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [site, snapshot, sequence, bytes, rows_digest, outputs]
+                required: [site, snapshot, sequence, bytes, outputs]
                 properties:
                   site: {type: string}
                   snapshot: {type: string}
                   sequence: {type: integer}
                   bytes: {type: integer}
-                  rows_digest: {type: string, description: The hash that the site signed.}
+                  rows_digest: {type: string, description: "The hash that the site signed, if its audit log has it."}
+                  replayed_digest: {type: string, description: "The hash of these rows, if the audit log has the question."}
+                  matches: {type: boolean, description: "Whether the two hashes are the same, if both are known."}
+                  note: {type: string, description: Why these rows may not be the ones that the site sent.}
                   since_dropped_before:
                     type: string
                     format: date-time

@@ -111,6 +111,13 @@ class HealthReportTest {
         .containsExactly(Kind.INTERNAL_ERROR);
   }
 
+  @Test
+  void theMedianTimeIsThatOfMostClocks() {
+    assertThat(new Network(List.of(), false).medianTime(1_000)).isEqualTo(1_000);
+    assertThat(new Network(List.of(500L), false).medianTime(1_000)).isEqualTo(1_500);
+    assertThat(new Network(List.of(0L, 9_000L), false).medianTime(1_000)).isEqualTo(1_000);
+  }
+
   private static OptionalLong confirmed(Long... clocksAhead) {
     return new Network(List.of(clocksAhead), false).confirmedTime(1_000);
   }

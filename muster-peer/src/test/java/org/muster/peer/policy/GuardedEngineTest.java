@@ -229,6 +229,27 @@ class GuardedEngineTest {
   }
 
   @Test
+  void aSiteWhoseFastClockWasPutRightIsNotTakenForAReplayer() {
+    scanned = rows(1);
+    ask(question("isp", HOURS.toMillis(3)));
+    world.runFor(MINUTES.toMillis(61));
+    assertThat(ask(question("isp", -1_000))).isEqualTo(scanned);
+  }
+
+  @Test
+  void aQuestionThatIsDatedAsTheLedgerSaysIsServedAfterTheClockWentBack() {
+    scanned = rows(1);
+    ask(question("hospital"));
+    world.runFor(HOURS.toMillis(2));
+    ask(question("hospital"));
+    host.setClockError(-HOURS.toMillis(3));
+    Query.Builder late = question("hospital", -HOURS.toMillis(3)).toBuilder();
+    assertThat(rule(ask(late.build()))).isEqualTo(Rule.REPLAY);
+    late.setIssuedAtMillis(ledger.earliestIssueTime("hospital"));
+    assertThat(ask(late.build())).isEqualTo(scanned);
+  }
+
+  @Test
   void workIsLimitedAndChargedEvenWhenCancelledButWaitingIsNot() throws IOException {
     policy = policy.with(Resource.WORK_MILLIS, new Allowance(1_000, 2_500));
     start();

@@ -17,6 +17,7 @@ import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
 import org.muster.runtime.files.FileDisk;
+import org.muster.testkit.Syncs;
 
 class SavedRecordsTest {
   private static final Caller ALICE = new Caller("alice", Set.of(Right.ASK));
@@ -37,6 +38,13 @@ class SavedRecordsTest {
 
     saved.save(new Caller("root", Set.of(Right.ADMINISTER)), question("root", "SELECT 3"));
     assertThat(saved.list()).map(SavedQuestion::savedBy).containsExactly("root");
+  }
+
+  @Test
+  void aDeletedRecordStaysDeletedAfterALossOfPower() throws IOException {
+    FileDisk disk = new FileDisk(folder);
+    disk.write("scans.json", ByteString.EMPTY);
+    assertThat(Syncs.under(folder, () -> disk.delete("scans.json"))).containsExactly(folder);
   }
 
   @Test

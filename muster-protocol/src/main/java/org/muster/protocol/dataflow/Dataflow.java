@@ -50,6 +50,7 @@ public final class Dataflow {
   private final HeldRoles aggregators;
   private final HeldRoles reducers;
   private final Contributor contributor;
+  private LongSupplier earliestIssueTime = () -> Long.MIN_VALUE;
 
   public Dataflow(
       Overlay overlay,
@@ -101,6 +102,14 @@ public final class Dataflow {
     context.admission().watch(millis);
   }
 
+  /**
+   * Dates this site's questions no earlier than that time, even if its clock has gone back. Other
+   * sites take a question for a replay if it is dated before ones that they served long ago.
+   */
+  public void dateQuestionsFrom(LongSupplier earliestMillis) {
+    earliestIssueTime = earliestMillis;
+  }
+
   /** The log is given the sites' signatures behind each seal that this peer makes. */
   public void keepReceiptsWith(ReceiptLog log) {
     context.attestations().keepReceiptsWith(log);
@@ -129,7 +138,9 @@ public final class Dataflow {
    * Asking#longestMillis}.
    */
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {
-    Asking asking = new Asking(context, answerCheck, archive, question, remainingMillis, done);
+    long issuedAt = Math.max(context.loop().wallClock(), earliestIssueTime.getAsLong());
+    Asking asking =
+        new Asking(context, answerCheck, archive, question, issuedAt, remainingMillis, done);
     asking.start();
     return asking;
   }

@@ -80,7 +80,7 @@ public final class AnswerInspector {
     }
     return ManifestRules.problems(
         answer,
-        overlay::keyOf,
+        (site, key) -> key.equals(overlay.keyOf(site)),
         (claim, key, signature) -> claim.isSigned(overlay.notary(), key, signature),
         query.getCellBits(),
         asked.members().stream().map(Member::site).filter(site -> !roster.hasDeparted(site)));

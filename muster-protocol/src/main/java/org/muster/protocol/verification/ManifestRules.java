@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.muster.core.attestation.Claim;
@@ -32,32 +32,32 @@ public final class ManifestRules {
   }
 
   private final SignedAnswer answer;
-  private final Function<String, ByteString> keys;
+  private final BiPredicate<String, ByteString> isKeyOf;
   private final SignatureCheck signatures;
   private final List<String> problems = new ArrayList<>();
 
   private ManifestRules(
-      SignedAnswer answer, Function<String, ByteString> keys, SignatureCheck signatures) {
+      SignedAnswer answer, BiPredicate<String, ByteString> isKeyOf, SignatureCheck signatures) {
     this.answer = answer;
-    this.keys = keys;
+    this.isKeyOf = isKeyOf;
     this.signatures = signatures;
   }
 
   /**
    * Gives one sentence for each rule that the answer breaks.
    *
-   * @param keys each site's key, from a source that the reader trusts; empty if it is not known
+   * @param isKeyOf whether a source that the reader trusts knows a key as that site's
    * @param cellBits how the pact was divided into cells. If that is not known, the fewest bits that
    *     it may have been
    * @param members sites that the manifest must name
    */
   public static List<String> problems(
       SignedAnswer answer,
-      Function<String, ByteString> keys,
+      BiPredicate<String, ByteString> isKeyOf,
       SignatureCheck signatures,
       int cellBits,
       Stream<String> members) {
-    ManifestRules rules = new ManifestRules(answer, keys, signatures);
+    ManifestRules rules = new ManifestRules(answer, isKeyOf, signatures);
     rules.checkRoot();
     rules.checkSeals(cellBits);
     rules.checkChain();
@@ -160,9 +160,9 @@ public final class ManifestRules {
   private void checkSignature(Attestation signer, Claim claim, String what) {
     if (!signatures.isSigned(claim, signer.getPublicKey(), signer.getSignature())) {
       problems.add("The signature of " + signer.getSite() + " on " + what + " is false.");
-    } else if (!signer.getPublicKey().equals(keys.apply(signer.getSite()))) {
+    } else if (!isKeyOf.test(signer.getSite(), signer.getPublicKey())) {
       problems.add(
-          "The key that signed %s is not known as %s's. If that site has changed its key or left, give keys saved earlier."
+          "The key that signed %s is not known as %s's. Give keys from a peer of its pact, or keys that were saved with it."
               .formatted(what, signer.getSite()));
     }
   }

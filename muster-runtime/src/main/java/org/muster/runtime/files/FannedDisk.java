@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.runtime.Disk;
 
 /**
@@ -49,7 +50,7 @@ public final class FannedDisk implements Disk {
     top.write(folder.resolve(name), content);
     if (!isDurable) {
       // The root is synced last, because syncing the file has by then done most of that work.
-      FileDisk.sync(root);
+      DurableFiles.sync(root);
       durableFolders.add(prefix);
     }
   }
@@ -69,6 +70,7 @@ public final class FannedDisk implements Disk {
     return folderOf(name).resolve(name).toFile().length();
   }
 
+  /** The deletion is not synced. Only spare copies are deleted, and one that returns goes again. */
   @Override
   public boolean delete(String name) throws IOException {
     return Files.deleteIfExists(folderOf(name).resolve(name));
@@ -113,10 +115,10 @@ public final class FannedDisk implements Disk {
       }
     }
     for (Path folder : filled) {
-      FileDisk.sync(folder);
+      DurableFiles.sync(folder);
     }
     if (!filled.isEmpty()) {
-      FileDisk.sync(root);
+      DurableFiles.sync(root);
     }
   }
 

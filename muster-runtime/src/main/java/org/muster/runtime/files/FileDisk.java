@@ -1,17 +1,11 @@
 package org.muster.runtime.files;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -20,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.runtime.Disk;
 
 /** A disk that is one folder, which one peer owns. Thread-safe. */
@@ -32,7 +27,7 @@ public final class FileDisk implements Disk {
   /** Makes the folder if need be, and removes what a crash left half written. */
   public FileDisk(Path folder) throws IOException {
     this.folder = folder.toAbsolutePath();
-    createDurably(this.folder);
+    DurableFiles.createFolders(this.folder);
     try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder, UNFINISHED + "*")) {
       for (Path file : unfinished) {
         Files.delete(file);
@@ -47,18 +42,7 @@ public final class FileDisk implements Disk {
 
   /** Writes a file atomically and durably. The target may be in a folder inside this one. */
   void write(Path target, ByteString content) throws IOException {
-    Path unfinished = folder.resolve(UNFINISHED + writes.incrementAndGet());
-    try {
-      try (FileChannel channel = FileChannel.open(unfinished, CREATE_NEW, WRITE)) {
-        content.writeTo(Channels.newOutputStream(channel));
-        channel.force(false);
-      }
-      Files.move(unfinished, target, ATOMIC_MOVE);
-    } catch (IOException e) {
-      Files.deleteIfExists(unfinished);
-      throw e;
-    }
-    sync(requireNonNull(target.getParent()));
+    DurableFiles.replace(target, folder.resolve(UNFINISHED + writes.incrementAndGet()), content);
   }
 
   @Override
@@ -86,7 +70,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public boolean delete(String name) throws IOException {
-    return Files.deleteIfExists(file(name));
+    return DurableFiles.delete(file(name));
   }
 
   @Override
@@ -127,24 +111,5 @@ public final class FileDisk implements Disk {
         "Not a plain file name: %s",
         name);
     return folder.resolve(name);
-  }
-
-  /**
-   * Creates a folder and syncs its parents. A synced file can still be lost if the entry of a
-   * folder above it is not synced.
-   */
-  private static void createDurably(Path folder) throws IOException {
-    Path parent = folder.getParent();
-    if (parent != null && !Files.isDirectory(folder)) {
-      createDurably(parent);
-      Files.createDirectories(folder);
-      sync(parent);
-    }
-  }
-
-  static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
-    }
   }
 }

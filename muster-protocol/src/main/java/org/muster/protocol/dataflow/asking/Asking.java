@@ -101,6 +101,7 @@ public final class Asking implements Cancellable {
       AnswerCheck answerCheck,
       Archive archive,
       PlannedQuestion question,
+      long issuedAtMillis,
       long remainingMillis,
       Consumer<Outcome> done) {
     Cells cells = Cells.of(context.overlay().roster());
@@ -120,7 +121,7 @@ public final class Asking implements Cancellable {
             .setKey(context.loop().random().nextLong())
             .setAskingSite(context.self())
             .setAnalyst(question.analyst())
-            .setIssuedAtMillis(context.loop().wallClock())
+            .setIssuedAtMillis(issuedAtMillis)
             .setCellBits(cells.bits())
             .setPlan(question.plan())
             .setSql(question.sql())

@@ -1,0 +1,14 @@
+# `export`, `query` and `fetch` exited with 0 when their output could not be written
+
+**Fixed.** Lost data. It was Q13 in the review of f9e5d496.
+
+**How it showed.** On a full disk, a blocklist was cut off in the middle of an address, and the command reported success.
+
+**Cause.** `PrintWriter` and `System.out` both swallow errors, and nothing asked them.
+
+**Fix.** After any command, `Main` flushes the output and asks whether a write has failed. If so it says that the output
+is incomplete, and exits with 1 unless the command had failed already.
+
+**Test.** `MainTest.aCommandWhoseOutputIsCutOffFails`.
+
+**Cost.** A command whose reader stops early, as `head` does, now exits with 1 too.

@@ -1,0 +1,83 @@
+package org.muster.peer.enrolment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.identity.SigningKey;
+import org.muster.core.roster.Charter;
+import org.muster.core.roster.CharterRules;
+import org.muster.core.roster.Records;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteDetails;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.roster.Steward;
+import org.muster.testkit.Syncs;
+
+class SiteFolderTest {
+  @TempDir Path root;
+  private final SigningKey steward = SigningKey.generate();
+
+  @Test
+  void aNewSitesFilesAndTheirNamesAreSynced() throws IOException {
+    Path folder = root.resolve("clinic");
+    List<Path> synced = Syncs.under(root, () -> create("clinic"));
+    assertThat(synced)
+        .startsWith(root)
+        .containsSequence(folder.resolve("site.key"), folder)
+        .containsSequence(folder.resolve("token"), folder)
+        .containsSequence(folder.resolve("muster.toml"), folder);
+
+    synced =
+        Syncs.under(
+            root, () -> PublicFiles.write(folder.resolve("charter"), Charter.getDefaultInstance()));
+    assertThat(synced).hasSize(2).endsWith(folder);
+  }
+
+  @Test
+  void theLastRecordsOfASiteThatHasLeftNameEveryKeyThatItHad() throws IOException {
+    Charter charter =
+        Charter.newBuilder()
+            .setVersion(CharterRules.VERSION)
+            .setSignaturesNeeded(1)
+            .addStewards(Steward.newBuilder().setName("ada").setPublicKey(steward.publicKey()))
+            .addFounders(create("college"))
+            .build();
+    create("clinic");
+    PublicFiles.write(root.resolve("clinic/charter"), charter);
+    List<ByteString> keys = new ArrayList<>();
+    for (int admission = 0; admission < 3; admission++) {
+      SiteRecords signed = Records.alone(Records.sign(clinic().request(admission > 0), steward));
+      keys.add(clinic().join(signed).publicKey());
+    }
+
+    Roster roster = Roster.founding(charter).with(List.of(clinic().resignation()));
+    assertThat(roster.hasDeparted("clinic")).isTrue();
+    assertThat(roster.everyKey().get("clinic")).hasSize(3).containsExactlyElementsOf(keys);
+  }
+
+  private SiteFolder clinic() throws IOException {
+    return new SiteFolder(root.resolve("clinic/muster.toml"));
+  }
+
+  private SiteDetails create(String name) throws IOException {
+    HostAndPort address = HostAndPort.fromParts(name + ".example", 7400);
+    SiteDetails details =
+        SiteDetails.newBuilder()
+            .setSite(name)
+            .setKind("cert")
+            .setRegion("eu")
+            .setAddress(address.toString())
+            .setLinkMegabits(100)
+            .build();
+    List<String> contacts = List.of("college.example:7400");
+    return new NewSite(details, Path.of("state"), address, address, address, contacts, List.of())
+        .writeInto(root.resolve(name));
+  }
+}
