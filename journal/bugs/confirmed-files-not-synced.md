@@ -9,7 +9,7 @@ configuration was empty. A standing question that had been deleted could come ba
 
 **Fix.** `DurableFiles` creates, replaces, renames and deletes files, and syncs each with its folder. Keys, tokens,
 the configuration, the charter, records, profiles, saved keys and the shell's `\save` go through it, and so does
-`FileDisk`, with its deletions. A file that root gives to the peer's user is synced again. The deletion of a spare
+`FileDisk`, with its deletions, and the making of the state folder. A file that root gives to the peer's user is synced again. The deletion of a spare
 copy of an answer is still not synced: nobody is told of it, and a copy that returns is deleted again.
 
 **Test.** `SiteFolderTest.aNewSitesFilesAndTheirNamesAreSynced` and

@@ -11,7 +11,8 @@ The last covers a pact whose clocks all go back together. A relative was a fast 
 rose to the present moment, which was just after each new question's date. A floor now stays a minute behind.
 
 **Test.** In `GuardedEngineTest`: `aSiteWhoseFastClockWasPutRightIsNotTakenForAReplayer` and
-`aQuestionThatIsDatedAsTheLedgerSaysIsServedAfterTheClockWentBack`. Also `HealthReportTest.theMedianTimeIsThatOfMostClocks`.
+`aQuestionThatIsDatedAsTheLedgerSaysIsServedAfterTheClockWentBack`. Also `HealthReportTest.theMedianTimeIsThatOfMostClocks` and
+`RoleScriptsTest.aSiteWhoseClockHasGoneBackDatesItsQuestionByTheTimeThatItIsGiven`.
 
 **Cost.** Each question sorts the linked members' clocks. A question from a clock that is more than 59 minutes fast can be replayed
 after an hour, where that was 60 minutes before. The site's `now()` is still its own clock's. All this is reasoned.

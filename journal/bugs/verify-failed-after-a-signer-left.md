@@ -11,6 +11,7 @@ those, the charter's and those of departed sites as `former_keys`. `verify` acce
 It cannot tell when they signed, so `--all-members`, which is meant for new answers, accepts none.
 
 **Test.** `SiteFolderTest.theLastRecordsOfASiteThatHasLeftNameEveryKeyThatItHad`, and the check of an answer in `SiteRulesIT`.
+`SiteFolderTest.theRosterKeepsAKeyThatALaterAdmissionDoesNotName` shows what is still open.
 
 **Cost.** An admission has a new field, of 46 bytes for each earlier key, which older peers pass on unread. A forged answer that
 is signed with a former key now passes `verify`, with the note, unless `--all-members` is given.

@@ -9,11 +9,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.DurableFiles;
 
 /** The store's folder, locked against every other store for as long as this is open. */
 final class StoreFolder implements Closeable {
@@ -38,7 +38,8 @@ final class StoreFolder implements Closeable {
 
   static StoreFolder lock(Path wanted) throws StoreException {
     try {
-      Path path = Files.createDirectories(wanted).toRealPath();
+      DurableFiles.createFolders(wanted);
+      Path path = wanted.toRealPath();
       if (OPEN_IN_THIS_PROCESS.add(path)) {
         FileChannel channel = null;
         try {

@@ -18,6 +18,7 @@ import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Steward;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.testkit.Syncs;
 
 class SiteFolderTest {
@@ -42,15 +43,7 @@ class SiteFolderTest {
 
   @Test
   void theLastRecordsOfASiteThatHasLeftNameEveryKeyThatItHad() throws IOException {
-    Charter charter =
-        Charter.newBuilder()
-            .setVersion(CharterRules.VERSION)
-            .setSignaturesNeeded(1)
-            .addStewards(Steward.newBuilder().setName("ada").setPublicKey(steward.publicKey()))
-            .addFounders(create("college"))
-            .build();
-    create("clinic");
-    PublicFiles.write(root.resolve("clinic/charter"), charter);
+    Charter charter = enrolClinic();
     List<ByteString> keys = new ArrayList<>();
     for (int admission = 0; admission < 3; admission++) {
       SiteRecords signed = Records.alone(Records.sign(clinic().request(admission > 0), steward));
@@ -60,6 +53,38 @@ class SiteFolderTest {
     Roster roster = Roster.founding(charter).with(List.of(clinic().resignation()));
     assertThat(roster.hasDeparted("clinic")).isTrue();
     assertThat(roster.everyKey().get("clinic")).hasSize(3).containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  @ExpectedFailure("verify-failed-after-a-signer-left")
+  void theRosterKeepsAKeyThatALaterAdmissionDoesNotName() throws IOException {
+    Charter charter = enrolClinic();
+    SiteRecords first = Records.alone(Records.sign(clinic().request(false), steward));
+    ByteString firstKey = clinic().join(first).publicKey();
+    SigningKey nextKey = SigningKey.generate();
+    SiteDetails details =
+        PublicFiles.site(root.resolve("clinic/clinic.site")).toBuilder()
+            .setPublicKey(nextKey.publicKey())
+            .build();
+    SiteRecords second =
+        Records.alone(
+            Records.sign(new Records(charter).request(details, Long.MAX_VALUE, nextKey), steward));
+
+    Roster roster = Roster.founding(charter).with(List.of(first)).with(List.of(second));
+    assertThat(roster.everyKey().get("clinic")).contains(firstKey);
+  }
+
+  private Charter enrolClinic() throws IOException {
+    Charter charter =
+        Charter.newBuilder()
+            .setVersion(CharterRules.VERSION)
+            .setSignaturesNeeded(1)
+            .addStewards(Steward.newBuilder().setName("ada").setPublicKey(steward.publicKey()))
+            .addFounders(create("college"))
+            .build();
+    create("clinic");
+    PublicFiles.write(root.resolve("clinic/charter"), charter);
+    return charter;
   }
 
   private SiteFolder clinic() throws IOException {

@@ -36,6 +36,7 @@ final class NameEngine implements Engine {
   private final List<Runnable> held = new ArrayList<>();
   private boolean isHolding;
   private int padding;
+  private long lastIssuedAt;
   private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
   private boolean isLogSlow;
 
@@ -70,6 +71,11 @@ final class NameEngine implements Engine {
         .sorted()
         .mapToObj(Character::toString)
         .collect(Collectors.joining());
+  }
+
+  /** The date of the last query to which this site contributed. */
+  long lastIssuedAt() {
+    return lastIssuedAt;
   }
 
   /** From now on, whatever is to be logged waits for {@link #finishLogging}. */
@@ -116,6 +122,7 @@ final class NameEngine implements Engine {
 
   @Override
   public Cancellable contribute(Query query, Consumer<Contribution> done) {
+    lastIssuedAt = query.getIssuedAtMillis();
     Contribution.Builder contribution = Contribution.newBuilder();
     contribution
         .getRowsBuilder()

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.checks.PlanVersion;
@@ -27,6 +29,7 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
+import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
@@ -55,7 +58,7 @@ class RoleScriptsTest {
   private static final int DEADLINE_MILLIS = 20_000;
   private static final Limits LIMITS = new Limits(1_000, 100_000, 4_000, 100_000);
 
-  private record Peer(Host host, Overlay overlay, NameEngine engine) {}
+  private record Peer(Host host, Overlay overlay, NameEngine engine, Dataflow dataflow) {}
 
   private final World world = new World(1);
   private final Roster roster =
@@ -114,6 +117,20 @@ class RoleScriptsTest {
     } else {
       assertThat(String.join("\n", transcript)).isEqualTo(String.join("\n", script));
     }
+  }
+
+  @Test
+  void aSiteWhoseClockHasGoneBackDatesItsQuestionByTheTimeThatItIsGiven() {
+    Peer asker = requireNonNull(peers.get("c"));
+    long rightTime = asker.host().loop().wallClock();
+    asker.host().setClockError(-Duration.ofHours(3).toMillis());
+    asker.dataflow().dateQuestionsFrom(() -> rightTime);
+    Terms terms = Terms.newBuilder().setDeadlineMillis(DEADLINE_MILLIS).build();
+    var question = new PlannedQuestion("", NameEngine.plan(), 0, terms, "alice", true);
+    var _ = asker.dataflow().ask(question, DEADLINE_MILLIS, _ -> {});
+    world.runFor(1_000);
+
+    assertThat(requireNonNull(peers.get("d")).engine().lastIssuedAt()).isEqualTo(rightTime);
   }
 
   private void play(String event, List<String> words) {
@@ -184,7 +201,7 @@ class RoleScriptsTest {
             (_, done) -> done.accept(true),
             () -> true);
     dataflow.keepReceiptsWith((_, _, done) -> engine.log(done));
-    return new Peer(host, overlay, engine);
+    return new Peer(host, overlay, engine, dataflow);
   }
 
   private void write(String line) {
