@@ -231,6 +231,8 @@ class GuardedEngineTest {
   @Test
   void aSiteWhoseFastClockWasPutRightIsNotTakenForAReplayer() {
     scanned = rows(1);
+    // The question is then forgotten when the next one comes, and not by the periodic tidying.
+    world.runFor(MINUTES.toMillis(5));
     ask(question("isp", HOURS.toMillis(3)));
     world.runFor(MINUTES.toMillis(61));
     assertThat(ask(question("isp", -1_000))).isEqualTo(scanned);
