@@ -72,7 +72,8 @@ final class StoreFolder implements Closeable {
 
   static StoreFolder lock(Path wanted) throws StoreException {
     try {
-      Path path = Files.createDirectories(wanted).toRealPath();
+      DurableFiles.createFolders(wanted);
+      Path path = wanted.toRealPath();
       if (!OPEN_IN_THIS_PROCESS.add(path)) {
         throw inUse(wanted);
       }

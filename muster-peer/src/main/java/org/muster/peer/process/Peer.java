@@ -138,6 +138,8 @@ final class Peer implements Closeable {
                       logs.shareOfSizeLimit(), audit.isFillingTooFast(), !ledger.canRecord()),
               resources::longestStuck,
               configuration.stateDir());
+      stack.dateQuestionsFrom(
+          () -> Math.max(monitor.medianTime(), ledger.earliestIssueTime(configuration.site())));
       loop.execute(() -> stack.start(contacts));
       loop.execute(monitor::start);
       logs.keepTidy(monitor::confirmedTime);

@@ -131,6 +131,13 @@ class HealthReportTest {
   }
 
   @Test
+  void theMedianTimeIsThatOfMostClocks() {
+    assertThat(new Network(List.of(), false).medianTime(1_000)).isEqualTo(1_000);
+    assertThat(new Network(List.of(500L), false).medianTime(1_000)).isEqualTo(1_500);
+    assertThat(new Network(List.of(0L, 9_000L), false).medianTime(1_000)).isEqualTo(1_000);
+  }
+
+  @Test
   void aCancelledJobThatRunsOnIsAProblem() {
     Duration stuck = Duration.ofSeconds(20);
     assertThat(new HealthReport("a", standing, network, storage, answers, stuck, 0).problems())

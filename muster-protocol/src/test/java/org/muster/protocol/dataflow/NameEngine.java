@@ -38,6 +38,7 @@ final class NameEngine implements Engine {
   private boolean isHolding;
   private boolean isStarting;
   private int padding;
+  private long lastIssuedAt;
   private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
   private boolean isLogSlow;
 
@@ -72,6 +73,11 @@ final class NameEngine implements Engine {
         .sorted()
         .mapToObj(Character::toString)
         .collect(Collectors.joining());
+  }
+
+  /** The date of the last query to which this site contributed. */
+  long lastIssuedAt() {
+    return lastIssuedAt;
   }
 
   /** From now on, whatever is to be logged waits for {@link #finishLogging}. */
@@ -123,6 +129,7 @@ final class NameEngine implements Engine {
 
   @Override
   public Cancellable contribute(Query query, Consumer<Contribution> done) {
+    lastIssuedAt = query.getIssuedAtMillis();
     Contribution.Builder contribution = Contribution.newBuilder();
     contribution
         .getRowsBuilder()
