@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Batch;
@@ -23,6 +24,23 @@ class MessagesTest {
     assertThatThrownBy(() -> Messages.parse(Contribution.parser(), bomb))
         .isInstanceOf(InvalidProtocolBufferException.class)
         .hasMessageContaining("fields");
+  }
+
+  @Test
+  void aLargeMessageIsWrittenAndReadWithoutCopyingItsRows() throws InvalidProtocolBufferException {
+    byte[] rows = new byte[3 << 20];
+    Batch.Builder batch = Batch.newBuilder().setRows(7).setSorted(true).setBucket(0);
+    batch.setData(UnsafeByteOperations.unsafeWrap(rows)).addHeavyKeysBuilder().setHash(5);
+    Contribution message = contribution(batch.build(), 2);
+
+    ByteString bytes = Messages.serialize(message);
+    Contribution parsed = Messages.parse(Contribution.parser(), bytes);
+    rows[9] = 1;
+
+    assertThat(bytes.equals(message.toByteString())).isTrue();
+    assertThat(parsed.equals(message)).isTrue();
+    assertThatThrownBy(() -> Messages.parse(Contribution.parser(), bytes.substring(0, 5 << 20)))
+        .isInstanceOf(InvalidProtocolBufferException.class);
   }
 
   private static Contribution contribution(Batch batch, int copies) {

@@ -73,7 +73,7 @@ public final class Dataflow {
             overlay,
             dht,
             new ListAwaitingEngine(overlay.loop(), engine, lists),
-            new Transfers(overlay.self(), dht, engine, limits),
+            new Transfers(overlay.self(), overlay.loop(), dht, engine, limits),
             lists,
             new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),
             new Attestations(overlay, overlay.notary()),
@@ -146,6 +146,7 @@ public final class Dataflow {
     counters.put("aggregations_held", (long) aggregators.size());
     counters.put("partitions_held", (long) reducers.size());
     counters.put("chunks_held", (long) context.transfers().held());
+    counters.put("outgoing_bytes_held", context.transfers().outgoingBytes());
     counters.put("spilled_bytes", context.transfers().spilledBytes());
     counters.put("contributions_held", (long) contributor.size());
     counters.put("lists_fetched", context.lists().fetched());

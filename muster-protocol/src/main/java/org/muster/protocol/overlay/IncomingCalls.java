@@ -128,6 +128,7 @@ final class IncomingCalls {
     private final long ageMillis;
     private Route route;
     private Runnable onAbandoned = Router.IGNORE;
+    private Runnable onEnded = Router.IGNORE;
     private Cancellable queuedReply = Cancellable.NOTHING;
     private boolean ended;
     Consumer<Q> onUpdate = _ -> {};
@@ -167,13 +168,13 @@ final class IncomingCalls {
       }
       ended = true;
       // The call is held until its reply has left, or a probe would have a large one sent twice.
-      send(reply.toByteString(), 0, this::forget);
+      send(Messages.serialize(reply), 0, this::forget);
     }
 
     @Override
     public void report(R report) {
       if (!ended) {
-        newestReport = report.toByteString();
+        newestReport = Messages.serialize(report);
         reports++;
         sendReport();
       }
@@ -223,6 +224,11 @@ final class IncomingCalls {
       onAbandoned = action;
     }
 
+    @Override
+    public void onEnded(Runnable action) {
+      onEnded = action;
+    }
+
     /**
      * A reply could wait for a minute on a link that has been cut. So when the caller comes by
      * another route, the call is forgotten, found unknown, and put again.
@@ -241,6 +247,7 @@ final class IncomingCalls {
     private void forget() {
       if (calls.remove(key, this)) {
         callers.remove(key.caller());
+        onEnded.run();
       }
     }
 
@@ -252,6 +259,7 @@ final class IncomingCalls {
         ended = true;
         onAbandoned.run();
       }
+      onEnded.run();
     }
   }
 }

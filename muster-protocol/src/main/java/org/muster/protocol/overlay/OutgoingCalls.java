@@ -173,14 +173,14 @@ final class OutgoingCalls {
         ReplyListener<R> listener,
         Session.@Nullable Listener<R> session) {
       this.procedure = procedure;
-      this.request = request.setBody(body.toByteString());
+      this.request = request.setBody(Messages.serialize(body));
       this.listener = listener;
       this.session = session;
     }
 
     @Override
     public void update(Q body) {
-      ByteString bytes = body.toByteString();
+      ByteString bytes = Messages.serialize(body);
       if (isOpen() && !bytes.equals(request.getBody())) {
         request.setBody(bytes).setVersion(request.getVersion() + 1);
         if (detector.suspects(site)) {

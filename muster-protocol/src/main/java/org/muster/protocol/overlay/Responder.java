@@ -20,4 +20,10 @@ public interface Responder<R> {
 
   /** Runs if the caller cancels or stops renewing before there is a reply. Keeps the last given. */
   void onAbandoned(Runnable action);
+
+  /**
+   * Runs when the call is no longer held: its reply has left, or there will be none. Keeps the last
+   * given.
+   */
+  void onEnded(Runnable action);
 }

@@ -44,7 +44,7 @@ final class Router {
     } else if (route.relay() == null) {
       return transport.send(route.site(), frame, order, left);
     } else {
-      ByteString bytes = frame.toByteString();
+      ByteString bytes = Messages.serialize(frame);
       var relayed =
           Frame.Relayed.newBuilder()
               .setSite(route.site())

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
@@ -55,7 +56,7 @@ class RoleScriptsTest {
   private static final int DEADLINE_MILLIS = 20_000;
   private static final Limits LIMITS = new Limits(1_000, 100_000, 4_000, 100_000);
 
-  private record Peer(Host host, Overlay overlay, NameEngine engine) {}
+  private record Peer(Host host, Overlay overlay, NameEngine engine, Dataflow dataflow) {}
 
   private final World world = new World(1);
   private final Roster roster =
@@ -116,9 +117,38 @@ class RoleScriptsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {800, 20_000})
+  void aSurgeOfContributionsIsSpilledBeyondTheLimitAndAllAreDelivered(int bytesEach) {
+    Peer busy = requireNonNull(peers.get("h"));
+    busy.engine().pad(bytesEach);
+    busy.engine().hold();
+    int queries = 200;
+    for (long key = 0; key < queries; key++) {
+      ask(key, "a", "b", 1);
+    }
+    world.runFor(200);
+    busy.engine().release();
+    long most = 0;
+    for (int millis = 0; millis < 5_000; millis += 5) {
+      world.runFor(5);
+      most = Math.max(most, counter(busy, "outgoing_bytes_held"));
+    }
+
+    // The chunks that have been read back from the disk have room of their own.
+    assertThat(most).isLessThan(2 * LIMITS.heapBytes());
+    assertThat(counter(busy, "spilled_bytes")).isPositive();
+    assertThat(counter(busy, "outgoing_bytes_held")).isZero();
+    assertThat(transcript).filteredOn(line -> line.endsWith("covers " + SITES)).hasSize(queries);
+  }
+
+  private static long counter(Peer peer, String name) {
+    return requireNonNull(peer.dataflow().counters().get(name));
+  }
+
   private void play(String event, List<String> words) {
     switch (event) {
-      case "ask" -> ask(words.get(0), words.get(1), Double.parseDouble(words.get(2)));
+      case "ask" -> ask(KEY, words.get(0), words.get(1), Double.parseDouble(words.get(2)));
       case "wait" -> world.runFor(Long.parseLong(words.getFirst()));
       case "skip" -> {
         isShown = false;
@@ -141,11 +171,11 @@ class RoleScriptsTest {
   }
 
   /** Puts a query with a fixed key at that root, so that the roles are the same in every run. */
-  private void ask(String asker, String root, double minCoverage) {
+  private void ask(long key, String asker, String root, double minCoverage) {
     Overlay overlay = requireNonNull(peers.get(asker)).overlay();
     Query query =
         Query.newBuilder()
-            .setKey(KEY)
+            .setKey(key)
             .setAskingSite(asker)
             .setIssuedAtMillis(overlay.loop().wallClock())
             .setCellBits(1)
@@ -171,7 +201,7 @@ class RoleScriptsTest {
         new Overlay(
             site, host.loop(), host.transport(), () -> roster, ModelNotary.of(roster, site));
     NameEngine engine = new NameEngine(site, host.loop());
-    var _ =
+    Dataflow dataflow =
         new Dataflow(
             overlay,
             engine,
@@ -180,7 +210,7 @@ class RoleScriptsTest {
             (_, _, _, _, problems) -> problems.accept(List.of()),
             (_, done) -> done.accept(true),
             () -> true);
-    return new Peer(host, overlay, engine);
+    return new Peer(host, overlay, engine, dataflow);
   }
 
   private void write(String line) {

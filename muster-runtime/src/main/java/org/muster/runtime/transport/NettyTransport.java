@@ -47,7 +47,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.credentials = credentials;
     this.settings = settings;
     handshaker = new Handshaker(loop, tls, credentials, settings.handshakeMillis());
-    uplink = new Uplink(loop, settings.uplinkMegabits());
+    uplink = new Uplink(loop, settings.uplinkMegabits(), Runtime.getRuntime().maxMemory());
     listener = new Listener(loop, handshaker, settings, this::accept);
   }
 

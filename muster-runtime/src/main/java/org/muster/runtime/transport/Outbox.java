@@ -1,5 +1,6 @@
 package org.muster.runtime.transport;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
@@ -9,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.muster.core.transport.Frame;
+import org.muster.core.transport.Messages;
 
 /** The frames that wait for one site, cut into chunks as they leave, most urgent first. */
 final class Outbox {
@@ -31,12 +33,12 @@ final class Outbox {
 
   private static final class Unfinished {
     final Queued queued;
-    final byte[] bytes;
+    final ByteString bytes;
     int sent;
 
     Unfinished(Queued queued) {
       this.queued = queued;
-      this.bytes = queued.frame().toByteArray();
+      this.bytes = Messages.serialize(queued.frame());
     }
   }
 
@@ -75,16 +77,20 @@ final class Outbox {
       unfinishedBytes += queued.frame().getSerializedSize();
     }
     Unfinished frame = unfinished.element();
-    int size = Math.min(Chunks.MAX_CONTENT_BYTES, frame.bytes.length - frame.sent);
+    int size = Math.min(Chunks.MAX_CONTENT_BYTES, frame.bytes.size() - frame.sent);
     ByteBuf chunk =
         frame.sent == 0
-            ? Chunks.start(allocator, Chunks.BEGIN, 4 + size).writeInt(frame.bytes.length)
+            ? Chunks.start(allocator, Chunks.BEGIN, 4 + size).writeInt(frame.bytes.size())
             : Chunks.start(allocator, Chunks.MORE, size);
-    chunk.writeBytes(frame.bytes, frame.sent, size);
+    frame
+        .bytes
+        .substring(frame.sent, frame.sent + size)
+        .asReadOnlyByteBufferList()
+        .forEach(chunk::writeBytes);
     frame.sent += size;
-    if (frame.sent == frame.bytes.length) {
+    if (frame.sent == frame.bytes.size()) {
       unfinished.pop();
-      unfinishedBytes -= frame.bytes.length;
+      unfinishedBytes -= frame.bytes.size();
       finish(frame.queued, finished);
     }
     return chunk;

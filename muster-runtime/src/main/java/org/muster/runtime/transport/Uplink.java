@@ -21,8 +21,8 @@ import org.muster.runtime.transport.Outbox.Queued;
  * <p>Writing happens after the callback that queued the frames, with one flush for each socket.
  */
 final class Uplink {
-  private static final long MAX_LINK_WEIGHT = 4L * Transport.MAX_FRAME_BYTES;
-  private static final long MAX_PEER_WEIGHT = 16L * Transport.MAX_FRAME_BYTES;
+  /** On the smallest heap too, a frame of the largest size must find room beside others. */
+  private static final long LEAST_LINK_WEIGHT = Transport.MAX_FRAME_BYTES * 5L / 4;
 
   /**
    * The part of the queue that is kept for urgent frames, so that a queue full of rows does not
@@ -38,12 +38,17 @@ final class Uplink {
 
   private final NettyLoop loop;
   private final Pacer pace;
+  private final long maxPeerWeight;
+  private final long maxLinkWeight;
   private final Set<Link> woken = new LinkedHashSet<>();
   private long turns;
   private long weight;
   private boolean writeIsDue;
 
-  Uplink(NettyLoop loop, int megabits) {
+  /** The frames of all links may take a quarter of the heap, and those of one link an eighth. */
+  Uplink(NettyLoop loop, int megabits, long heapBytes) {
+    this.maxLinkWeight = Math.max(LEAST_LINK_WEIGHT, heapBytes / 8);
+    this.maxPeerWeight = Math.max(LEAST_LINK_WEIGHT * 5 / 4, heapBytes / 4);
     this.loop = loop;
     this.pace = new Pacer(megabits);
   }
@@ -53,8 +58,8 @@ final class Uplink {
     Queued queued = new Queued(frame, order, turns++, left);
     long needed = queued.weight() + (order == Transport.URGENT ? 0 : URGENT_RESERVE);
     if (frame.getSerializedSize() > Transport.MAX_FRAME_BYTES
-        || link.outbox().weight() + needed > MAX_LINK_WEIGHT
-        || weight + needed > MAX_PEER_WEIGHT) {
+        || link.outbox().weight() + needed > maxLinkWeight
+        || weight + needed > maxPeerWeight) {
       return false;
     }
     weight += queued.weight();

@@ -100,8 +100,7 @@ public final class BatchWriter {
         }
         budget.add(out.getTotalBytesWritten() - before);
         if (budget.wantsSpilled(bytes.size())) {
-          spilled = spilled.concat(budget.spill(bytes.toByteString()));
-          bytes.reset();
+          spill();
         }
       }
     } catch (IOException e) {
@@ -113,6 +112,9 @@ public final class BatchWriter {
   Batch.Builder finish(int exchange) {
     try {
       out.flush();
+      if (!spilled.isEmpty()) {
+        spill();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -120,7 +122,13 @@ public final class BatchWriter {
         .setExchange(exchange)
         .setRows(rowCount)
         .setSorted(sorted)
+        .setSpilled(!spilled.isEmpty())
         .setData(spilled.concat(bytes.toByteString()));
+  }
+
+  private void spill() throws IOException {
+    spilled = spilled.concat(budget.spill(bytes.toByteString()));
+    bytes.reset();
   }
 
   /** Null if all are zero, so that the bytes depend on the page's rows alone. */

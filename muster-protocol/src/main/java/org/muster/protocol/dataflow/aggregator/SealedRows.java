@@ -80,7 +80,10 @@ final class SealedRows {
 
   private void partitioned(Layout layout, List<Bundle> all) {
     Topology topology = new Topology(job.query().getPlan(), layout.getPartitions());
-    List<Bundle> blocks = all.subList(0, topology.receivers(0));
+    job.hold(all.subList(0, topology.receivers(0)), blocks -> sign(layout, blocks));
+  }
+
+  private void sign(Layout layout, List<Bundle> blocks) {
     job.digest(
         blocks,
         digests -> {

@@ -5,15 +5,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.transfer.Transfers;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
@@ -41,6 +43,10 @@ public final class Contributor {
     final List<Consumer<Contribution>> waiting = new ArrayList<>();
     final Scope work = new Scope();
     final Scope leases = new Scope();
+
+    /** Counts the rows until their deliveries do. */
+    final Scope holding = new Scope();
+
     @Nullable Contribution contribution;
     long keptBytes;
 
@@ -142,27 +148,48 @@ public final class Contributor {
     Entry entry = new Entry(query);
     entries.put(key, entry, Timetable.LONGEST_MILLIS);
 
-    entry.work.add(context.engine().contribute(query, result -> sign(key, entry, result)));
+    entry.work.add(context.engine().contribute(query, result -> hold(key, entry, result)));
     return entry;
   }
 
-  private void sign(ByteString key, Entry entry, Contribution contribution) {
+  /** Rows for which neither the heap nor the disk has room are given up. */
+  private void hold(ByteString key, Entry entry, Contribution contribution) {
     if (!contribution.hasRows()) {
       computed(key, entry, context.failures().signed(entry.query, contribution));
       return;
     }
     Contribution.Rows rows = contribution.getRows();
-    context
-        .transfers()
-        .digest(
-            context.loop(),
-            List.of(rows.getBundle()),
-            digests -> {
-              if (!entry.work.isCancelled()) {
-                var signed = context.attestations().signed(entry.query, rows, digests.getFirst());
-                computed(key, entry, contribution.toBuilder().setRows(signed).build());
-              }
-            });
+    Consumer<Computed<List<Bundle>>> held =
+        result -> {
+          if (result instanceof Computed.Value(List<Bundle> blocks)) {
+            sign(
+                key,
+                entry,
+                contribution.toBuilder()
+                    .setRows(rows.toBuilder().setBundle(blocks.getFirst()))
+                    .build());
+          } else {
+            computed(key, entry, absent(Reason.OVERLOADED).getContribution());
+          }
+        };
+    entry.holding.add(context.transfers().hold(entry.query, List.of(rows.getBundle()), held));
+  }
+
+  private void sign(ByteString key, Entry entry, Contribution contribution) {
+    Contribution.Rows rows = contribution.getRows();
+    Consumer<Computed<List<ByteString>>> hashed =
+        result -> {
+          if (entry.work.isCancelled()) {
+            return;
+          }
+          if (result instanceof Computed.Value(List<ByteString> digests)) {
+            var signed = context.attestations().signed(entry.query, rows, digests.getFirst());
+            computed(key, entry, contribution.toBuilder().setRows(signed).build());
+          } else {
+            computed(key, entry, absent(Reason.FAILED).getContribution());
+          }
+        };
+    context.transfers().digest(List.of(rows.getBundle()), hashed);
   }
 
   private void computed(ByteString key, Entry entry, Contribution contribution) {
@@ -171,10 +198,10 @@ public final class Contributor {
     context.counters().add(Counter.CONTRIBUTION_BYTES, bytes);
     entry.waiting.forEach(deliver -> deliver.accept(contribution));
     entry.waiting.clear();
+    entry.holding.cancel();
     entry.leases.cancel();
     entries.remove(key, entry);
-    // Of a large contribution, the engine has left only the first part on the heap.
-    long onHeap = Math.min(bytes, Engine.MOST_UNSPILLED_BYTES);
+    long onHeap = Transfers.bytesOnHeap(contribution.getRows().getBundle());
     // A second root asks again after a failure or a refusal, and must cost the site nothing more.
     if ((!contribution.hasAbsent() || contribution.getAbsent() == Reason.DECLINED)
         && keptBytes + onHeap <= MOST_KEPT_BYTES
@@ -188,6 +215,7 @@ public final class Contributor {
 
   private void drop(Entry entry) {
     entry.work.cancel();
+    entry.holding.cancel();
     entry.leases.cancel();
     keptBytes -= entry.keptBytes;
   }

@@ -19,8 +19,8 @@ import org.muster.protocol.overlay.SessionResponder;
  * One contribution on its way to one aggregator.
  *
  * <p>A contribution that fits in a chunk goes in the reply, or with others from the {@link
- * DeltaQueue}. A larger one is offered first. When the aggregator has given credit the rows are
- * pushed, and the reply follows once they are delivered.
+ * DeltaQueue}. A larger one is offered first, and so is one that has been spilled. When the
+ * aggregator has given credit the rows are pushed, and the reply follows once they are delivered.
  */
 final class Delivery implements Cancellable {
   private final Context context;
@@ -51,13 +51,15 @@ final class Delivery implements Cancellable {
   }
 
   void start(DeltaQueue queue) {
-    responder.onAbandoned(this::cancel);
+    // A reply that holds the rows may wait for the link, so they count until it has left.
+    scope.add(context.transfers().countOutgoing(List.of(rows())));
+    responder.onEnded(this::cancel);
     int bytes = rows().getSerializedSize();
     if (!reply.getContribution().hasRows()) {
       responder.reply(reply);
     } else if (!mayGoTo(Optional.of(aggregator()))) {
       decline();
-    } else if (bytes > context.transfers().limits().chunkBytes()) {
+    } else if (!context.transfers().fitsInAMessage(rows())) {
       responder.onUpdate(this::pushOnCredit);
       responder.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
     } else {
@@ -141,7 +143,15 @@ final class Delivery implements Cancellable {
     scope.add(
         context
             .transfers()
-            .push(query, aggregator(), to, block, rows(), 1, () -> replyWithBlock(block)));
+            .push(
+                query,
+                aggregator(),
+                to,
+                block,
+                rows(),
+                1,
+                () -> replyWithBlock(block),
+                _ -> responder.reply(Contributor.absent(MissingSite.Reason.FAILED))));
   }
 
   /** Whether the site's policy lets that peer, if there is one, read the rows. A relay can. */

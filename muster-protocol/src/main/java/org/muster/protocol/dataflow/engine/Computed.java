@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.engine;
 
+import java.util.function.Function;
+
 /** How a piece of the engine's work ended. */
 public sealed interface Computed<T> {
   /** It worked. */
@@ -10,4 +12,13 @@ public sealed interface Computed<T> {
 
   /** This peer is at fault (a full disk, say), so another should take its role. */
   record PeerFault<T>(String message) implements Computed<T> {}
+
+  /** The same fault, or the changed value. */
+  default <U> Computed<U> map(Function<T, U> change) {
+    return switch (this) {
+      case Value<T>(T value) -> new Value<>(change.apply(value));
+      case QueryFault<T>(String message) -> new QueryFault<>(message);
+      case PeerFault<T>(String message) -> new PeerFault<>(message);
+    };
+  }
 }

@@ -102,7 +102,9 @@ final class PartitionRun implements Cancellable {
             : job.<List<Bundle>>compute(
                 done -> engine.reduce(job.query(), stage, blocks, layout, done),
                 made ->
-                    computed(blocks, made.subList(0, topology.receivers(stage)), null, startedAt));
+                    job.hold(
+                        made.subList(0, topology.receivers(stage)),
+                        held -> computed(blocks, held, null, startedAt)));
   }
 
   @Override

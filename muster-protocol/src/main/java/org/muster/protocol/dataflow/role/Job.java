@@ -114,7 +114,21 @@ public final class Job implements Cancellable {
 
   /** Hashes the rows, gives {@code done} the digests, and then reviews the role. */
   public void digest(List<Bundle> bundles, Consumer<List<ByteString>> done) {
-    context.transfers().digest(context.loop(), bundles, digests -> finish(done, digests));
+    var _ =
+        this.<List<ByteString>>compute(
+            hashed -> {
+              context.transfers().digest(bundles, hashed);
+              return Cancellable.NOTHING;
+            },
+            done);
+  }
+
+  /**
+   * Holds blocks that are to be sent, until the job ends. It gives {@code done} the blocks to use,
+   * which may have been spilled, and then reviews the role.
+   */
+  public void hold(List<Bundle> blocks, Consumer<List<Bundle>> done) {
+    var _ = this.<List<Bundle>>compute(held -> context.transfers().hold(query, blocks, held), done);
   }
 
   /**

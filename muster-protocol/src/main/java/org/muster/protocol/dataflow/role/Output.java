@@ -49,7 +49,14 @@ public final class Output {
             job.context()
                 .transfers()
                 .push(
-                    job.query(), root, reducer, name, blocks.get(partition), blocks.size(), done));
+                    job.query(),
+                    root,
+                    reducer,
+                    name,
+                    blocks.get(partition),
+                    blocks.size(),
+                    done,
+                    job::resign));
       }
     }
   }

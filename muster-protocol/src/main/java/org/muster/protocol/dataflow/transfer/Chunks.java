@@ -46,7 +46,10 @@ final class Chunks {
         batches.add(
             begun == null
                 ? piece
-                : begun.toBuilder().setData(begun.getData().concat(piece.getData())).build());
+                : begun.toBuilder()
+                    .setSpilled(begun.getSpilled() || piece.getSpilled())
+                    .setData(begun.getData().concat(piece.getData()))
+                    .build());
         continues = false;
       }
     }

@@ -7,7 +7,8 @@ package org.muster.protocol.dataflow.transfer;
  * @param chunkBytes the most rows in one message
  * @param sealBytes an aggregator merges its contributions once it has this much
  * @param groupBytes a group of sites that would send more is split over several aggregators
- * @param heapBytes other sites' rows beyond this are spilled to disk
+ * @param heapBytes rows that have come in are spilled to disk beyond this, and so are rows that
+ *     wait to go out
  */
 public record Limits(int chunkBytes, long sealBytes, long groupBytes, long heapBytes) {
   public static Limits forHeap(long heapBytes) {

@@ -4,12 +4,15 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -21,6 +24,7 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.MemoryBudget;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
@@ -59,14 +63,25 @@ public final class Transfers {
   private final Limits limits;
   private final Map<Name, BlockStore> stores = new HashMap<>();
   private final Multiset<String> unitsBySender = HashMultiset.create();
-  private long heapBytes;
-  private long spilledBytes;
+  private final Spills spills;
 
-  public Transfers(String self, Dht dht, Engine engine, Limits limits) {
+  /** Room for one chunk of each spilled block that is being pushed. A block waits for it. */
+  private final MemoryBudget firstChunks;
+
+  /** Room for further chunks of those blocks. They do without it, so none can starve the others. */
+  private final MemoryBudget furtherChunks;
+
+  private long incomingBytes;
+  private long outgoingBytes;
+
+  public Transfers(String self, Loop loop, Dht dht, Engine engine, Limits limits) {
     this.self = self;
     this.dht = dht;
     this.engine = engine;
     this.limits = limits;
+    this.spills = new Spills(loop, engine, limits);
+    this.firstChunks = new MemoryBudget(loop, limits.heapBytes());
+    this.furtherChunks = new MemoryBudget(loop, limits.heapBytes() / 2);
     dht.subscribe(Procedures.CHUNK, this::received);
     dht.subscribe(Procedures.DELTAS, this::receivedGroup);
   }
@@ -77,7 +92,12 @@ public final class Transfers {
 
   /** How much this peer has spilled since it started. */
   public long spilledBytes() {
-    return spilledBytes;
+    return spills.totalBytes();
+  }
+
+  /** How much of the heap the rows that wait to go out take now. */
+  public long outgoingBytes() {
+    return outgoingBytes + firstChunks.heldBytes() + furtherChunks.heldBytes();
   }
 
   /** How many units of rows it holds now. */
@@ -97,6 +117,7 @@ public final class Transfers {
    * Pushes one block, and runs {@code delivered} when the consumer holds all of it.
    *
    * @param fellows how many blocks share the window with this one, itself included
+   * @param failed told why, if the rows had been spilled and cannot be read back
    */
   public Cancellable push(
       Query query,
@@ -105,7 +126,8 @@ public final class Transfers {
       long block,
       Bundle rows,
       int fellows,
-      Runnable delivered) {
+      Runnable delivered,
+      Consumer<String> failed) {
     List<Chunk> chunks = Chunks.cut(rows, limits.chunkBytes());
     Chunk header =
         Chunk.newBuilder()
@@ -114,39 +136,76 @@ public final class Transfers {
             .setBlock(block)
             .setCount(chunks.size())
             .build();
-    Push push = new Push(to.getSite(), header, chunks, Precedence.of(query), delivered);
-    for (int credit = Math.ceilDiv(WINDOW, fellows); credit > 0; credit--) {
-      push.sendNext();
-    }
-    return push.calls;
+    Push push = new Push(to.getSite(), header, chunks, Precedence.of(query), delivered, failed);
+    push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
+    return push.scope;
   }
 
   /** Hashes rows. A few are done at once, before this returns, and many off the loop. */
-  public void digest(Loop loop, List<Bundle> bundles, Consumer<List<ByteString>> done) {
+  public void digest(List<Bundle> bundles, Consumer<Computed<List<ByteString>>> done) {
     Supplier<List<ByteString>> work = () -> bundles.stream().map(Claim::digestOf).toList();
-    if (bundles.stream().mapToLong(Bundle::getSerializedSize).sum() <= limits.chunkBytes()) {
-      done.accept(work.get());
+    if (bundles.stream().allMatch(this::fitsInAMessage)
+        && bundles.stream().mapToLong(Bundle::getSerializedSize).sum() <= limits.chunkBytes()) {
+      done.accept(new Computed.Value<>(work.get()));
     } else {
-      loop.offload(work, done);
+      spills.read(work, done);
     }
   }
 
+  /** Whether the rows can be sent as they are. Any others must be {@linkplain #push pushed}. */
+  public boolean fitsInAMessage(Bundle rows) {
+    return rows.getSerializedSize() <= limits.chunkBytes() && !Spills.isSpilled(rows);
+  }
+
+  /**
+   * Holds blocks that are to be sent, until the result is cancelled. They stay on the heap while
+   * the peer's outgoing rows are within its limit, and {@code held} then gets them before this
+   * returns. Otherwise it gets the same blocks on disk.
+   */
+  public Cancellable hold(Query query, List<Bundle> blocks, Consumer<Computed<List<Bundle>>> held) {
+    if (!staysOnHeap(Spills.bytesOnHeap(blocks), outgoingBytes)) {
+      return spills.spill(query, blocks, held);
+    }
+    Cancellable counted = countOutgoing(blocks);
+    held.accept(new Computed.Value<>(blocks));
+    return counted;
+  }
+
+  /**
+   * Counts blocks that have been {@linkplain #hold held} for a further time. Cancel it only once.
+   */
+  public Cancellable countOutgoing(List<Bundle> blocks) {
+    long bytes = Spills.bytesOnHeap(blocks);
+    outgoingBytes += bytes;
+    return () -> outgoingBytes -= bytes;
+  }
+
+  /** How much of the heap these rows take. */
+  public static long bytesOnHeap(Bundle rows) {
+    return Spills.bytesOnHeap(List.of(rows));
+  }
+
   /** Keeps the rows, on the heap or on disk, until the result is cancelled. */
-  Cancellable keep(Query query, String sender, Bundle rows, Consumer<Computed<Bundle>> kept) {
-    int bytes = rows.getSerializedSize();
-    int units = 1 + bytes / UNIT_BYTES;
+  Cancellable keep(Query query, String sender, Bundle given, Consumer<Computed<Bundle>> kept) {
+    Bundle rows = sender.equals(self) ? given : Spills.asReceived(given);
+    long bytes = bytesOnHeap(rows);
+    int units = 1 + rows.getSerializedSize() / UNIT_BYTES;
     Scope scope = new Scope();
     unitsBySender.add(sender, units);
     scope.add(() -> unitsBySender.remove(sender, units));
-    if (bytes < limits.chunkBytes() / 64 || heapBytes + bytes <= limits.heapBytes()) {
-      heapBytes += bytes;
-      scope.add(() -> heapBytes -= bytes);
+    if (staysOnHeap(bytes, incomingBytes)) {
+      incomingBytes += bytes;
+      scope.add(() -> incomingBytes -= bytes);
       kept.accept(new Computed.Value<>(rows));
     } else {
-      spilledBytes += bytes;
-      scope.add(engine.spill(query, rows, kept));
+      scope.add(
+          spills.spill(query, List.of(rows), result -> kept.accept(result.map(List::getFirst))));
     }
     return scope;
+  }
+
+  private boolean staysOnHeap(long bytes, long bytesBefore) {
+    return bytes < limits.chunkBytes() / 64 || bytesBefore + bytes <= limits.heapBytes();
   }
 
   private void received(Chunk chunk, Responder<Empty> responder) {
@@ -154,6 +213,7 @@ public final class Transfers {
     BlockStore store = stores.get(new Name(chunk.getCreator(), chunk.getStore()));
     if (store == null
         || !store.accepts(sender)
+        || spills.isBehind()
         || !FairShare.hasRoom(MOST_UNITS, held(), () -> unitsBySender.count(sender))) {
       // A chunk can overtake the request that opens its store.
       responder.putOff();
@@ -212,41 +272,112 @@ public final class Transfers {
     return store.has(sender, part.getBlock());
   }
 
-  /** One block on its way. Each acknowledgement lets one more chunk go. */
+  /**
+   * One block on its way. Each acknowledgement lets one more chunk go. The chunks of a block that
+   * is on the heap take no memory of their own. Those of a spilled block are read back as there is
+   * room.
+   */
   private final class Push {
     final String site;
     final Chunk header;
     final List<Chunk> chunks;
     final long order;
     final Runnable delivered;
-    final Map<Integer, Cancellable> unacknowledged = new TreeMap<>();
-    final Scope calls = new Scope();
+    final Consumer<String> failed;
+    final Map<Integer, Scope> unacknowledged = new TreeMap<>();
+
+    /** The room for each unacknowledged chunk but one. */
+    final Deque<Cancellable> furtherRoom = new ArrayDeque<>();
+
+    final Scope scope = new Scope();
+    int window;
+    boolean isSpilled;
     int next;
 
-    Push(String site, Chunk header, List<Chunk> chunks, long order, Runnable delivered) {
+    Push(
+        String site,
+        Chunk header,
+        List<Chunk> chunks,
+        long order,
+        Runnable delivered,
+        Consumer<String> failed) {
       this.site = site;
       this.header = header;
       this.chunks = chunks;
       this.order = order;
       this.delivered = delivered;
-      calls.add(() -> unacknowledged.values().forEach(Cancellable::cancel));
+      this.failed = failed;
+      scope.add(() -> unacknowledged.values().forEach(Scope::cancel));
+      scope.add(() -> furtherRoom.forEach(Cancellable::cancel));
     }
 
-    void sendNext() {
-      if (next < chunks.size()) {
+    void start(int mostInFlight, boolean spilled) {
+      window = mostInFlight;
+      isSpilled = spilled;
+      if (spilled) {
+        scope.add(firstChunks.reserve(limits.chunkBytes(), order, this::fillWindow));
+      } else {
+        fillWindow();
+      }
+    }
+
+    void fillWindow() {
+      while (next < chunks.size() && unacknowledged.size() < window && takeRoom()) {
         int index = next++;
-        Chunk chunk = header.toBuilder().setIndex(index).mergeFrom(chunks.get(index)).build();
-        unacknowledged.put(
-            index, dht.call(site, Procedures.CHUNK, chunk, order, _ -> acknowledged(index)));
+        Scope sending = new Scope();
+        unacknowledged.put(index, sending);
+        Bundle rows = chunks.get(index).getRows();
+        if (isSpilled) {
+          spills.load(rows, loaded -> send(index, loaded, sending));
+        } else {
+          send(index, new Computed.Value<>(rows), sending);
+        }
+      }
+    }
+
+    boolean takeRoom() {
+      if (!isSpilled || unacknowledged.isEmpty()) {
+        return true;
+      }
+      Optional<Cancellable> room = furtherChunks.tryReserve(limits.chunkBytes());
+      room.ifPresent(furtherRoom::add);
+      return room.isPresent();
+    }
+
+    void send(int index, Computed<Bundle> loaded, Scope sending) {
+      if (sending.isCancelled()) {
+        return;
+      }
+      switch (loaded) {
+        case Computed.Value(Bundle rows) -> {
+          Chunk chunk =
+              header.toBuilder()
+                  .setIndex(index)
+                  .setContinues(chunks.get(index).getContinues())
+                  .setRows(rows)
+                  .build();
+          sending.add(dht.call(site, Procedures.CHUNK, chunk, order, _ -> acknowledged(index)));
+        }
+        case Computed.QueryFault(String message) -> fail(message);
+        case Computed.PeerFault(String message) -> fail(message);
       }
     }
 
     void acknowledged(int index) {
       unacknowledged.remove(index);
-      sendNext();
+      if (!furtherRoom.isEmpty()) {
+        furtherRoom.remove().cancel();
+      }
+      fillWindow();
       if (unacknowledged.isEmpty()) {
+        scope.cancel();
         delivered.run();
       }
+    }
+
+    void fail(String message) {
+      scope.cancel();
+      failed.accept(message);
     }
   }
 }
