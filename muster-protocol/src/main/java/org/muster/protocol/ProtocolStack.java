@@ -73,7 +73,13 @@ public final class ProtocolStack {
     this.portCheck = new PortCheck(overlay, transport, membership);
     this.recovery =
         new Recovery(overlay, storage.recovery(), storage.history(), membership::isReady);
-    this.answers = new Answers(overlay, notary, storage.answers(), storage.answerLimits());
+    this.answers =
+        new Answers(
+            overlay,
+            notary,
+            storage.answers(),
+            storage.answerLimits(),
+            storage.rowLimits().heapBytes());
     Engine gated =
         new GatedEngine(
             loop, engine, () -> membership.isReady() && recovery.standing() == Standing.INTACT);
@@ -144,6 +150,11 @@ public final class ProtocolStack {
     answers.fetch(id, done);
   }
 
+  /** See {@link Answers#makeRoomToOpen}. Call it in the callback that gives the answer. */
+  public Cancellable makeRoomToOpen(PackedAnswer answer, Runnable open) {
+    return answers.makeRoomToOpen(answer, open);
+  }
+
   /** See {@link Dataflow#keepReceiptsWith}. */
   public void keepReceiptsWith(BiConsumer<Query, List<Receipt>> log) {
     dataflow.keepReceiptsWith(log);
@@ -177,6 +188,7 @@ public final class ProtocolStack {
   public SortedMap<String, Long> counters() {
     SortedMap<String, Long> counters = dataflow.counters();
     counters.put("calls_held", (long) overlay.calls().held());
+    counters.put("answer_bytes_held", answers.heldBytes());
     counters.put("answer_copies", (long) answers.copies());
     return counters;
   }

@@ -18,6 +18,15 @@ public interface Disk {
 
   Optional<ByteString> read(String name) throws IOException;
 
+  /**
+   * Reads a part of a file. It is shorter where the file ends, and empty if there is no such file.
+   */
+  default ByteString read(String name, int offset, int length) throws IOException {
+    ByteString file = read(name).orElse(ByteString.EMPTY);
+    ByteString rest = file.substring(Math.min(offset, file.size()));
+    return rest.substring(0, Math.min(length, rest.size()));
+  }
+
   boolean has(String name);
 
   /** The file's length in bytes, or 0 if it is not there. */

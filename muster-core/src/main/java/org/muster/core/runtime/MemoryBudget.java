@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Counts the bytes that some kind of work holds, and makes further work wait for room.
@@ -55,6 +56,12 @@ public final class MemoryBudget {
     Request request = new Request(bytes, 0, () -> {});
     request.take();
     return request;
+  }
+
+  /** Whether work that is more urgent than this order waits for room. */
+  public boolean isAwaitedBefore(long order) {
+    return Stream.of(small, large)
+        .anyMatch(share -> !share.waiting.isEmpty() && share.waiting.first().order < order);
   }
 
   public long heldBytes() {

@@ -79,8 +79,10 @@ public final class AnswerHistory {
   /** Notes an answer without blocking. A list that is asked for afterwards holds it. */
   void note(Question question, ByteString answer) {
     long now = System.currentTimeMillis();
+    // Only the summary waits for the disk, since an answer may be large.
+    AnswerSummary summary = AnswerSummary.of(answer);
     try {
-      thread.execute(() -> append(entry(question, AnswerSummary.of(answer), now)));
+      thread.execute(() -> append(entry(question, summary, now)));
     } catch (RejectedExecutionException full) {
       LOG.warn("An answer is left out of the history, because the disk is too slow.");
     }

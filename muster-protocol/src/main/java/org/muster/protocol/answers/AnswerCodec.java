@@ -2,9 +2,12 @@ package org.muster.protocol.answers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Funnels;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,16 +16,19 @@ import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import javax.crypto.Cipher;
+import javax.crypto.CipherOutputStream;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.engine.Engine;
 
 /**
  * Names an answer by its content, and packs it so that only those who know the name can read it.
@@ -38,7 +44,14 @@ public final class AnswerCodec {
   private static final Pattern HEAD =
       Pattern.compile("\\{\"id\":\"([0-9a-f]{40})\",\"salt\":\"([0-9a-f]{32})\",");
   private static final int HEAD_BYTES = head("0".repeat(NAME_DIGITS), "0".repeat(32)).size();
-  private static final int MOST_TEXT_BYTES = 128 << 20;
+
+  /** The largest rows, and ample room for the question and the manifest. */
+  private static final int MOST_TEXT_BYTES = Engine.MAX_ANSWER_BYTES + (16 << 20);
+
+  /** Deflate cannot do better than this. */
+  private static final int BEST_COMPRESSION = 1_032;
+
+  private static final int BUFFER_BYTES = 16 << 10;
 
   private AnswerCodec() {}
 
@@ -57,11 +70,37 @@ public final class AnswerCodec {
 
   /** Returns the ID in an answer's text, if that ID really is the hash of the text. */
   public static Optional<String> provenId(ByteString text) {
-    var head = HEAD.matcher(text.substring(0, Math.min(HEAD_BYTES, text.size())).toStringUtf8());
-    return head.matches()
-            && head.group(1).equals(id(head.group(2), digest(text.substring(HEAD_BYTES))))
+    int headBytes = Math.min(HEAD_BYTES, text.size());
+    return provenId(text.substring(0, headBytes), sha256(text.substring(headBytes)));
+  }
+
+  private static Optional<String> provenId(ByteString start, HashCode ofRest) {
+    var head = HEAD.matcher(start.toStringUtf8());
+    return head.matches() && head.group(1).equals(id(head.group(2), ofRest))
         ? Optional.of(head.group(1))
         : Optional.empty();
+  }
+
+  /** The most memory that the answer's text can take. */
+  static long mostTextBytes(PackedAnswer answer) {
+    long declared = answer.getTextBytes();
+    return Math.min(
+        MOST_TEXT_BYTES,
+        declared > 0 ? declared : (long) BEST_COMPRESSION * answer.getCiphertext().size());
+  }
+
+  /** Checks an answer as {@link #tryOpen} does without holding its text, and gives the length. */
+  static OptionalInt provenLength(String id, ByteString ciphertext) {
+    try (InputStream text = decrypt(id, ciphertext, MOST_TEXT_BYTES)) {
+      ByteString head = ByteString.copyFrom(text.readNBytes(HEAD_BYTES));
+      Hasher rest = Hashing.sha256().newHasher();
+      long length = head.size() + text.transferTo(Funnels.asOutputStream(rest));
+      return provenId(head, rest.hash()).equals(Optional.of(id))
+          ? OptionalInt.of((int) length)
+          : OptionalInt.empty();
+    } catch (GeneralSecurityException | IOException damaged) {
+      return OptionalInt.empty();
+    }
   }
 
   /** Packs a JSON object. */
@@ -87,13 +126,10 @@ public final class AnswerCodec {
 
   /** Returns the answer's text, or empty unless it decrypts to a text whose hash is its ID. */
   public static Optional<ByteString> tryOpen(PackedAnswer answer) {
-    try {
-      byte[] compressed =
-          cipher(Cipher.DECRYPT_MODE, answer.getId()).doFinal(answer.getCiphertext().toByteArray());
-      try (InputStream text = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
-        return Optional.of(UnsafeByteOperations.unsafeWrap(text.readNBytes(MOST_TEXT_BYTES)))
-            .filter(opened -> provenId(opened).equals(Optional.of(answer.getId())));
-      }
+    try (InputStream text =
+        decrypt(answer.getId(), answer.getCiphertext(), mostTextBytes(answer))) {
+      return Optional.of(ByteString.readFrom(text, BUFFER_BYTES))
+          .filter(opened -> provenId(opened).equals(Optional.of(answer.getId())));
     } catch (GeneralSecurityException | IOException damaged) {
       return Optional.empty();
     }
@@ -105,10 +141,11 @@ public final class AnswerCodec {
 
   private static PackedAnswer packRest(ByteString rest, long saltHigh, long saltLow) {
     String salt = HexFormat.of().toHexDigits(saltHigh) + HexFormat.of().toHexDigits(saltLow);
-    String id = id(salt, digest(rest));
+    String id = id(salt, sha256(rest));
     return PackedAnswer.newBuilder()
         .setId(id)
         .setCiphertext(encrypt(id, head(id, salt).concat(rest)))
+        .setTextBytes(HEAD_BYTES + rest.size())
         .build();
   }
 
@@ -116,7 +153,7 @@ public final class AnswerCodec {
     return ByteString.copyFromUtf8("{\"id\":\"" + id + "\",\"salt\":\"" + salt + "\",");
   }
 
-  private static String id(String salt, String digest) {
+  private static String id(String salt, HashCode digest) {
     return name("answer " + salt + " " + digest);
   }
 
@@ -124,18 +161,28 @@ public final class AnswerCodec {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, NAME_DIGITS);
   }
 
-  private static String digest(ByteString bytes) {
-    return Hashing.sha256().hashBytes(bytes.asReadOnlyByteBuffer()).toString();
+  static HashCode sha256(ByteString bytes) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    bytes.asReadOnlyByteBufferList().forEach(hasher::putBytes);
+    return hasher.hash();
+  }
+
+  private static InputStream decrypt(String id, ByteString ciphertext, long mostBytes)
+      throws GeneralSecurityException {
+    byte[] bytes = ciphertext.toByteArray();
+    int length = cipher(Cipher.DECRYPT_MODE, id).doFinal(bytes, 0, bytes.length, bytes);
+    return ByteStreams.limit(
+        new InflaterInputStream(new ByteArrayInputStream(bytes, 0, length)), mostBytes);
   }
 
   private static ByteString encrypt(String id, ByteString text) {
-    ByteString.Output compressed = ByteString.newOutput();
+    ByteString.Output ciphertext = ByteString.newOutput();
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
-      try (OutputStream output = new DeflaterOutputStream(compressed, deflater, 16 << 10)) {
+      OutputStream encrypting = new CipherOutputStream(ciphertext, cipher(Cipher.ENCRYPT_MODE, id));
+      try (OutputStream output = new DeflaterOutputStream(encrypting, deflater, BUFFER_BYTES)) {
         text.writeTo(output);
       }
-      return ByteString.copyFrom(
-          cipher(Cipher.ENCRYPT_MODE, id).doFinal(compressed.toByteString().toByteArray()));
+      return ciphertext.toByteString();
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     } catch (GeneralSecurityException impossible) {

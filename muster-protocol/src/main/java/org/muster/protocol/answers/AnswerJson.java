@@ -26,8 +26,8 @@ final class AnswerJson {
   private AnswerJson() {}
 
   static ByteString write(Query query, Manifest manifest, ByteString rows) {
-    ByteString.Output output =
-        ByteString.newOutput(rows.size() + 160 * manifest.getCoveredCount() + 2_048);
+    ByteString.Output output = ByteString.newOutput(160 * manifest.getCoveredCount() + 2_048);
+    int rowsAt;
     try (JsonGenerator json = JSON.createGenerator(output)) {
       json.writeStartObject();
       json.writeStringField("sql", query.getSql());
@@ -44,7 +44,10 @@ final class AnswerJson {
       }
       json.writeEndArray();
       json.writeFieldName("rows");
-      json.writeRawValue(rows.toStringUtf8());
+      // The rows are put in afterwards, so that they are not copied.
+      json.writeRawValue("");
+      json.flush();
+      rowsAt = output.size();
       json.writeArrayFieldStart("warnings");
       for (AnswerWarnings.Warning warning : AnswerWarnings.of(query.getPlan(), manifest)) {
         json.writeStartObject();
@@ -59,7 +62,8 @@ final class AnswerJson {
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
-    return output.toByteString();
+    ByteString rest = output.toByteString();
+    return rest.substring(0, rowsAt).concat(rows).concat(rest.substring(rowsAt));
   }
 
   private static void writeLists(List<Subject.UsedList> lists, JsonGenerator json)

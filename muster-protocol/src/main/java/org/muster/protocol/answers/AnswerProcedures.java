@@ -10,6 +10,8 @@ import org.muster.protocol.answers.wire.ListRequest;
 import org.muster.protocol.answers.wire.Listing;
 import org.muster.protocol.answers.wire.Offer;
 import org.muster.protocol.answers.wire.OfferReply;
+import org.muster.protocol.answers.wire.Part;
+import org.muster.protocol.answers.wire.PartRequest;
 import org.muster.protocol.overlay.Procedure;
 import org.muster.protocol.overlay.RenewalPolicy;
 
@@ -28,6 +30,10 @@ final class AnswerProcedures {
 
   static final Procedure<CopyRequest, Copy> GET =
       new Procedure<>("get", CopyRequest.parser(), Copy.parser(), RenewalPolicy.NORMAL);
+
+  /** Asks for one part of a large copy or answer. */
+  static final Procedure<PartRequest, Part> PART =
+      new Procedure<>("part", PartRequest.parser(), Part.parser(), RenewalPolicy.NORMAL);
 
   /** Asks the callee to get a copy from any member of its cell. */
   static final Procedure<CopyRequest, Copy> SEARCH_CELL =

@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.identity.Notary;
 import org.muster.core.query.Manifest;
@@ -18,6 +16,7 @@ import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.MemoryBudget;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
@@ -29,7 +28,6 @@ import org.muster.protocol.overlay.Responder;
 
 /** One peer's part in storing and fetching answers. */
 public final class Answers implements Archive {
-  private static final long FETCH_MILLIS = 8_000;
 
   /** An answer under its final ID, ready to be sent to its replicas. */
   private record Prepared(PackedAnswer answer, Copy copy, ByteString digest) {
@@ -43,27 +41,38 @@ public final class Answers implements Archive {
   private final Placement placement;
   private final ReplicaStore replicaStore;
   private final StorageSignatures signatures;
+  private final CopyTransfers transfers;
+
+  /** The room for answers' texts, which are held only while a thread works on them. */
+  private final MemoryBudget texts;
+
   private final DailyQuota ownQuota;
   private final Repair repair;
   private final CatchUp catchUp;
   private final HandoffCleanup handoffCleanup;
 
-  public Answers(Overlay overlay, Notary notary, Disk disk, AnswerLimits limits) {
+  /**
+   * @param budgetBytes the capacity of each of the budgets for answers in memory
+   */
+  public Answers(Overlay overlay, Notary notary, Disk disk, AnswerLimits limits, long budgetBytes) {
     Loop loop = overlay.loop();
     this.overlay = overlay;
     this.placement = new Placement(overlay);
     this.replicaStore = new ReplicaStore(loop, disk, limits);
     this.signatures = new StorageSignatures(overlay, notary);
+    this.transfers = new CopyTransfers(overlay, replicaStore, budgetBytes);
+    this.texts = new MemoryBudget(loop, budgetBytes);
     this.ownQuota = new DailyQuota(loop, () -> limits.dailyQuota(members()));
     LongSupplier limitAtReplica = () -> limits.dailyQuotaAtReplica(members());
     CopyValidator validator =
         new CopyValidator(placement, signatures, new DailyQuota(loop, limitAtReplica));
-    RepairFetcher fetcher = new RepairFetcher(overlay, replicaStore, validator);
+    RepairFetcher fetcher = new RepairFetcher(overlay, replicaStore, transfers, validator);
     this.repair = new Repair(overlay, placement, replicaStore, fetcher);
     this.catchUp = new CatchUp(overlay, placement, fetcher);
     this.handoffCleanup = new HandoffCleanup(placement, replicaStore, signatures);
     Replica replica =
-        new Replica(placement, replicaStore, signatures, new DailyQuota(loop, limitAtReplica));
+        new Replica(
+            placement, replicaStore, transfers, signatures, new DailyQuota(loop, limitAtReplica));
     Dht dht = placement.dht();
     dht.subscribe(AnswerProcedures.PLACE, replica::place);
     dht.subscribe(AnswerProcedures.KEEP, replica::keep);
@@ -92,6 +101,13 @@ public final class Answers implements Archive {
   /** How many copies are on this peer's disk. */
   public int copies() {
     return replicaStore.size();
+  }
+
+  /** How much memory is set aside for answers now. */
+  public long heldBytes() {
+    return transfers.forAnswers().heldBytes()
+        + transfers.forReplica().heldBytes()
+        + texts.heldBytes();
   }
 
   /** About how long a copy would wait for this peer's disk. */
@@ -132,6 +148,52 @@ public final class Answers implements Archive {
     return scope;
   }
 
+  @Override
+  public PackedAnswer offer(PackedAnswer answer, Scope scope) {
+    return transfers
+        .offer(answer.getCiphertext(), scope)
+        .map(offer -> answer.toBuilder().clearCiphertext().setOffered(offer).build())
+        .orElse(answer);
+  }
+
+  @Override
+  public Cancellable receive(
+      Query query, String root, PackedAnswer answer, Consumer<Optional<PackedAnswer>> received) {
+    int bytes = answer.hasOffered() ? answer.getOffered().getSize() : answer.getCiphertext().size();
+    if (answer.hasOffered() && !CopyTransfers.isPossibleSize(bytes)) {
+      received.accept(Optional.empty());
+      return Cancellable.NOTHING;
+    }
+    MemoryBudget room = transfers.forAnswers();
+    long order = Precedence.of(query);
+    Scope scope = new Scope();
+    Consumer<Optional<ByteString>> fetched =
+        ciphertext ->
+            received.accept(
+                ciphertext.map(
+                    all -> answer.toBuilder().clearOffered().setCiphertext(all).build()));
+    Runnable fetch =
+        () -> {
+          if (answer.hasOffered()) {
+            scope.add(transfers.fetch(root, answer.getOffered(), order, room, fetched));
+          } else {
+            received.accept(Optional.of(answer));
+          }
+        };
+    // The draft is still held while the answer is packed again under its final ID.
+    scope.add(room.reserve(2L * bytes, order, fetch));
+    return scope;
+  }
+
+  @Override
+  public Cancellable makeRoomToOpen(PackedAnswer answer, Runnable open) {
+    Scope scope = new Scope();
+    // Opening decrypts a copy of the ciphertext. Answers that wait here keep others from coming.
+    scope.add(transfers.forAnswers().charge(2L * answer.getCiphertext().size()));
+    scope.add(texts.reserve(AnswerCodec.mostTextBytes(answer), 0, open));
+    return scope;
+  }
+
   /**
    * Stores an answer under a new salt, and so a new ID. Whoever knows an ID can sign copies for it,
    * so the root must not know the final one.
@@ -142,10 +204,11 @@ public final class Answers implements Archive {
     long saltHigh = overlay.loop().random().nextLong();
     long saltLow = overlay.loop().random().nextLong();
     Scope scope = new Scope();
-    offload(
-        () -> AnswerCodec.repack(answer, saltHigh, saltLow).map(Prepared::of),
-        scope,
+    Scope opening = new Scope();
+    scope.add(opening);
+    Consumer<Optional<Prepared>> repacked =
         prepared -> {
+          opening.cancel();
           if (prepared.isEmpty()) {
             failed.accept("The peer that ran the query sent a damaged answer.");
           } else if (ownQuota.tryCharge(overlay.self(), prepared.get().copy())) {
@@ -153,7 +216,10 @@ public final class Answers implements Archive {
           } else {
             failed.accept(quotaObjection().orElseThrow());
           }
-        });
+        };
+    Supplier<Optional<Prepared>> repack =
+        () -> AnswerCodec.repack(answer, saltHigh, saltLow).map(Prepared::of);
+    opening.add(makeRoomToOpen(answer, () -> offload(repack, scope, repacked)));
     return scope;
   }
 
@@ -166,8 +232,7 @@ public final class Answers implements Archive {
         .loop()
         .offload(
             () ->
-                CopyRequest.newBuilder()
-                    .setLocator(Copies.locator(id))
+                CopyTransfers.requestFor(Copies.locator(id))
                     .setUnsignedLocator(Copies.unsignedLocator(id))
                     .build(),
             request -> fetch(id, request, done));
@@ -188,49 +253,41 @@ public final class Answers implements Archive {
           }
         };
     Storing storing =
-        new Storing(placement, signatures, prepared.copy(), prepared.digest(), order, done);
+        new Storing(
+            placement, transfers, signatures, prepared.copy(), prepared.digest(), order, done);
     storing.start();
     return storing;
   }
 
   private void fetch(String id, CopyRequest request, Consumer<Optional<PackedAnswer>> done) {
-    Function<Copy, PackedAnswer> packed =
-        copy -> PackedAnswer.newBuilder().setId(id).setCiphertext(copy.getCiphertext()).build();
-    Predicate<Copy> isSound = copy -> AnswerCodec.tryOpen(packed.apply(copy)).isPresent();
-    Scope scope = new Scope();
-    Consumer<Optional<Copy>> finish =
-        copy -> {
-          scope.cancel();
-          done.accept(copy.map(packed));
-        };
-    scope.add(overlay.loop().schedule(FETCH_MILLIS, () -> finish.accept(Optional.empty())));
-    Consumer<Optional<Copy>> afterReplicas =
-        copy -> {
-          if (copy.isPresent()) {
-            finish.accept(copy);
-          } else {
-            scope.add(
-                new Lookup<>(overlay, AnswerProcedures.SEARCH_CELL, request, isSound, finish)
-                    .start(delegates()));
-          }
-        };
     List<String> sites =
         new ArrayList<>(
             placement.nearest(Placement.rangeOf(request.getLocator()), Placement.RIGHTFUL_RANKS));
     if (replicaStore.mayHold(request.getLocator())) {
       sites.addFirst(overlay.self());
     }
-    scope.add(
-        new Lookup<>(overlay, AnswerProcedures.GET, request, isSound, afterReplicas).start(sites));
+    new Fetching(overlay, transfers, id, request, sites, this::delegates, done).search();
   }
 
   private void get(CopyRequest request, Responder<Copy> responder) {
+    int mostBytes = request.getMostBytes() > 0 ? request.getMostBytes() : Integer.MAX_VALUE;
+    Consumer<Optional<Copy>> reply = copy -> replyTo(responder).accept(copy.map(this::withHolder));
     replicaStore.read(
         request.getLocator(),
-        copy ->
-            copy.ifPresentOrElse(
-                responder::reply,
-                () -> replicaStore.read(request.getUnsignedLocator(), replyTo(responder))));
+        mostBytes,
+        copy -> {
+          if (copy.isPresent()) {
+            reply.accept(copy);
+          } else {
+            replicaStore.read(request.getUnsignedLocator(), mostBytes, reply);
+          }
+        });
+  }
+
+  private Copy withHolder(Copy reply) {
+    return CopyTransfers.isDescription(reply)
+        ? reply.toBuilder().setHolder(overlay.self()).build()
+        : reply;
   }
 
   private void searchCell(CopyRequest request, Responder<Copy> responder) {
@@ -238,7 +295,12 @@ public final class Answers implements Archive {
     List<String> mates =
         cells.members(cells.cellOf(overlay.self())).stream().map(Member::site).toList();
     var lookup =
-        new Lookup<>(overlay, AnswerProcedures.GET, request, _ -> true, replyTo(responder));
+        new Lookup<>(
+            overlay,
+            AnswerProcedures.GET,
+            request,
+            _ -> true,
+            found -> replyTo(responder).accept(found.map(Lookup.Reply::body)));
     responder.onAbandoned(lookup::cancel);
     lookup.start(mates);
   }

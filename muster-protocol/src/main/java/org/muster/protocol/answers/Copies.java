@@ -71,8 +71,7 @@ public final class Copies {
   }
 
   static ByteString digest(Copy copy) {
-    return ByteString.copyFrom(
-        Hashing.sha256().hashBytes(copy.getCiphertext().asReadOnlyByteBuffer()).asBytes());
+    return ByteString.copyFrom(AnswerCodec.sha256(copy.getCiphertext()).asBytes());
   }
 
   /** Returns the bytes that every signature about a copy covers. */

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.runtime.Disk;
+import org.muster.core.transport.Messages;
 import org.muster.protocol.answers.wire.Copy;
 
 /**
@@ -56,7 +57,7 @@ record CopyFiles(Disk disk) {
   }
 
   void write(Copy copy) throws IOException {
-    ByteString body = copy.toByteString();
+    ByteString body = Messages.serialize(copy);
     disk.write(
         copy.getLocator(), formatLine().concat(checksum(copy.getLocator(), body)).concat(body));
   }
@@ -67,6 +68,20 @@ record CopyFiles(Disk disk) {
       return file.isEmpty() ? new Found.Absent() : parse(locator, file.get());
     } catch (IOException unreadable) {
       return has(locator) ? new Found.Damaged() : new Found.Absent();
+    }
+  }
+
+  /** The length of a copy's file, or 0 if there is no such file. */
+  long length(String locator) {
+    return disk.size(locator);
+  }
+
+  /** A part of a copy's file, unchecked. It is empty if it cannot be read. */
+  ByteString readPart(String locator, int offset, int length) {
+    try {
+      return disk.read(locator, offset, length);
+    } catch (IOException unreadable) {
+      return ByteString.EMPTY;
     }
   }
 
@@ -96,7 +111,16 @@ record CopyFiles(Disk disk) {
     return Optional.of(locators);
   }
 
-  private static Found parse(String locator, ByteString file)
+  /** What a file holds, which may have come from another site. */
+  static Found parse(String locator, ByteString file) {
+    try {
+      return parseOrThrow(locator, file);
+    } catch (InvalidProtocolBufferException malformed) {
+      return new Found.Damaged();
+    }
+  }
+
+  private static Found parseOrThrow(String locator, ByteString file)
       throws InvalidProtocolBufferException {
     ByteString start = file.substring(0, Math.min(file.size(), LONGEST_FORMAT_LINE));
     Matcher line = FORMAT_LINE.matcher(start.toString(US_ASCII));
@@ -114,7 +138,7 @@ record CopyFiles(Disk disk) {
     }
     Copy copy =
         format == FORMAT
-            ? Copy.parseFrom(body)
+            ? Messages.parse(Copy.parser(), body)
             : Copy.newBuilder().setLocator(locator).setCiphertext(body).build();
     // The checksum leaves out the format line, which one flipped bit can turn into an earlier one.
     boolean fitsItsName = format == FORMAT || Copies.isUnsigned(locator);
@@ -126,11 +150,8 @@ record CopyFiles(Disk disk) {
   }
 
   private static ByteString checksum(String locator, ByteString body) {
-    Hasher checksum =
-        Hashing.crc32c()
-            .newHasher()
-            .putString(locator, US_ASCII)
-            .putBytes(body.asReadOnlyByteBuffer());
+    Hasher checksum = Hashing.crc32c().newHasher().putString(locator, US_ASCII);
+    body.asReadOnlyByteBufferList().forEach(checksum::putBytes);
     return ByteString.copyFrom(checksum.hash().asBytes());
   }
 

@@ -89,7 +89,7 @@ final class CopyValidator {
                 || overlay.detector().suspects(site));
     AtomicBoolean contradicted = new AtomicBoolean();
     Scope scope = new Scope();
-    Consumer<Optional<Kept>> end =
+    Consumer<Optional<Lookup.Reply<Kept>>> end =
         confirmation -> {
           scope.cancel();
           Testimony otherwise = contradicted.get() ? Testimony.CONTRADICTED : Testimony.NONE;

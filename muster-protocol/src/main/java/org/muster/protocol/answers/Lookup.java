@@ -21,13 +21,16 @@ import org.muster.protocol.overlay.ReplyListener;
  * is slow.
  */
 final class Lookup<Q extends MessageLite, R extends MessageLite> implements Cancellable {
+  /** A valid reply, and the site that gave it. */
+  record Reply<R>(String site, R body) {}
+
   private static final long HEDGE_MILLIS = 300;
 
   private final Overlay overlay;
   private final Procedure<Q, R> procedure;
   private final Q request;
   private final Predicate<R> isSound;
-  private final Consumer<Optional<R>> done;
+  private final Consumer<Optional<Reply<R>>> done;
   private final Queue<String> unasked = new ArrayDeque<>();
   private final Scope scope = new Scope();
   private int awaited;
@@ -38,7 +41,7 @@ final class Lookup<Q extends MessageLite, R extends MessageLite> implements Canc
       Procedure<Q, R> procedure,
       Q request,
       Predicate<R> isSound,
-      Consumer<Optional<R>> done) {
+      Consumer<Optional<Reply<R>>> done) {
     this.overlay = overlay;
     this.procedure = procedure;
     this.request = request;
@@ -67,16 +70,16 @@ final class Lookup<Q extends MessageLite, R extends MessageLite> implements Canc
   private void ask(int count) {
     for (int left = count; left > 0 && !unasked.isEmpty(); left--) {
       awaited++;
+      String site = unasked.remove();
       scope.add(
-          Dht.of(overlay)
-              .call(unasked.remove(), procedure, request, Calls.BACKGROUND - 1, new Source()));
+          Dht.of(overlay).call(site, procedure, request, Calls.BACKGROUND - 1, new Source(site)));
     }
     if (awaited == 0) {
       finish(Optional.empty());
     }
   }
 
-  private void finish(Optional<R> reply) {
+  private void finish(Optional<Reply<R>> reply) {
     if (!scope.isCancelled()) {
       scope.cancel();
       done.accept(reply);
@@ -84,7 +87,12 @@ final class Lookup<Q extends MessageLite, R extends MessageLite> implements Canc
   }
 
   private final class Source implements ReplyListener<R> {
+    private final String site;
     private boolean givenUp;
+
+    Source(String site) {
+      this.site = site;
+    }
 
     @Override
     public void replied(R reply) {
@@ -98,7 +106,7 @@ final class Lookup<Q extends MessageLite, R extends MessageLite> implements Canc
               () -> isSound.test(reply),
               sound -> {
                 if (sound) {
-                  finish(Optional.of(reply));
+                  finish(Optional.of(new Reply<>(site, reply)));
                 } else {
                   silent();
                 }

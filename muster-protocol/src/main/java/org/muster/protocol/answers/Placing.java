@@ -42,17 +42,23 @@ final class Placing implements Cancellable {
   private final Placement placement;
   private final StorageSignatures signatures;
   private final KeepRequest request;
+
+  /** The request as it is sent. Replicas fetch a large copy from this peer. */
+  private final KeepRequest offer;
+
   private final ByteString digest;
   private final Consumer<List<StorageReceipt>> done;
   private final Scope scope = new Scope();
   private final Set<String> asked = new HashSet<>();
   private final Set<String> hopedFor = new HashSet<>();
+  private final Set<String> replied = new HashSet<>();
   private final List<StorageReceipt> receipts = new ArrayList<>();
   private int declining;
   private boolean ended;
 
   Placing(
       Placement placement,
+      CopyTransfers transfers,
       StorageSignatures signatures,
       KeepRequest request,
       ByteString digest,
@@ -63,6 +69,8 @@ final class Placing implements Cancellable {
     this.request = request;
     this.digest = digest;
     this.done = done;
+    this.offer = transfers.offer(request, scope);
+    scope.add(transfers.forAnswers().charge(request.getSerializedSize()));
   }
 
   void start() {
@@ -104,15 +112,7 @@ final class Placing implements Cancellable {
       for (String site : placement.nearest(range, count)) {
         if (isShort() && !overlay.detector().suspects(site) && asked.add(site)) {
           hopedFor.add(site);
-          scope.add(
-              placement
-                  .dht()
-                  .call(
-                      site,
-                      AnswerProcedures.KEEP,
-                      request,
-                      request.getOrder(),
-                      new ReplicaCall(site)));
+          new ReplicaCall(site).send(offer);
         }
       }
     }
@@ -125,19 +125,40 @@ final class Placing implements Cancellable {
   private void end() {
     ended = true;
     scope.add(overlay.loop().schedule(AFTERMATH_MILLIS, scope::cancel));
+    closeIfSettled();
     done.accept(List.copyOf(receipts));
+  }
+
+  /** Gives the copy's room back as soon as no replica needs it. */
+  private void closeIfSettled() {
+    if (ended && replied.size() == asked.size()) {
+      scope.cancel();
+    }
   }
 
   private final class ReplicaCall implements ReplyListener<Kept> {
     private final String site;
+    private boolean hasOnlyOffered;
 
     ReplicaCall(String site) {
       this.site = site;
     }
 
+    void send(KeepRequest message) {
+      hasOnlyOffered = message.hasOffered();
+      scope.add(
+          placement.dht().call(site, AnswerProcedures.KEEP, message, request.getOrder(), this));
+    }
+
     @Override
     public void replied(Kept reply) {
+      if (hasOnlyOffered && !reply.getTakesOffers()) {
+        send(request);
+        return;
+      }
       hopedFor.remove(site);
+      replied.add(site);
+      closeIfSettled();
       if (!ended) {
         reply.getReceiptsList().stream()
             .limit(1)

@@ -9,14 +9,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.MemoryBudget;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
-import org.muster.protocol.answers.wire.CopyRequest;
 import org.muster.protocol.answers.wire.ListRequest;
 import org.muster.protocol.answers.wire.Listing;
 import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -52,15 +56,21 @@ final class RepairFetcher {
   private final Loop loop;
   private final BackgroundCalls calls;
   private final ReplicaStore replicaStore;
+  private final CopyTransfers transfers;
   private final CopyValidator validator;
   private final Map<String, Pull> pullByHolder = new LinkedHashMap<>();
   private final Map<String, Result> resultByHolder = new HashMap<>();
   private final Set<String> fetching = new HashSet<>();
 
-  RepairFetcher(Overlay overlay, ReplicaStore replicaStore, CopyValidator validator) {
+  RepairFetcher(
+      Overlay overlay,
+      ReplicaStore replicaStore,
+      CopyTransfers transfers,
+      CopyValidator validator) {
     this.loop = overlay.loop();
     this.calls = new BackgroundCalls(overlay);
     this.replicaStore = replicaStore;
+    this.transfers = transfers;
     this.validator = validator;
   }
 
@@ -177,22 +187,68 @@ final class RepairFetcher {
       calls.call(
           holder,
           AnswerProcedures.GET,
-          CopyRequest.newBuilder().setLocator(locator).build(),
+          CopyTransfers.requestFor(locator).build(),
           copy -> {
             if (copy.isEmpty()) {
               end(false);
               fetched(locator, false);
-            } else if (copy.get().getCiphertext().isEmpty()) {
-              fetched(locator, false);
+            } else if (CopyTransfers.isDescription(copy.get())) {
+              fetchInParts(copy.get().toBuilder().setLocator(locator).build());
             } else {
-              store(copy.get().toBuilder().setLocator(locator).build());
+              store(
+                  locator,
+                  copy.get(),
+                  transfers.forReplica().charge(copy.get().getSerializedSize()));
             }
           });
     }
 
-    private void store(Copy copy) {
+    /**
+     * Waits for room for a large copy. A slow holder is given up if a new answer needs that room.
+     */
+    private void fetchInParts(Copy description) {
+      String locator = description.getLocator();
+      MemoryBudget budget = transfers.forReplica();
+      Scope room = new Scope();
+      Consumer<Optional<CopyFiles.Found>> received =
+          file -> {
+            if (file.isEmpty()) {
+              end(false);
+            }
+            store(
+                locator,
+                file.orElse(null) instanceof CopyFiles.Found.Sound(Copy copy)
+                    ? copy
+                    : Copy.getDefaultInstance(),
+                room);
+          };
+      Runnable download =
+          () -> {
+            if (isOpen()) {
+              room.add(
+                  transfers.fetch(
+                      holder,
+                      description,
+                      Calls.BACKGROUND,
+                      () -> budget.isAwaitedBefore(Calls.BACKGROUND),
+                      received));
+            } else {
+              received.accept(Optional.empty());
+            }
+          };
+      room.add(budget.reserve(description.getFileBytes(), Calls.BACKGROUND, download));
+    }
+
+    private void store(String locator, Copy reply, Cancellable room) {
+      if (reply.getCiphertext().isEmpty()) {
+        room.cancel();
+        fetched(locator, false);
+        return;
+      }
+      Copy copy = reply.toBuilder().setLocator(locator).build();
       Consumer<Boolean> settle =
           stored -> {
+            room.cancel();
             if (!stored && ++declined == MOST_DECLINED) {
               end(true);
             }

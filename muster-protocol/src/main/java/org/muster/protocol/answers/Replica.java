@@ -2,14 +2,17 @@ package org.muster.protocol.answers;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.MemoryBudget;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.ConfirmRequest;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.KeepRequest;
 import org.muster.protocol.answers.wire.Kept;
 import org.muster.protocol.answers.wire.StorageReceipt;
+import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
 
@@ -23,28 +26,106 @@ final class Replica {
   private final Overlay overlay;
   private final Placement placement;
   private final ReplicaStore replicaStore;
+  private final CopyTransfers transfers;
   private final StorageSignatures signatures;
   private final DailyQuota quota;
 
   Replica(
       Placement placement,
       ReplicaStore replicaStore,
+      CopyTransfers transfers,
       StorageSignatures signatures,
       DailyQuota quota) {
     this.overlay = signatures.overlay();
     this.placement = placement;
     this.replicaStore = replicaStore;
+    this.transfers = transfers;
     this.signatures = signatures;
     this.quota = quota;
   }
 
+  /** A large copy is fetched once there is room for it. A small one is put off until then. */
   void keep(KeepRequest request, Responder<Kept> responder) {
+    MemoryBudget room = transfers.forReplica();
+    Scope scope = new Scope();
+    responder.onEnded(scope::cancel);
+    Runnable fetch =
+        () -> fetch(request, room, responder, scope, whole -> write(whole, responder, scope));
+    if (request.hasOffered() && request.getSerializedSize() <= Calls.CONTROL_BYTES) {
+      scope.add(room.reserve(bytesOf(request), request.getOrder(), fetch));
+    } else if (takeRoom(room, request, scope)) {
+      fetch.run();
+    } else {
+      responder.putOff();
+    }
+  }
+
+  /** A coordinator that has no room declines, since the asking peer has others to turn to. */
+  void place(KeepRequest request, Responder<Kept> responder) {
+    MemoryBudget room = transfers.forAnswers();
+    Scope scope = new Scope();
+    Scope untilPlaced = new Scope();
+    scope.add(untilPlaced);
+    responder.onEnded(scope::cancel);
+    if (takeRoom(room, request, untilPlaced)) {
+      fetch(
+          request,
+          room,
+          responder,
+          scope,
+          whole -> coordinate(whole, responder, scope, untilPlaced));
+    } else {
+      reply(responder, List.of());
+    }
+  }
+
+  private static boolean takeRoom(MemoryBudget budget, KeepRequest request, Scope scope) {
+    Optional<Cancellable> room = budget.tryReserve(bytesOf(request));
+    room.ifPresent(scope::add);
+    return room.isPresent();
+  }
+
+  private static long bytesOf(KeepRequest request) {
+    return request.getSerializedSize()
+        + (long) Math.clamp(request.getOffered().getSize(), 0, CopyTransfers.MOST_BYTES);
+  }
+
+  /** Gives the request with its ciphertext, or declines it if its caller does not send that. */
+  private void fetch(
+      KeepRequest request,
+      MemoryBudget room,
+      Responder<Kept> responder,
+      Scope scope,
+      Consumer<KeepRequest> next) {
+    Consumer<Optional<ByteString>> fetched =
+        ciphertext ->
+            ciphertext.ifPresentOrElse(
+                bytes ->
+                    next.accept(
+                        request.toBuilder()
+                            .clearOffered()
+                            .setCopy(request.getCopy().toBuilder().setCiphertext(bytes))
+                            .build()),
+                () -> reply(responder, List.of()));
+    if (!request.hasOffered()) {
+      next.accept(request);
+    } else if (CopyTransfers.isPossibleSize(request.getOffered().getSize())) {
+      scope.add(
+          transfers.fetch(
+              responder.caller(), request.getOffered(), request.getOrder(), room, fetched));
+    } else {
+      reply(responder, List.of());
+    }
+  }
+
+  private void write(KeepRequest request, Responder<Kept> responder, Scope scope) {
     Copy copy = request.getCopy();
     examine(
         request,
         responder.caller(),
         responder,
-        (examined, scope) -> {
+        scope,
+        examined -> {
           if (!isMeantForThisPeer(request, responder.caller())
               || !(examined.isHeld() || quota.tryCharge(request.getAskingSite(), copy))) {
             reply(responder, List.of());
@@ -61,20 +142,25 @@ final class Replica {
         });
   }
 
-  void place(KeepRequest request, Responder<Kept> responder) {
+  private void coordinate(
+      KeepRequest request, Responder<Kept> responder, Scope scope, Cancellable room) {
     examine(
         request,
         overlay.self(),
         responder,
-        (examined, scope) -> {
+        scope,
+        examined -> {
+          // The placing counts the copy from now on, since it outlasts the call.
           Placing placing =
               new Placing(
                   placement,
+                  transfers,
                   signatures,
                   request,
                   examined.digest(),
                   receipts -> reply(responder, receipts));
           scope.add(placing);
+          room.cancel();
           placing.start();
         });
   }
@@ -82,12 +168,13 @@ final class Replica {
   void confirm(ConfirmRequest request, Responder<Kept> responder) {
     replicaStore.digestsOf(
         request.getLocatorsList().stream().limit(MOST_CONFIRMED).toList(),
-        digests ->
-            reply(
-                responder,
-                digests.entrySet().stream()
-                    .map(held -> signatures.receipt(held.getKey(), held.getValue()))
-                    .toList()));
+        digests -> {
+          // The reply must be empty if no copy is here.
+          Kept.Builder reply = Kept.newBuilder();
+          digests.forEach(
+              (locator, digest) -> reply.addReceipts(signatures.receipt(locator, digest)));
+          responder.reply(reply.build());
+        });
   }
 
   /** Checks a request off the loop. Goes on only if it is valid, and its caller still waits. */
@@ -95,9 +182,8 @@ final class Replica {
       KeepRequest request,
       String sender,
       Responder<Kept> responder,
-      BiConsumer<Examined, Scope> next) {
-    Scope scope = new Scope();
-    responder.onAbandoned(scope::cancel);
+      Scope scope,
+      Consumer<Examined> next) {
     overlay
         .loop()
         .offload(
@@ -111,7 +197,7 @@ final class Replica {
               if (!examined.isValid()) {
                 reply(responder, List.of());
               } else if (!scope.isCancelled()) {
-                next.accept(examined, scope);
+                next.accept(examined);
               }
             });
   }
@@ -126,6 +212,6 @@ final class Replica {
   }
 
   private static void reply(Responder<Kept> responder, List<StorageReceipt> receipts) {
-    responder.reply(Kept.newBuilder().addAllReceipts(receipts).build());
+    responder.reply(Kept.newBuilder().addAllReceipts(receipts).setTakesOffers(true).build());
   }
 }

@@ -3,6 +3,7 @@ package org.muster.protocol.answers;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,8 @@ import java.util.function.IntConsumer;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.MemoryBudget;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.CopyFiles.Found;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.ListRequest;
@@ -39,6 +42,11 @@ final class ReplicaStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
   private static final int MOST_WRITES = 4;
 
+  /** Larger files are read only as there is room for them. */
+  private static final int SMALL_FILE_BYTES = 1 << 20;
+
+  private static final long READING_BYTES = 16 << 20;
+
   private record Waiting(Copy copy, long since) {}
 
   private record Written(boolean isNew, Optional<IOException> trouble) {}
@@ -47,6 +55,7 @@ final class ReplicaStore {
   private final Disk disk;
   private final AnswerLimits limits;
   private final CopyFiles files;
+  private final MemoryBudget reading;
   private final Inventory inventory = new Inventory();
   private final Map<String, List<Consumer<Boolean>>> writing = new HashMap<>();
 
@@ -73,6 +82,7 @@ final class ReplicaStore {
     this.disk = disk;
     this.limits = limits;
     this.files = new CopyFiles(disk);
+    this.reading = new MemoryBudget(loop, READING_BYTES);
     try {
       files.forEach(
           "",
@@ -209,10 +219,43 @@ final class ReplicaStore {
   }
 
   void read(String locator, Consumer<Optional<Copy>> done) {
-    if (!AnswerCodec.isLocator(locator) || inventory.isDamaged(locator)) {
+    read(locator, Integer.MAX_VALUE, done);
+  }
+
+  /**
+   * Reads a copy. Of one whose file is longer than that, it gives only the locator and the length.
+   */
+  void read(String locator, int mostBytes, Consumer<Optional<Copy>> done) {
+    if (!isReadable(locator)) {
       done.accept(Optional.empty());
+      return;
+    }
+    record Peek(int length, Optional<Found> found) {}
+    loop.offload(
+        () -> {
+          int length = Ints.saturatedCast(files.length(locator));
+          boolean isSmall = length <= Math.min(mostBytes, SMALL_FILE_BYTES);
+          return new Peek(length, isSmall ? Optional.of(files.read(locator)) : Optional.empty());
+        },
+        peek -> {
+          if (peek.found().isPresent()) {
+            done.accept(copyIn(locator, peek.found().get()));
+          } else if (peek.length() > mostBytes) {
+            done.accept(
+                Optional.of(
+                    Copy.newBuilder().setLocator(locator).setFileBytes(peek.length()).build()));
+          } else {
+            readLarge(locator, peek.length(), done);
+          }
+        });
+  }
+
+  /** Reads a part of a copy's file, for a site that will check the whole. */
+  void readPart(String locator, int offset, int length, Consumer<ByteString> done) {
+    if (isReadable(locator)) {
+      loop.offload(() -> files.readPart(locator, offset, length), done);
     } else {
-      loop.offload(() -> files.read(locator), found -> done.accept(copyIn(locator, found)));
+      done.accept(ByteString.EMPTY);
     }
   }
 
@@ -258,6 +301,20 @@ final class ReplicaStore {
                   }
                   digestsOf(locators, digests, done);
                 }));
+  }
+
+  private boolean isReadable(String locator) {
+    return AnswerCodec.isLocator(locator) && !inventory.isDamaged(locator);
+  }
+
+  private void readLarge(String locator, int length, Consumer<Optional<Copy>> done) {
+    Scope room = new Scope();
+    Consumer<Found> release =
+        found -> {
+          room.cancel();
+          done.accept(copyIn(locator, found));
+        };
+    room.add(reading.reserve(length, 0, () -> loop.offload(() -> files.read(locator), release)));
   }
 
   private Optional<Copy> copyIn(String locator, Found found) {

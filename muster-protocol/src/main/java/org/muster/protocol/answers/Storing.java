@@ -40,6 +40,7 @@ final class Storing implements Cancellable {
 
   private final Overlay overlay;
   private final Placement placement;
+  private final CopyTransfers transfers;
   private final StorageSignatures signatures;
   private final Copy copy;
   private final ByteString digest;
@@ -57,6 +58,7 @@ final class Storing implements Cancellable {
    */
   Storing(
       Placement placement,
+      CopyTransfers transfers,
       StorageSignatures signatures,
       Copy copy,
       ByteString digest,
@@ -64,6 +66,7 @@ final class Storing implements Cancellable {
       Consumer<Boolean> done) {
     this.overlay = signatures.overlay();
     this.placement = placement;
+    this.transfers = transfers;
     this.signatures = signatures;
     this.copy = copy;
     this.digest = digest;
@@ -89,6 +92,7 @@ final class Storing implements Cancellable {
       Placing placing =
           new Placing(
               placement,
+              transfers,
               signatures,
               request,
               digest,
@@ -103,7 +107,14 @@ final class Storing implements Cancellable {
       long patience = HEDGE_MILLIS + copy.getSerializedSize() / BYTES_PER_MILLISECOND;
       scope.add(overlay.loop().schedule(patience, listener::silent));
       scope.add(
-          placement.dht().call(coordinator, AnswerProcedures.PLACE, request, order, listener));
+          placement
+              .dht()
+              .call(
+                  coordinator,
+                  AnswerProcedures.PLACE,
+                  transfers.offer(request, scope),
+                  order,
+                  listener));
     }
   }
 

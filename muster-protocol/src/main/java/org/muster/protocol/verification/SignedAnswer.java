@@ -33,7 +33,7 @@ public record SignedAnswer(
   public static SignedAnswer parse(ByteString text) throws IOException {
     ObjectNode fields = JSON.createObjectNode();
     ByteString rows = ByteString.EMPTY;
-    try (JsonParser parser = JSON.createParser(text.toByteArray())) {
+    try (JsonParser parser = JSON.createParser(text.newInput())) {
       parser.nextToken();
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
         String name = parser.currentName();

@@ -27,6 +27,10 @@ import org.muster.testkit.world.World;
 final class ReplicaPact {
   static final String THIN = SeededPact.siteName(0);
 
+  static final long BUDGET_BYTES = 8 << 20;
+
+  private static final int FAST_MEGABITS = 1_000;
+
   /** Either an ID, or the reason why none was given. */
   record Attempt(Optional<String> id, String failure) {}
 
@@ -42,6 +46,13 @@ final class ReplicaPact {
   }
 
   ReplicaPact(int sites, AnswerLimits limits) {
+    this(sites, limits, FAST_MEGABITS);
+  }
+
+  /**
+   * @param thinMegabits how fast the first site's link really is
+   */
+  ReplicaPact(int sites, AnswerLimits limits, int thinMegabits) {
     this.limits = limits;
     roster =
         new SeededPact(
@@ -49,10 +60,13 @@ final class ReplicaPact {
                 sites,
                 number ->
                     SeededPact.plainDetails(number).toBuilder()
-                        .setLinkMegabits(number == 0 ? 20 : 1_000)
+                        .setLinkMegabits(number == 0 ? 20 : FAST_MEGABITS)
                         .build())
             .roster();
-    roster.members().forEach(member -> hosts.put(member.site(), world.addHost(member.site())));
+    for (Member member : roster.members()) {
+      String site = member.site();
+      hosts.put(site, world.addHost(site, site.equals(THIN) ? thinMegabits : FAST_MEGABITS));
+    }
     placement = new Placement(newOverlay(THIN));
     sites().forEach(this::restart);
     world.runFor(10_000);
@@ -76,7 +90,7 @@ final class ReplicaPact {
 
   void restart(String site) {
     Overlay overlay = newOverlay(site);
-    Answers answers = new Answers(overlay, notary(site), disk(site), limits);
+    Answers answers = new Answers(overlay, notary(site), disk(site), limits, BUDGET_BYTES);
     peers.put(site, answers);
     overlay.start();
     answers.start();
@@ -102,18 +116,19 @@ final class ReplicaPact {
 
   /** Stores an answer that takes about that many bytes. */
   Attempt tryToStore(String asker, int bytes) {
+    return world.await(20_000, done -> startToStore(asker, bytes, done));
+  }
+
+  void startToStore(String asker, int bytes, Consumer<Attempt> done) {
     byte[] noise = new byte[bytes];
     new Random(1).nextBytes(noise);
-    PackedAnswer answer = AnswerCodec.pack(ByteString.copyFrom(noise), 0, 0);
-    return world.await(
-        20_000,
-        (Consumer<Attempt> done) ->
-            peer(asker)
-                .store(
-                    Query.getDefaultInstance(),
-                    answer,
-                    stored -> done.accept(new Attempt(Optional.of(stored.getId()), "")),
-                    failure -> done.accept(new Attempt(Optional.empty(), failure))));
+    var _ =
+        peer(asker)
+            .store(
+                Query.getDefaultInstance(),
+                AnswerCodec.pack(ByteString.copyFrom(noise), 0, 0),
+                stored -> done.accept(new Attempt(Optional.of(stored.getId()), "")),
+                failure -> done.accept(new Attempt(Optional.empty(), failure)));
   }
 
   String store(String asker) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.transfer.Limits;
 import org.muster.protocol.dataflow.trust.Appointments;
@@ -256,6 +258,22 @@ class RoleScriptsTest {
               + RoleMessages.missing(manifest.getMissingList());
       packed.accept(PackedAnswer.newBuilder().setId(words).build());
       return Cancellable.NOTHING;
+    }
+
+    @Override
+    public PackedAnswer offer(PackedAnswer answer, Scope scope) {
+      return answer;
+    }
+
+    @Override
+    public Cancellable receive(
+        Query query, String root, PackedAnswer answer, Consumer<Optional<PackedAnswer>> received) {
+      throw new AssertionError("The scripts stand in for the asking peer");
+    }
+
+    @Override
+    public Cancellable makeRoomToOpen(PackedAnswer answer, Runnable open) {
+      throw new AssertionError("The scripts stand in for the asking peer");
     }
 
     @Override

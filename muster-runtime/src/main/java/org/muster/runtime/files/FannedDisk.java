@@ -4,9 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
@@ -57,6 +61,16 @@ public final class FannedDisk implements Disk {
   @Override
   public Optional<ByteString> read(String name) throws IOException {
     return FileDisk.read(folderOf(name).resolve(name));
+  }
+
+  @Override
+  public ByteString read(String name, int offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(folderOf(name).resolve(name))) {
+      return UnsafeByteOperations.unsafeWrap(
+          Channels.newInputStream(channel.position(offset)).readNBytes(length));
+    } catch (NoSuchFileException e) {
+      return ByteString.EMPTY;
+    }
   }
 
   @Override

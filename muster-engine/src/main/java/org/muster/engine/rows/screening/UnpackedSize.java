@@ -21,15 +21,21 @@ public final class UnpackedSize implements RowSink {
 
   private long bytes;
 
-  /** Throws {@link QueryException} if these rows pass the limit. */
-  @Override
-  public void accept(Rows run) {
-    bytes += (long) run.size() * Math.max(LEAST_ROW_BYTES, Long.BYTES * run.vectors().size());
+  /** About what these rows take once each has its own copy of its texts. */
+  public static long of(Rows run) {
+    long bytes = (long) run.size() * Math.max(LEAST_ROW_BYTES, Long.BYTES * run.vectors().size());
     for (Vector vector : run.vectors()) {
       for (int row = 0; vector.field() == Field.VARCHAR && row < vector.size(); row++) {
         bytes += vector.isNull(row) ? 0 : vector.text(row).length();
       }
     }
+    return bytes;
+  }
+
+  /** Throws {@link QueryException} if these rows pass the limit. */
+  @Override
+  public void accept(Rows run) {
+    bytes += of(run);
     if (bytes > MOST_BYTES) {
       throw new QueryException(
           "a site would send rows that unpack to more than %d MB; filter or group more"

@@ -1,7 +1,11 @@
 package org.muster.protocol.dataflow.asking;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +68,9 @@ public final class Asking implements Cancellable {
 
   private static final long SEARCH_GAP_MILLIS = 250;
 
+  private static final String NOT_RECEIVED =
+      "The answer was computed, but this peer could not take it in by the deadline. Allow more time, or ask for fewer rows.";
+
   private final Context context;
   private final AnswerCheck answerCheck;
   private final Archive archive;
@@ -89,6 +96,12 @@ public final class Asking implements Cancellable {
   /** Outcomes other than an answer that only one root has given. */
   private final Map<Outcome.KindCase, Outcome> unconfirmed = new EnumMap<>(Outcome.KindCase.class);
 
+  /** The room that each root's answer has here, or waits for. */
+  private final Map<Holder, Scope> roomByRoot = new LinkedHashMap<>();
+
+  /** What the client is told if a root's answer has not been received and checked in time. */
+  private @Nullable Outcome unlessReceived;
+
   private @Nullable Outcome ownRefusal;
   private boolean oneHasResigned;
 
@@ -107,7 +120,11 @@ public final class Asking implements Cancellable {
     this.context = context;
     this.answerCheck = answerCheck;
     this.archive = archive;
-    this.done = done;
+    this.done =
+        outcome -> {
+          done.accept(outcome);
+          freeRoom();
+        };
     this.isScout = question.isScout();
     this.roster = cells.roster();
     this.startedAt = context.loop().now();
@@ -223,6 +240,11 @@ public final class Asking implements Cancellable {
   public void cancel() {
     job.cancel();
     storage.cancel();
+    freeRoom();
+  }
+
+  private void freeRoom() {
+    roomByRoot.values().forEach(Scope::cancel);
   }
 
   private void review() {
@@ -249,17 +271,56 @@ public final class Asking implements Cancellable {
         .anyMatch(root -> takenOn.contains(root) || !job.hasReached(root.since() + patience));
   }
 
+  /** Waits for room for a root's answer, fetches it if it is large, and checks it. */
+  private void receive(Holder root, Outcome outcome) {
+    Scope room = new Scope();
+    if (roomByRoot.putIfAbsent(root, room) != null) {
+      return;
+    }
+    unlessReceived =
+        Outcome.newBuilder()
+            .setRefusal(outcome.getUnlessStored().toBuilder().setMessage(NOT_RECEIVED))
+            .build();
+    Consumer<Optional<PackedAnswer>> received =
+        answer ->
+            answer.ifPresentOrElse(
+                whole -> check(root, outcome.toBuilder().setAnswer(whole).build(), room),
+                () -> reject(root));
+    room.add(archive.receive(query, root.site(), outcome.getAnswer(), received));
+  }
+
+  private void check(Holder root, Outcome outcome, Scope room) {
+    Scope opening = new Scope();
+    room.add(opening);
+    Consumer<List<String>> checked =
+        problems -> {
+          opening.cancel();
+          checked(root, outcome, problems);
+        };
+    PackedAnswer answer = outcome.getAnswer();
+    opening.add(
+        archive.makeRoomToOpen(
+            answer, () -> answerCheck.check(query, roster, root.site(), answer, checked)));
+  }
+
+  private void reject(Holder root) {
+    requireNonNull(roomByRoot.get(root)).cancel();
+    roots.dismiss(root);
+  }
+
   private void checked(Holder root, Outcome answer, List<String> problems) {
     if (job.isCancelled()) {
       return;
     }
     if (problems.isEmpty()) {
+      Maps.filterKeys(roomByRoot, other -> !other.equals(root)).values().forEach(Scope::cancel);
       finish(answer);
     } else {
       context.counters().add(Counter.ANSWERS_REJECTED, 1);
       LOG.warn(
           "{} rejected an answer from {}: {}", context.self(), root.site(), problems.getFirst());
-      roots.dismiss(root);
+      unlessReceived = null;
+      reject(root);
     }
   }
 
@@ -310,6 +371,7 @@ public final class Asking implements Cancellable {
     finish(
         unconfirmed.values().stream()
             .findFirst()
+            .or(() -> Optional.ofNullable(unlessReceived))
             .or(() -> Optional.ofNullable(ownRefusal))
             .orElseGet(
                 () ->
@@ -345,6 +407,7 @@ public final class Asking implements Cancellable {
           .setQuery(signed)
           .setRemainingMillis(remainingMillis())
           .setMayResign(!oneHasResigned)
+          .setTakesOffers(true)
           .setAppointment(context.appointments().ofRoot(signed, root.site()))
           .build();
     }
@@ -353,12 +416,7 @@ public final class Asking implements Cancellable {
     public void reported(Holder root, Outcome outcome) {
       takenOn.add(root);
       if (outcome.hasAnswer()) {
-        answerCheck.check(
-            query,
-            roster,
-            root.site(),
-            outcome.getAnswer(),
-            problems -> checked(root, outcome, problems));
+        receive(root, outcome);
       } else if (outcome.getKindCase() != Outcome.KindCase.KIND_NOT_SET) {
         weigh(root, outcome);
       }

@@ -6,13 +6,16 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.attestation.Digests;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
+import org.muster.core.query.Precedence;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.MemoryBudget;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.role.Counters;
 import org.muster.protocol.dataflow.role.Counters.Counter;
@@ -38,6 +41,9 @@ final class PartitionRun implements Cancellable {
     FINISHED
   }
 
+  /** An answer's rows beyond this need room, and only one round of a reducer may hold such. */
+  private static final int SMALL_RESULT_BYTES = 256 << 10;
+
   private record Input(String sender, long name, int producer) {}
 
   private final Job job;
@@ -47,15 +53,26 @@ final class PartitionRun implements Cancellable {
   private final Topology topology;
   private final int partition;
   private final Round round;
+  private final Predicate<PartitionRun> mayHoldLargeRows;
   private final List<Step> steps = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
   private State state;
   private int stage;
   private List<Input> inputs = List.of();
   private Cancellable work = Cancellable.NOTHING;
+  private Cancellable room = Cancellable.NOTHING;
+  private boolean hasWaitedForRoom;
   private @Nullable ByteString rows;
 
-  PartitionRun(Job job, String root, BlockStore store, Layout layout, int partition, Round round) {
+  PartitionRun(
+      Job job,
+      String root,
+      BlockStore store,
+      Layout layout,
+      int partition,
+      Round round,
+      Predicate<PartitionRun> mayHoldLargeRows) {
+    this.mayHoldLargeRows = mayHoldLargeRows;
     this.job = job;
     this.root = root;
     this.store = store;
@@ -98,7 +115,7 @@ final class PartitionRun implements Cancellable {
         stage == topology.lastStage()
             ? job.<ByteString>compute(
                 done -> engine.finish(job.query(), blocks, done),
-                result -> computed(blocks, List.of(), result, startedAt))
+                result -> finished(blocks, result, startedAt))
             : job.<List<Bundle>>compute(
                 done -> engine.reduce(job.query(), stage, blocks, layout, done),
                 made ->
@@ -110,6 +127,39 @@ final class PartitionRun implements Cancellable {
   @Override
   public void cancel() {
     work.cancel();
+    room.cancel();
+    rows = null;
+    state = State.FINISHED;
+  }
+
+  /**
+   * The size of an answer is known only once it has been computed. If there is no room for it then,
+   * it is dropped, and computed again when there is.
+   */
+  private void finished(List<Bundle> read, ByteString result, long startedAt) {
+    boolean isSmall = result.size() <= SMALL_RESULT_BYTES;
+    if (!isSmall && !mayHoldLargeRows.test(this)) {
+      cancel();
+      return;
+    }
+    MemoryBudget budget = job.context().transfers().results();
+    Optional<Cancellable> taken =
+        isSmall || hasWaitedForRoom
+            ? Optional.of(budget.charge(result.size()))
+            : budget.tryReserve(result.size());
+    room.cancel();
+    if (taken.isPresent()) {
+      room = job.own(taken.get());
+      computed(read, List.of(), result, startedAt);
+    } else {
+      hasWaitedForRoom = true;
+      room = job.own(budget.reserve(result.size(), Precedence.of(job.query()), this::computeAgain));
+    }
+  }
+
+  private void computeAgain() {
+    state = State.AWAITING_BLOCKS;
+    job.reviewSoon();
   }
 
   private void computed(
@@ -118,6 +168,9 @@ final class PartitionRun implements Cancellable {
     job.digest(
         ImmutableList.copyOf(Iterables.concat(read, made)),
         digests -> {
+          if (state == State.FINISHED) {
+            return;
+          }
           Output output =
               new Output(job, root, Topology.blockName(number(), stage, partition), made);
           List<ByteString> written =

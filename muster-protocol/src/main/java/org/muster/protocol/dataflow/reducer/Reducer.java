@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.reducer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -33,6 +34,7 @@ public final class Reducer implements BlockStore.Listener {
   private final int partition;
   private final BlockStore store;
   private final List<PartitionRun> runs = new ArrayList<>();
+  private @Nullable PartitionRun withLargeRows;
   private ReduceReport lastReport = ReduceReport.getDefaultInstance();
 
   private Reducer(
@@ -94,12 +96,26 @@ public final class Reducer implements BlockStore.Listener {
     if (round.getReducersCount() == layout.getPartitions()
         && (runs.isEmpty() || round.getNumber() > runs.getLast().number())) {
       context.counters().add(Counter.PARTITIONS_REDUCED, 1);
-      runs.add(new PartitionRun(job, root.caller(), store, layout, partition, round));
+      runs.add(
+          new PartitionRun(
+              job, root.caller(), store, layout, partition, round, this::mayHoldLargeRows));
       if (runs.size() > MOST_ROUNDS) {
         runs.removeFirst().cancel();
       }
       job.reviewSoon();
     }
+  }
+
+  /** The newest round that has large rows keeps them, so that a report always fits in a frame. */
+  private boolean mayHoldLargeRows(PartitionRun run) {
+    if (withLargeRows != null && withLargeRows.number() > run.number()) {
+      return false;
+    }
+    if (withLargeRows != null && withLargeRows.number() < run.number()) {
+      withLargeRows.cancel();
+    }
+    withLargeRows = run;
+    return true;
   }
 
   private void review() {

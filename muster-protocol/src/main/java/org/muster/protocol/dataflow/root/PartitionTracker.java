@@ -91,6 +91,8 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
 
   void close() {
     put.cancel();
+    // The root lives on until its answer has been fetched, and must not keep the rows as well.
+    reports.clear();
   }
 
   @Override

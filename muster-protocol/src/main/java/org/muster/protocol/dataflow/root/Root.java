@@ -271,6 +271,8 @@ final class Root implements Cancellable {
     groups.forEach(GroupTracker::close);
     requireNonNull(shuffle).close();
     ByteString rows = Analysis.rows(query.getPlan(), result);
+    // The rows, and their ciphertext as it grows.
+    job.own(context.transfers().results().charge(2L * rows.size()));
     Manifest manifest =
         context
             .attestations()

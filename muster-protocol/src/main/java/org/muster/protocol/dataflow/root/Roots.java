@@ -7,11 +7,13 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.wire.ProgressRequest;
 import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.Responder;
 import org.muster.protocol.overlay.SessionResponder;
@@ -19,6 +21,9 @@ import org.muster.protocol.overlay.SessionResponder;
 /** The queries that this peer leads. It decides whether to take one on, and passes calls to it. */
 public final class Roots {
   private static final int MOST_ROOTS = 512;
+
+  /** How long an answer is held beyond all the time that its query had. */
+  private static final long ANSWER_GRACE_MILLIS = 5_000;
 
   private static final Outcome UNSOUND_QUERY =
       Outcome.newBuilder().setFailure("The query is malformed, or not signed by a member.").build();
@@ -97,6 +102,7 @@ public final class Roots {
   private void start(
       Query query, RunRequest request, SessionResponder<RunRequest, Outcome> responder) {
     long key = query.getKey();
+    Scope answer = new Scope();
 
     Root root =
         new Root(
@@ -111,19 +117,34 @@ public final class Roots {
               } else {
                 // As a report it is sent again if it is lost, for as long as the asker wants it.
 
-                responder.report(outcome);
+                responder.report(
+                    outcome.hasAnswer() ? held(outcome, request, responder, answer) : outcome);
               }
             });
     rootsByKey.put(key, query.getAskingSite(), root);
-    responder.onAbandoned(
+    responder.onEnded(
         () -> {
-          rootsByKey.remove(key, query.getAskingSite());
+          answer.cancel();
+          rootsByKey.row(key).remove(query.getAskingSite(), root);
           if (!root.hasEnded()) {
             root.cancel();
           }
         });
     responder.report(Outcome.getDefaultInstance());
     root.start();
+  }
+
+  /**
+   * Holds an answer until the scope is cancelled or the asker's time is up, and gives its report.
+   */
+  private Outcome held(
+      Outcome outcome, RunRequest request, Responder<Outcome> responder, Scope scope) {
+    scope.add(context.transfers().results().charge(outcome.getSerializedSize()));
+    long millis = Math.clamp(request.getRemainingMillis(), 0, Timetable.LONGEST_MILLIS);
+    scope.add(context.loop().schedule(millis + ANSWER_GRACE_MILLIS, responder::putOff));
+    return request.getTakesOffers()
+        ? outcome.toBuilder().setAnswer(archive.offer(outcome.getAnswer(), scope)).build()
+        : outcome;
   }
 
   private static RunRequest aged(RunRequest request, long ageMillis) {

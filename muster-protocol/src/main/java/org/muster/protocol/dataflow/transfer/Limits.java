@@ -8,7 +8,7 @@ package org.muster.protocol.dataflow.transfer;
  * @param sealBytes an aggregator merges its contributions once it has this much
  * @param groupBytes a group of sites that would send more is split over several aggregators
  * @param heapBytes rows that have come in are spilled to disk beyond this, and so are rows that
- *     wait to go out
+ *     wait to go out. It is also the capacity of each budget for answers
  */
 public record Limits(int chunkBytes, long sealBytes, long groupBytes, long heapBytes) {
   public static Limits forHeap(long heapBytes) {

@@ -71,6 +71,7 @@ public final class Transfers {
   /** Room for further chunks of those blocks. They do without it, so none can starve the others. */
   private final MemoryBudget furtherChunks;
 
+  private final MemoryBudget results;
   private long incomingBytes;
   private long outgoingBytes;
 
@@ -79,6 +80,7 @@ public final class Transfers {
     this.dht = dht;
     this.engine = engine;
     this.limits = limits;
+    this.results = new MemoryBudget(loop, limits.heapBytes());
     this.spills = new Spills(loop, engine, limits);
     this.firstChunks = new MemoryBudget(loop, limits.heapBytes());
     this.furtherChunks = new MemoryBudget(loop, limits.heapBytes() / 2);
@@ -90,14 +92,24 @@ public final class Transfers {
     return limits;
   }
 
+  /**
+   * The room for the answers of queries that are led here, from their last stage to their fetching.
+   */
+  public MemoryBudget results() {
+    return results;
+  }
+
   /** How much this peer has spilled since it started. */
   public long spilledBytes() {
     return spills.totalBytes();
   }
 
-  /** How much of the heap the rows that wait to go out take now. */
+  /** How much of the heap the rows and answers that wait to go out take now. */
   public long outgoingBytes() {
-    return outgoingBytes + firstChunks.heldBytes() + furtherChunks.heldBytes();
+    return outgoingBytes
+        + firstChunks.heldBytes()
+        + furtherChunks.heldBytes()
+        + results.heldBytes();
   }
 
   /** How many units of rows it holds now. */

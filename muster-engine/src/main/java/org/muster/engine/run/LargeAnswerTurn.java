@@ -1,0 +1,52 @@
+package org.muster.engine.run;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.muster.core.runtime.Interruption;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.screening.UnpackedSize;
+import org.muster.protocol.dataflow.engine.Engine;
+
+/**
+ * Holds an answer's rows back, once they have grown large, until it is this answer's turn to be
+ * written. Otherwise every worker could be writing one of the largest size at once.
+ */
+final class LargeAnswerTurn implements RowSink, AutoCloseable {
+  private static final long SMALL_BYTES = 2 << 20;
+  private static final long POLL_MILLIS = 20;
+
+  /**
+   * The answers that are being written may take an eighth of the heap, which the process shares.
+   */
+  private static final Semaphore TURNS =
+      new Semaphore(
+          Math.clamp(Runtime.getRuntime().maxMemory() / 8 / Engine.MAX_ANSWER_BYTES, 1, 1_000),
+          true);
+
+  private final RowSink writer;
+  private long bytes;
+  private boolean hasTurn;
+
+  LargeAnswerTurn(RowSink writer) {
+    this.writer = writer;
+  }
+
+  @Override
+  public void accept(Rows run) {
+    bytes += UnpackedSize.of(run);
+    while (bytes > SMALL_BYTES && !hasTurn) {
+      Interruption.check();
+      hasTurn = Uninterruptibles.tryAcquireUninterruptibly(TURNS, Duration.ofMillis(POLL_MILLIS));
+    }
+    writer.accept(run);
+  }
+
+  @Override
+  public void close() {
+    if (hasTurn) {
+      TURNS.release();
+    }
+  }
+}

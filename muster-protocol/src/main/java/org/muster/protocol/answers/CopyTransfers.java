@@ -1,0 +1,164 @@
+package org.muster.protocol.answers;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.muster.core.query.OfferedBytes;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.MemoryBudget;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.CopyRequest;
+import org.muster.protocol.answers.wire.KeepRequest;
+import org.muster.protocol.answers.wire.Part;
+import org.muster.protocol.answers.wire.PartRequest;
+import org.muster.protocol.dht.Dht;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Responder;
+
+/**
+ * Moves large answers between peers, and keeps this peer's accounts of the answers that it holds.
+ *
+ * <p>A large answer is never pushed. Its holder says how large it is, and the receiver fetches it
+ * in parts once it has room. So what waits for a link is a few parts, which refer to the holder's
+ * bytes.
+ *
+ * <p>A peer that holds room for an answer may wait for a replica, and a replica never waits for it
+ * in turn. The two have budgets of their own, so that peers cannot wait for one another in a
+ * circle.
+ */
+final class CopyTransfers {
+  /** No copy is larger. */
+  static final int MOST_BYTES = 64 << 20;
+
+  /** A new answer of up to this size travels in the message that speaks of it. */
+  private static final int MOST_PUSHED_BYTES = 256 << 10;
+
+  private final Overlay overlay;
+  private final ReplicaStore replicaStore;
+  private final MemoryBudget forAnswers;
+  private final MemoryBudget forReplica;
+  private final Map<Long, ByteString> offered = new HashMap<>();
+  private final Map<String, Long> lastPartAtBySite = new HashMap<>();
+
+  CopyTransfers(Overlay overlay, ReplicaStore replicaStore, long budgetBytes) {
+    this.overlay = overlay;
+    this.replicaStore = replicaStore;
+    this.forAnswers = new MemoryBudget(overlay.loop(), budgetBytes);
+    this.forReplica = new MemoryBudget(overlay.loop(), budgetBytes);
+    Dht.of(overlay).subscribe(AnswerProcedures.PART, this::serve);
+  }
+
+  static boolean isPossibleSize(int bytes) {
+    return bytes > 0 && bytes <= MOST_BYTES;
+  }
+
+  /** A request for a copy, whose reply only describes one that takes more than a part. */
+  static CopyRequest.Builder requestFor(String locator) {
+    return CopyRequest.newBuilder().setLocator(locator).setMostBytes(PartsDownload.PART_BYTES);
+  }
+
+  static boolean isDescription(Copy reply) {
+    return reply.getCiphertext().isEmpty() && isPossibleSize(reply.getFileBytes());
+  }
+
+  /** The room for answers that this peer has asked for, coordinates, or fetches for a client. */
+  MemoryBudget forAnswers() {
+    return forAnswers;
+  }
+
+  /** The room for copies that are on their way to this peer's disk. */
+  MemoryBudget forReplica() {
+    return forReplica;
+  }
+
+  /** Serves the bytes until the scope is cancelled, unless they are few enough to be pushed. */
+  Optional<OfferedBytes> offer(ByteString bytes, Scope scope) {
+    if (bytes.size() <= MOST_PUSHED_BYTES) {
+      return Optional.empty();
+    }
+    long number = overlay.loop().random().nextLong();
+    offered.put(number, bytes);
+    scope.add(() -> offered.remove(number));
+    return Optional.of(OfferedBytes.newBuilder().setNumber(number).setSize(bytes.size()).build());
+  }
+
+  /** The request as it is sent: with an offer in place of a large ciphertext. */
+  KeepRequest offer(KeepRequest request, Scope scope) {
+    return offer(request.getCopy().getCiphertext(), scope)
+        .map(
+            offer ->
+                request.toBuilder()
+                    .setOffered(offer)
+                    .setCopy(request.getCopy().toBuilder().clearCiphertext())
+                    .build())
+        .orElse(request);
+  }
+
+  /**
+   * Fetches what a site has offered, for a caller that holds room for it in that budget. The result
+   * is empty if the site stops sending, or sends slowly while a query waits for the room.
+   */
+  Cancellable fetch(
+      String site,
+      OfferedBytes offer,
+      long order,
+      MemoryBudget room,
+      Consumer<Optional<ByteString>> done) {
+    if (site.equals(overlay.self())) {
+      done.accept(Optional.ofNullable(offered.get(offer.getNumber())));
+      return Cancellable.NOTHING;
+    }
+    PartRequest source = PartRequest.newBuilder().setOffered(offer.getNumber()).build();
+    return new PartsDownload(overlay, lastPartAtBySite, site, source, offer.getSize(), order, done)
+        .start(() -> room.isAwaitedBefore(Fetching.ORDER));
+  }
+
+  /**
+   * Fetches the copy that a reply has described, for a caller that holds room for it.
+   *
+   * @param isInAHurry whether to give up on a holder that sends slowly
+   * @param done given what the file holds, or nothing if it was not sent
+   */
+  Cancellable fetch(
+      String holder,
+      Copy description,
+      long order,
+      BooleanSupplier isInAHurry,
+      Consumer<Optional<CopyFiles.Found>> done) {
+    String locator = description.getLocator();
+    Scope scope = new Scope();
+    Consumer<Optional<ByteString>> parse =
+        file ->
+            overlay
+                .loop()
+                .offload(
+                    () -> file.map(bytes -> CopyFiles.parse(locator, bytes)),
+                    found -> {
+                      if (!scope.isCancelled()) {
+                        done.accept(found);
+                      }
+                    });
+    PartRequest source = PartRequest.newBuilder().setLocator(locator).build();
+    scope.add(
+        new PartsDownload(
+                overlay, lastPartAtBySite, holder, source, description.getFileBytes(), order, parse)
+            .start(isInAHurry));
+    return scope;
+  }
+
+  private void serve(PartRequest request, Responder<Part> responder) {
+    Consumer<ByteString> reply = data -> responder.reply(Part.newBuilder().setData(data).build());
+    int offset = Math.max(0, request.getOffset());
+    if (request.hasLocator()) {
+      replicaStore.readPart(request.getLocator(), offset, PartsDownload.PART_BYTES, reply);
+    } else {
+      ByteString all = offered.getOrDefault(request.getOffered(), ByteString.EMPTY);
+      ByteString rest = all.substring(Math.min(offset, all.size()));
+      reply.accept(rest.substring(0, Math.min(PartsDownload.PART_BYTES, rest.size())));
+    }
+  }
+}

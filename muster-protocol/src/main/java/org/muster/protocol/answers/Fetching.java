@@ -1,0 +1,170 @@
+package org.muster.protocol.answers;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.CopyRequest;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
+
+/**
+ * One fetch of an answer by its ID. It asks the replicas, and then a delegate in every cell, until
+ * one has the copy. A small copy comes in the reply. A large one is then fetched from that holder
+ * alone, for as long as that makes progress, and the search goes on without it if that fails.
+ */
+final class Fetching {
+  /** A client waits for it, so it goes after queries and before repair. */
+  static final long ORDER = Calls.BACKGROUND - 1;
+
+  private static final long SEARCH_MILLIS = 8_000;
+  private static final long LONGEST_WAIT_FOR_ROOM_MILLIS = 120_000;
+
+  /**
+   * After so many holders have failed or been slow, the trouble is taken to be this peer's link.
+   */
+  private static final int MOST_HURRIED_TRIES = 4;
+
+  private final Overlay overlay;
+  private final CopyTransfers transfers;
+  private final String id;
+  private final CopyRequest request;
+  private final Supplier<List<String>> delegates;
+  private final Consumer<Optional<PackedAnswer>> done;
+
+  /** The length of the text. Any sound copy gives the same, so any thread may set it. */
+  private final AtomicInteger textBytes = new AtomicInteger();
+
+  private Procedure<CopyRequest, Copy> procedure = AnswerProcedures.GET;
+  private List<String> sites;
+  private Scope step = new Scope();
+  private int tries;
+
+  /** The answer counts against the peer's budget until {@code done} returns. */
+  Fetching(
+      Overlay overlay,
+      CopyTransfers transfers,
+      String id,
+      CopyRequest request,
+      List<String> replicas,
+      Supplier<List<String>> delegates,
+      Consumer<Optional<PackedAnswer>> done) {
+    this.overlay = overlay;
+    this.transfers = transfers;
+    this.id = id;
+    this.request = request;
+    this.sites = new ArrayList<>(replicas);
+    this.delegates = delegates;
+    this.done = done;
+  }
+
+  void search() {
+    nextStep().add(overlay.loop().schedule(SEARCH_MILLIS, () -> finish(Optional.empty())));
+    lookUp();
+  }
+
+  private void lookUp() {
+    Scope search = step;
+    search.add(new Lookup<>(overlay, procedure, request, this::isOfUse, this::found).start(sites));
+  }
+
+  private void found(Optional<Lookup.Reply<Copy>> reply) {
+    if (reply.isPresent() && CopyTransfers.isDescription(reply.get().body())) {
+      awaitRoom(reply.get().site(), reply.get().body());
+    } else if (reply.isPresent() || procedure.equals(AnswerProcedures.SEARCH_CELL)) {
+      finish(reply.map(Lookup.Reply::body));
+    } else {
+      procedure = AnswerProcedures.SEARCH_CELL;
+      sites = new ArrayList<>(delegates.get());
+      lookUp();
+    }
+  }
+
+  private void awaitRoom(String informant, Copy description) {
+    Scope scope = nextStep();
+    Cancellable timer =
+        overlay.loop().schedule(LONGEST_WAIT_FOR_ROOM_MILLIS, () -> finish(Optional.empty()));
+    scope.add(timer);
+    // Checking the copy takes as much again.
+    scope.add(
+        transfers
+            .forAnswers()
+            .reserve(
+                2L * description.getFileBytes(),
+                ORDER,
+                () -> {
+                  timer.cancel();
+                  scope.add(download(informant, description));
+                }));
+  }
+
+  private Cancellable download(String informant, Copy description) {
+    boolean isHurried = ++tries <= MOST_HURRIED_TRIES;
+    String holder = procedure.equals(AnswerProcedures.GET) ? informant : description.getHolder();
+    return transfers.fetch(
+        holder,
+        description,
+        ORDER,
+        () -> isHurried,
+        file -> {
+          // A holder that may only have been slow is asked again, after all the others.
+          sites.remove(informant);
+          if (file.isEmpty() && isHurried) {
+            sites.addLast(informant);
+          }
+          if (file.orElse(null) instanceof CopyFiles.Found.Sound(Copy copy)) {
+            overlay
+                .loop()
+                .offload(
+                    () -> isSound(copy),
+                    sound -> {
+                      if (sound) {
+                        finish(Optional.of(copy));
+                      } else {
+                        search();
+                      }
+                    });
+          } else {
+            search();
+          }
+        });
+  }
+
+  private boolean isOfUse(Copy reply) {
+    return CopyTransfers.isDescription(reply)
+        ? overlay.roster().knows(reply.getHolder())
+        : isSound(reply);
+  }
+
+  private boolean isSound(Copy copy) {
+    OptionalInt length = AnswerCodec.provenLength(id, copy.getCiphertext());
+    length.ifPresent(textBytes::set);
+    return length.isPresent();
+  }
+
+  private Scope nextStep() {
+    step.cancel();
+    step = new Scope();
+    return step;
+  }
+
+  private void finish(Optional<Copy> found) {
+    done.accept(
+        found.map(
+            copy ->
+                PackedAnswer.newBuilder()
+                    .setId(id)
+                    .setCiphertext(copy.getCiphertext())
+                    .setTextBytes(textBytes.get())
+                    .build()));
+    step.cancel();
+  }
+}
