@@ -16,6 +16,7 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Receipt;
+import org.muster.core.runtime.SpilledBytes;
 
 /**
  * Something that a site signs. Fields are hashed one by one, rather than as encoded messages, so
@@ -84,7 +85,8 @@ public record Claim(String purpose, ByteString digest) {
     Hasher hasher = Hashing.sha256().newHasher();
     for (Batch batch : bundle.getBatchesList()) {
       hasher.putInt(batch.getExchange()).putLong(batch.getRows());
-      put(hasher, batch.getData());
+      hasher.putInt(batch.getData().size());
+      SpilledBytes.read(batch.getData()).forEachRemaining(hasher::putBytes);
     }
     return finish(hasher);
   }

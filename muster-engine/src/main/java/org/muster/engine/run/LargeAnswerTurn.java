@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import org.muster.core.runtime.Interruption;
+import org.muster.engine.lanes.Lanes;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.screening.UnpackedSize;
@@ -36,11 +37,22 @@ final class LargeAnswerTurn implements RowSink, AutoCloseable {
   @Override
   public void accept(Rows run) {
     bytes += UnpackedSize.of(run);
-    while (bytes > SMALL_BYTES && !hasTurn) {
+    if (bytes > SMALL_BYTES && !hasTurn) {
+      awaitTurn();
+    }
+    writer.accept(run);
+  }
+
+  private void awaitTurn() {
+    hasTurn = TURNS.tryAcquire();
+    if (!hasTurn) {
+      // Waiting uses no processor time, so it would not take the job out of the way of short ones.
+      Lanes.declareLong();
+    }
+    while (!hasTurn) {
       Interruption.check();
       hasTurn = Uninterruptibles.tryAcquireUninterruptibly(TURNS, Duration.ofMillis(POLL_MILLIS));
     }
-    writer.accept(run);
   }
 
   @Override

@@ -310,7 +310,8 @@ public final class FailureDetector {
     if (contact == null) {
       return;
     }
-    if (frame.hasProbeReply()) {
+    // A probe that has waited behind rows says nothing about the round trip.
+    if (frame.hasProbeReply() && !OutgoingCalls.hasWaitedItsTurn(frame.getProbeReply())) {
       answered(contact, route, frame.getProbeReply().getProbeSentAt());
     } else if (route.relay() != null && route.equals(contact.route)) {
       trust(contact, false);

@@ -90,7 +90,8 @@ final class IncomingCalls {
       }
     }
     Frame frame = Frame.newBuilder().setProbeReply(reply).build();
-    links.sendBy(route, frame, Transport.URGENT, Router.IGNORE);
+    links.sendBy(
+        route, frame, probe.hasOrder() ? probe.getOrder() : Transport.URGENT, Router.IGNORE);
   }
 
   private <Q extends MessageLite, R extends MessageLite> void run(

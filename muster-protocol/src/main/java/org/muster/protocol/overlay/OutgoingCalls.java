@@ -17,6 +17,12 @@ import org.slf4j.LoggerFactory;
 
 /** The calls and sessions that this peer has open with one other. One probe renews them all. */
 final class OutgoingCalls {
+  /**
+   * In place of a time, a probe that waits its turn bears this plus the count of its call's
+   * sendings. Earlier builds echo that too.
+   */
+  private static final long IN_TURN = Long.MAX_VALUE - Integer.MAX_VALUE;
+
   private final String site;
   private final Loop loop;
   private final Links links;
@@ -48,6 +54,10 @@ final class OutgoingCalls {
         new Call<>(procedure, body, request.setVersion(1).setOpens(true), listener, listener));
   }
 
+  static boolean hasWaitedItsTurn(Frame.ProbeReply reply) {
+    return reply.getProbeSentAt() > IN_TURN;
+  }
+
   void replied(Frame.Reply reply) {
     Call<?, ?> call = calls.get(reply.getCall());
     if (call != null) {
@@ -60,14 +70,17 @@ final class OutgoingCalls {
     boolean lost = false;
     for (long number : reply.getUnknownCallsList()) {
       Call<?, ?> call = calls.get(number);
-      if (call != null && call.probed) {
+      if (call != null && call.probed && call.confirmsLoss(reply)) {
         call.putAgain();
         lost = true;
       }
     }
     for (Frame.SessionState state : reply.getSessionsList()) {
       Call<?, ?> call = calls.get(state.getCall());
-      lost |= call != null && call.probed && call.catchUpWith(state);
+      if (call != null && call.probed && call.isBehind(state) && call.confirmsLoss(reply)) {
+        call.catchUpWith(state);
+        lost = true;
+      }
     }
     if (lost && !calls.isEmpty()) {
       detector.tempo().noteLoss();
@@ -232,15 +245,39 @@ final class OutgoingCalls {
       }
     }
 
-    /** Sends the request again if it or a report has been lost, and says whether it did. */
-    boolean catchUpWith(Frame.SessionState callee) {
+    boolean isBehind(Frame.SessionState callee) {
+      return callee.getReport() > newestReport || callee.getVersion() < request.getVersion();
+    }
+
+    /** Sends the request again, because it or a report has been lost. */
+    void catchUpWith(Frame.SessionState callee) {
       request.setWantsReport(callee.getReport() > newestReport);
-      boolean isBehind = request.getWantsReport() || callee.getVersion() < request.getVersion();
-      if (isBehind) {
-        send();
-      }
+      send();
       request.clearWantsReport();
-      return isBehind;
+    }
+
+    /**
+     * Whether a frame that this reply shows to be missing is really lost. An urgent probe and its
+     * reply overtake the rows that wait at a relay, and so prove nothing. The call is then asked
+     * about again, by a probe that waits its turn behind them in both directions.
+     */
+    boolean confirmsLoss(Frame.ProbeReply reply) {
+      if (hasWaitedItsTurn(reply)) {
+        return reply.getProbeSentAt() == IN_TURN + sendings;
+      }
+      long order = request.getOrder();
+      if (order == Transport.URGENT
+          || route.relay() == null
+          || !route.equals(detector.routeTo(site))) {
+        return true;
+      }
+      var probe =
+          Frame.Probe.newBuilder()
+              .setSentAt(IN_TURN + sendings)
+              .addCalls(request.getCall())
+              .setOrder(order);
+      links.send(site, Frame.newBuilder().setProbe(probe).build(), order);
+      return false;
     }
 
     void send() {

@@ -1,5 +1,7 @@
 package org.muster.protocol.overlay;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
@@ -14,11 +16,24 @@ import org.slf4j.LoggerFactory;
 final class Router {
   static final Runnable IGNORE = () -> {};
 
+  /** What may wait here for one origin: the chunks in flight of two blocks. */
+  private static final int MOST_BYTES_PER_ORIGIN = 17 << 20;
+
+  private static final int MOST_BYTES = 48 << 20;
+
+  /**
+   * Small frames may go this far beyond those limits, so that rows do not make a site look dead.
+   */
+  private static final int CONTROL_RESERVE_BYTES = 1 << 20;
+
+  private static final int BOOKKEEPING_BYTES = 256;
+
   private final String self;
   private final Loop loop;
   private final Transport transport;
   private final Transport.Receiver loopback;
   private final OriginProofs proofs;
+  private final Multiset<String> bytesByOrigin = HashMultiset.create();
 
   Router(
       String self,
@@ -56,10 +71,21 @@ final class Router {
     }
   }
 
-  /** Passes on a frame for which this peer is the relay. */
+  /** Passes on a frame for which this peer is the relay, or drops it if too much is waiting. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();
-    send(Route.direct(relayed.getSite()), frame, relayed.getOrder(), IGNORE);
+    int bytes = frame.getSerializedSize() + BOOKKEEPING_BYTES;
+    int reserve = bytes <= Calls.CONTROL_BYTES ? CONTROL_RESERVE_BYTES : 0;
+    // The frame itself is not counted here, so that one of any size can pass.
+    if (bytesByOrigin.count(origin) < MOST_BYTES_PER_ORIGIN + reserve
+        && bytesByOrigin.size() < MOST_BYTES + reserve) {
+      bytesByOrigin.add(origin, bytes);
+      send(
+          Route.direct(relayed.getSite()),
+          frame,
+          relayed.getOrder(),
+          () -> bytesByOrigin.remove(origin, bytes));
+    }
   }
 
   /** Empty unless the origin that it names really sent it, through that relay. */

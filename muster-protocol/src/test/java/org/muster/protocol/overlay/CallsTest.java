@@ -207,6 +207,40 @@ class CallsTest {
   }
 
   @Test
+  void largeFramesThatWaitAtARelayAreNotSentAgain() {
+    String relay = findRelay();
+    List<Frame> frames = new ArrayList<>();
+    world.network().observe((_, _, frame) -> frames.add(frame));
+    occupyLinkOf(relay);
+    call(100_000);
+    world.runUntil(20_000, () -> handled > 0);
+    occupyLinkOf(relay);
+    world.runFor(20_000);
+
+    assertThat(events).containsExactly("replied");
+    assertThat(
+            frames.stream().filter(frame -> frame.getToRelay().getFrame().size() > 100_000).count())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aRelayHoldsLittleForOneOriginAndWhatItDropsIsSentAgain() {
+    String relay = findRelay();
+    for (int times = 0; times < 5; times++) {
+      occupyLinkOf(relay);
+    }
+    for (int call = 0; call < 30; call++) {
+      call(1 << 20);
+    }
+    world.runFor(15_000);
+
+    // Its own frames take 5 s more, and 17 MB take 7 s.
+    assertThat(host(relay).transport().backlogMillis()).isLessThan(14_000);
+    world.runFor(90_000);
+    assertThat(events).filteredOn("replied"::equals).hasSize(30);
+  }
+
+  @Test
   void aLargeReplyThatIsStuckOnACutLinkIsSentAgainThroughANeighbour() {
     workMillis = 1_000;
     call(1 << 20);
@@ -265,6 +299,22 @@ class CallsTest {
     world.runFor(15_000);
     assertThat(events).containsExactly("abandoned", "abandoned");
     assertThat(overlay(callee).calls().held()).isZero();
+  }
+
+  private String findRelay() {
+    world.network().cutPair(caller, callee);
+    call(10);
+    world.runFor(5_000);
+    events.clear();
+    handled = 0;
+    return overlay(caller).calls().relayTo(callee).orElseThrow();
+  }
+
+  /** Gives the site four seconds' worth of rows to send before any of the calls' own. */
+  private void occupyLinkOf(String site) {
+    Frame.Builder frame = Frame.newBuilder();
+    frame.getReplyBuilder().setBody(ByteString.copyFrom(new byte[10_000_000]));
+    host(site).transport().send(callee, frame.build(), -1, () -> {});
   }
 
   /** Only the direct link heals. */

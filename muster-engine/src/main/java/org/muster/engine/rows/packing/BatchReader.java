@@ -7,6 +7,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.runtime.SpilledBytes;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
@@ -30,8 +31,8 @@ final class BatchReader extends AbstractIterator<Rows> {
     ByteString data = batch.getData();
     this.in =
         data.size() <= LARGEST_COPY_BYTES
-            ? CodedInputStream.newInstance(data.toByteArray())
-            : CodedInputStream.newInstance(data.newInput(), BUFFER_BYTES);
+            ? CodedInputStream.newInstance(SpilledBytes.toArray(data))
+            : CodedInputStream.newInstance(SpilledBytes.open(data), BUFFER_BYTES);
     this.rowsLeft = batch.getRows();
   }
 

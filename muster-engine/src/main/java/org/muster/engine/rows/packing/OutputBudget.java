@@ -14,7 +14,7 @@ public final class OutputBudget {
   /** A bundle's size must fit in an int. No step that writes this much could end in time anyway. */
   private static final long MOST_BYTES = 1_500L << 20;
 
-  /** Each spilled piece is a mapped file, and a process may have only so many. */
+  /** Each spilled piece is a mapping, and a process may have only so many. */
   private static final int SMALLEST_PIECE_BYTES = 256 << 10;
 
   private final @Nullable Spool spool;

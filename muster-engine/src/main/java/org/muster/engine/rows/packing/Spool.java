@@ -1,24 +1,24 @@
 package org.muster.engine.rows.packing;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.lang.ref.Cleaner;
-import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
+import org.muster.core.runtime.SpilledBytes;
+import org.slf4j.LoggerFactory;
 
 /**
- * Moves packed rows from the heap to the disk. Each piece is written to a file that is mapped into
- * memory and at once deleted, so its readers see an ordinary {@link ByteString}, and not even a
- * crash leaves it behind. The disk space comes back when the last reference has been collected.
+ * Moves packed rows from the heap to the disk. They are written to files that are deleted as soon
+ * as they are open, so not even a crash leaves them behind. A file's space comes back when the last
+ * reference to its rows has been collected. They must be read through {@link SpilledBytes}, which
+ * checks them.
  *
  * <p>Thread-safe.
  */
@@ -28,11 +28,13 @@ public final class Spool {
   /** Other sites' rows must not take the room that this site needs for its own logs. */
   private static final long RESERVE_BYTES = 1L << 30;
 
-  private static final Cleaner CLEANER = Cleaner.create();
+  /** Pieces share a file until it has this size, since each file stays open. */
+  private static final long FILE_BYTES = 16 << 20;
 
   private final Path directory;
   private final AtomicLong heldBytes = new AtomicLong();
   private final AtomicBoolean wasUsed = new AtomicBoolean();
+  private @Nullable SpillFile current;
 
   public Spool(Path directory) {
     this.directory = directory;
@@ -68,23 +70,58 @@ public final class Spool {
       System.gc();
       throw new IOException("there is no room on the disk to spill rows to");
     }
-    Path file = Files.createTempFile(directory, "rows-", "");
-    try (FileChannel channel =
-        FileChannel.open(
-            file,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE)) {
-      for (ByteBuffer piece : data.asReadOnlyByteBufferList()) {
-        while (piece.hasRemaining()) {
-          channel.write(piece);
-        }
+    Place place = placeFor(size);
+    SpillFile file = place.file();
+    try {
+      return SpilledBytes.write(data, file.channel, place.position(), () -> release(file));
+    } catch (IOException | RuntimeException failure) {
+      abandon(file);
+      throw failure;
+    }
+  }
+
+  private synchronized Place placeFor(int size) throws IOException {
+    if (current == null || current.pieces == 0 || current.bytes >= FILE_BYTES) {
+      current = new SpillFile(Files.createTempFile(directory, "rows-", ""));
+    }
+    Place place = new Place(current, current.bytes);
+    current.pieces++;
+    current.bytes += size;
+    heldBytes.addAndGet(size);
+    return place;
+  }
+
+  /** After a failed write, later pieces go to another file. */
+  private synchronized void abandon(SpillFile file) {
+    current = null;
+    release(file);
+  }
+
+  private synchronized void release(SpillFile file) {
+    if (--file.pieces == 0) {
+      heldBytes.addAndGet(-file.bytes);
+      try {
+        file.channel.close();
+      } catch (IOException unneeded) {
+        LoggerFactory.getLogger(Spool.class).debug("A spill file did not close cleanly", unneeded);
       }
-      MappedByteBuffer mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, size);
-      AtomicLong held = heldBytes;
-      held.addAndGet(size);
-      CLEANER.register(mapped, () -> held.addAndGet(-size));
-      return UnsafeByteOperations.unsafeWrap(mapped);
+    }
+  }
+
+  private record Place(SpillFile file, long position) {}
+
+  private static final class SpillFile {
+    final FileChannel channel;
+    long bytes;
+    int pieces;
+
+    SpillFile(Path path) throws IOException {
+      channel =
+          FileChannel.open(
+              path,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
     }
   }
 }

@@ -1,13 +1,30 @@
 package org.muster.engine.rows.packing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.attestation.Claim;
 import org.muster.core.query.Bundle;
+import org.muster.core.runtime.SpilledBytes;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
 
 class SpoolTest {
   @Test
@@ -23,5 +40,52 @@ class SpoolTest {
     assertThat(spilled).isEqualTo(rows.build());
     assertThat(spilled.getBatches(0).getData().asReadOnlyByteBuffer().isDirect()).isTrue();
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowsThatTheDiskHasLostAreThisPeersFaultAndAreNeverRead(
+      boolean isCutShort, @TempDir Path folder) throws IOException {
+    Rows numbers = Rows.empty(List.of(Field.BIGINT));
+    numbers.vector(0).grow(100_000);
+    Random random = new Random(1);
+    Arrays.setAll(numbers.vector(0).values(), _ -> random.nextLong());
+    Bundle rows = Bundle.newBuilder().addBatches(BatchWriter.pack(numbers)).build();
+    Bundle spilled = new Spool(folder).spill(rows);
+    Batches batches = new Batches(numbers.fields(), spilled.getBatchesList());
+    ByteString data = spilled.getBatches(0).getData();
+    assertThat(Claim.digestOf(spilled)).isEqualTo(Claim.digestOf(rows));
+    assertThat(SpilledBytes.toArray(data.substring(40_001, 99_000)))
+        .isEqualTo(rows.getBatches(0).getData().substring(40_001, 99_000).toByteArray());
+
+    try (FileChannel file = FileChannel.open(openFileIn(folder), StandardOpenOption.WRITE)) {
+      if (isCutShort) {
+        file.truncate(400_000);
+      } else {
+        file.write(ByteBuffer.allocate(100), 400_000);
+      }
+    }
+
+    assertThatThrownBy(() -> batches.copyTo(_ -> {}, RowSink.RUN_BYTES))
+        .isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> Claim.digestOf(spilled)).isInstanceOf(UncheckedIOException.class);
+  }
+
+  /** The file has been deleted, so it can be reached only through its descriptor. */
+  private static Path openFileIn(Path folder) throws IOException {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return descriptors
+          .filter(descriptor -> leadsInto(descriptor, folder))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  private static boolean leadsInto(Path descriptor, Path folder) {
+    try {
+      return Files.readSymbolicLink(descriptor).startsWith(folder.toRealPath());
+    } catch (IOException closedMeanwhile) {
+      return false;
+    }
   }
 }

@@ -15,6 +15,7 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
+import org.muster.core.runtime.SpilledBytes;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
 
@@ -92,7 +93,7 @@ final class Spills {
           try {
             return new Computed.Value<>(work.get());
           } catch (UncheckedIOException damage) {
-            return new Computed.PeerFault<>(damage.toString());
+            return new Computed.PeerFault<>(String.valueOf(damage.getMessage()));
           }
         },
         done);
@@ -101,7 +102,7 @@ final class Spills {
   private static Batch copied(Batch batch) {
     return batch.toBuilder()
         .clearSpilled()
-        .setData(UnsafeByteOperations.unsafeWrap(batch.getData().toByteArray()))
+        .setData(UnsafeByteOperations.unsafeWrap(SpilledBytes.toArray(batch.getData())))
         .build();
   }
 
