@@ -2,6 +2,8 @@ package org.muster.protocol.dataflow.contributor;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.MissingSite;
@@ -54,12 +56,16 @@ final class Delivery implements Cancellable {
     // A reply that holds the rows may wait for the link, so they count until it has left.
     scope.add(context.transfers().countOutgoing(List.of(rows())));
     responder.onEnded(this::cancel);
-    int bytes = rows().getSerializedSize();
-    if (!reply.getContribution().hasRows()) {
+    if (reply.getContribution().hasRows()) {
+      whenReleasedTo(() -> Optional.of(aggregator()), () -> offerOrQueue(queue));
+    } else {
       responder.reply(reply);
-    } else if (!mayGoTo(Optional.of(aggregator()))) {
-      decline();
-    } else if (!context.transfers().fitsInAMessage(rows())) {
+    }
+  }
+
+  private void offerOrQueue(DeltaQueue queue) {
+    int bytes = rows().getSerializedSize();
+    if (!context.transfers().fitsInAMessage(rows())) {
       responder.onUpdate(this::pushOnCredit);
       responder.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
     } else {
@@ -102,11 +108,7 @@ final class Delivery implements Cancellable {
     if (isCancelled()) {
       return;
     }
-    if (mayGoTo(responder.relay())) {
-      responder.reply(reply);
-    } else {
-      decline();
-    }
+    whenReleasedTo(responder::relay, () -> responder.reply(reply));
   }
 
   /** Replies without the rows, which the aggregator has stored under that name. */
@@ -134,10 +136,10 @@ final class Delivery implements Cancellable {
       return;
     }
     responder.onUpdate(_ -> {});
-    if (!mayGoTo(context.overlay().calls().relayTo(aggregator()))) {
-      decline();
-      return;
-    }
+    whenReleasedTo(() -> context.overlay().calls().relayTo(aggregator()), this::push);
+  }
+
+  private void push() {
     long block = context.loop().random().nextLong();
     Destination to = Destination.newBuilder().setSite(aggregator()).setStore(store).build();
     scope.add(
@@ -154,10 +156,30 @@ final class Delivery implements Cancellable {
                 _ -> responder.reply(Contributor.absent(MissingSite.Reason.FAILED))));
   }
 
-  /** Whether the site's policy lets that peer, if there is one, read the rows. A relay can. */
-  private boolean mayGoTo(Optional<String> peer) {
-    return peer.isEmpty()
-        || context.engine().release(query, reply.getContribution().getRows(), peer.get());
+  /**
+   * Sends once the site's policy lets that peer, if there is one, read the rows. A relay can, and
+   * the way to the aggregator may change while the site logs the copy.
+   */
+  private void whenReleasedTo(Supplier<Optional<String>> reader, Runnable send) {
+    Optional<String> peer = reader.get();
+    if (peer.isEmpty()) {
+      send.run();
+      return;
+    }
+    Consumer<Boolean> decided =
+        isAllowed -> {
+          if (isCancelled()) {
+            return;
+          }
+          if (!isAllowed) {
+            decline();
+          } else if (reader.get().equals(peer)) {
+            send.run();
+          } else {
+            whenReleasedTo(reader, send);
+          }
+        };
+    context.engine().release(query, reply.getContribution().getRows(), peer.get(), decided);
   }
 
   private void decline() {
