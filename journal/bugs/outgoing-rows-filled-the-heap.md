@@ -10,7 +10,8 @@ in flight was copied for its call, and again for its link.
 
 **Fix.** `Transfers.hold` counts every result that is to be sent, and spills it once a tenth of the heap is taken. That covers contributions,
 small ones in a reply too, and the blocks of aggregators and reducers. A site that cannot spill is missing as `overloaded`, and an aggregator or
-reducer resigns. Spilled rows are read back a chunk at a time, within a window that all pushes of the peer share. `Messages.serialize` lets calls,
+reducer resigns. Spilled rows are read back a chunk at a time, within a window that all pushes of the peer share, and a chunk
+whose consumer is silent gives its place up (`RealRowsTest` failed until it did). `Messages.serialize` lets calls,
 frames and relayed frames refer to the rows instead of copying them. The rows that wait for the disk are bounded too: senders are put off first.
 The queue of all links may take a quarter of the heap, or 100 MB if that is more, where it could take 1 GB.
 

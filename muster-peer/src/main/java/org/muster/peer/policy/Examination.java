@@ -3,16 +3,19 @@ package org.muster.peer.policy;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.attestation.Claim;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -140,10 +143,28 @@ final class Examination implements Cancellable {
 
   private void hashAndRelease(Contribution contribution) {
     Bundle bundle = contribution.getRows().getBundle();
-    if (bundle.getSerializedSize() <= MOST_BYTES_HASHED_AT_ONCE) {
+    if (bundle.getSerializedSize() <= MOST_BYTES_HASHED_AT_ONCE
+        && bundle.getBatchesList().stream().noneMatch(Batch::getSpilled)) {
       release(contribution, Claim.digestOf(bundle));
     } else {
-      loop.offload(() -> Claim.digestOf(bundle), digest -> release(contribution, digest));
+      loop.offload(
+          () -> digestOf(bundle),
+          digest -> digest.ifPresentOrElse(hash -> release(contribution, hash), this::lostRows));
+    }
+  }
+
+  /** Empty if the rows had been spilled, and the disk has lost them. */
+  private static Optional<ByteString> digestOf(Bundle bundle) {
+    try {
+      return Optional.of(Claim.digestOf(bundle));
+    } catch (UncheckedIOException damage) {
+      return Optional.empty();
+    }
+  }
+
+  private void lostRows() {
+    if (!over) {
+      computed(Contribution.newBuilder().setAbsent(MissingSite.Reason.FAILED).build());
     }
   }
 

@@ -70,9 +70,8 @@ final class OutgoingCalls {
     boolean lost = false;
     for (long number : reply.getUnknownCallsList()) {
       Call<?, ?> call = calls.get(number);
-      if (call != null && call.probed && call.confirmsLoss(reply)) {
-        call.putAgain();
-        lost = true;
+      if (call != null && call.probed) {
+        lost |= call.putAgainIfLost(reply);
       }
     }
     for (Frame.SessionState state : reply.getSessionsList()) {
@@ -236,13 +235,17 @@ final class OutgoingCalls {
       return session != null && !request.getOpens();
     }
 
-    void putAgain() {
+    boolean putAgainIfLost(Frame.ProbeReply reply) {
+      if (!confirmsLoss(reply)) {
+        return false;
+      }
       if (session == null) {
         send();
       } else {
         cancel();
         session.forgotten();
       }
+      return true;
     }
 
     boolean isBehind(Frame.SessionState callee) {

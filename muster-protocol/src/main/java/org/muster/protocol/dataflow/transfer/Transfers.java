@@ -4,17 +4,13 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.attestation.Claim;
@@ -65,11 +61,7 @@ public final class Transfers {
   private final Multiset<String> unitsBySender = HashMultiset.create();
   private final Spills spills;
 
-  /** Room for one chunk of each spilled block that is being pushed. A block waits for it. */
-  private final MemoryBudget firstChunks;
-
-  /** Room for further chunks of those blocks. They do without it, so none can starve the others. */
-  private final MemoryBudget furtherChunks;
+  private final Push.Means means;
 
   private final MemoryBudget results;
   private long incomingBytes;
@@ -82,8 +74,14 @@ public final class Transfers {
     this.limits = limits;
     this.results = new MemoryBudget(loop, limits.heapBytes());
     this.spills = new Spills(loop, engine, limits);
-    this.firstChunks = new MemoryBudget(loop, limits.heapBytes());
-    this.furtherChunks = new MemoryBudget(loop, limits.heapBytes() / 2);
+    long windowBytes = Math.max(limits.heapBytes(), 2L * WINDOW * limits.chunkBytes());
+    this.means =
+        new Push.Means(
+            loop,
+            dht,
+            spills,
+            new MemoryBudget(loop, windowBytes),
+            new MemoryBudget(loop, windowBytes / 2));
     dht.subscribe(Procedures.CHUNK, this::received);
     dht.subscribe(Procedures.DELTAS, this::receivedGroup);
   }
@@ -107,8 +105,8 @@ public final class Transfers {
   /** How much of the heap the rows and answers that wait to go out take now. */
   public long outgoingBytes() {
     return outgoingBytes
-        + firstChunks.heldBytes()
-        + furtherChunks.heldBytes()
+        + means.firstChunks().heldBytes()
+        + means.furtherChunks().heldBytes()
         + results.heldBytes();
   }
 
@@ -148,9 +146,10 @@ public final class Transfers {
             .setBlock(block)
             .setCount(chunks.size())
             .build();
-    Push push = new Push(to.getSite(), header, chunks, Precedence.of(query), delivered, failed);
+    Push push =
+        new Push(means, to.getSite(), header, chunks, Precedence.of(query), delivered, failed);
     push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
-    return push.scope;
+    return push;
   }
 
   /** Hashes rows. A few are done at once, before this returns, and many off the loop. */
@@ -282,114 +281,5 @@ public final class Transfers {
     }
     store.add(sender, part.getBlock(), rows);
     return store.has(sender, part.getBlock());
-  }
-
-  /**
-   * One block on its way. Each acknowledgement lets one more chunk go. The chunks of a block that
-   * is on the heap take no memory of their own. Those of a spilled block are read back as there is
-   * room.
-   */
-  private final class Push {
-    final String site;
-    final Chunk header;
-    final List<Chunk> chunks;
-    final long order;
-    final Runnable delivered;
-    final Consumer<String> failed;
-    final Map<Integer, Scope> unacknowledged = new TreeMap<>();
-
-    /** The room for each unacknowledged chunk but one. */
-    final Deque<Cancellable> furtherRoom = new ArrayDeque<>();
-
-    final Scope scope = new Scope();
-    int window;
-    boolean isSpilled;
-    int next;
-
-    Push(
-        String site,
-        Chunk header,
-        List<Chunk> chunks,
-        long order,
-        Runnable delivered,
-        Consumer<String> failed) {
-      this.site = site;
-      this.header = header;
-      this.chunks = chunks;
-      this.order = order;
-      this.delivered = delivered;
-      this.failed = failed;
-      scope.add(() -> unacknowledged.values().forEach(Scope::cancel));
-      scope.add(() -> furtherRoom.forEach(Cancellable::cancel));
-    }
-
-    void start(int mostInFlight, boolean spilled) {
-      window = mostInFlight;
-      isSpilled = spilled;
-      if (spilled) {
-        scope.add(firstChunks.reserve(limits.chunkBytes(), order, this::fillWindow));
-      } else {
-        fillWindow();
-      }
-    }
-
-    void fillWindow() {
-      while (next < chunks.size() && unacknowledged.size() < window && takeRoom()) {
-        int index = next++;
-        Scope sending = new Scope();
-        unacknowledged.put(index, sending);
-        Bundle rows = chunks.get(index).getRows();
-        if (isSpilled) {
-          spills.load(rows, loaded -> send(index, loaded, sending));
-        } else {
-          send(index, new Computed.Value<>(rows), sending);
-        }
-      }
-    }
-
-    boolean takeRoom() {
-      if (!isSpilled || unacknowledged.isEmpty()) {
-        return true;
-      }
-      Optional<Cancellable> room = furtherChunks.tryReserve(limits.chunkBytes());
-      room.ifPresent(furtherRoom::add);
-      return room.isPresent();
-    }
-
-    void send(int index, Computed<Bundle> loaded, Scope sending) {
-      if (sending.isCancelled()) {
-        return;
-      }
-      switch (loaded) {
-        case Computed.Value(Bundle rows) -> {
-          Chunk chunk =
-              header.toBuilder()
-                  .setIndex(index)
-                  .setContinues(chunks.get(index).getContinues())
-                  .setRows(rows)
-                  .build();
-          sending.add(dht.call(site, Procedures.CHUNK, chunk, order, _ -> acknowledged(index)));
-        }
-        case Computed.QueryFault(String message) -> fail(message);
-        case Computed.PeerFault(String message) -> fail(message);
-      }
-    }
-
-    void acknowledged(int index) {
-      unacknowledged.remove(index);
-      if (!furtherRoom.isEmpty()) {
-        furtherRoom.remove().cancel();
-      }
-      fillWindow();
-      if (unacknowledged.isEmpty()) {
-        scope.cancel();
-        delivered.run();
-      }
-    }
-
-    void fail(String message) {
-      scope.cancel();
-      failed.accept(message);
-    }
   }
 }
