@@ -14,7 +14,8 @@ that follows its heap, and all parts refer to the sender's one copy. [ARCHITECTU
 Repair and the reading of large files wait for room. A reducer keeps large rows for one round only, and workers take turns to write large answers.
 A root drops its rows once it has packed them, and its answer after the deadline. The history of answers queues a summary, and not the text.
 
-**Test.** `LargeAnswersTest.answersThatAreStoredAtOnceTravelInPartsAndStayWithinEachPeersBudget`, which fails without the fix, and `MemoryBudgetTest`.
+**Test.** `LargeAnswersTest.answersThatAreStoredAtOnceTravelInPartsAndStayWithinEachPeersBudget`, and
+`RoleScriptsTest.aRootHoldsOneLargeAnswerAtATimeAndComputesTheOthersAgain`, which fail without the fix, and `MemoryBudgetTest`.
 
 **Cost.** Reasoned: a large answer takes at least one more round trip on each of its three hops. At 682 MB the largest answers go through a peer
 one at a time, so one of many may be refused at its deadline, and a root that has no room computes the last stage twice. A text may have 64 MB, where

@@ -38,6 +38,8 @@ final class NameEngine implements Engine {
   private boolean isHolding;
   private boolean isStarting;
   private int padding;
+  private int resultPadding;
+  private int results;
   private final List<Consumer<Boolean>> unlogged = new ArrayList<>();
   private boolean isLogSlow;
 
@@ -121,6 +123,16 @@ final class NameEngine implements Engine {
     padding = bytes;
   }
 
+  /** Makes each answer that is finished here so many bytes larger. */
+  void padResults(int bytes) {
+    resultPadding = bytes;
+  }
+
+  /** How often it has run a last stage. */
+  int results() {
+    return results;
+  }
+
   @Override
   public Cancellable contribute(Query query, Consumer<Contribution> done) {
     Contribution.Builder contribution = Contribution.newBuilder();
@@ -160,7 +172,14 @@ final class NameEngine implements Engine {
 
   @Override
   public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
-    return give(ByteString.copyFromUtf8(lettersOf(blocks)), done);
+    results++;
+    Computed<ByteString> rows =
+        new Computed.Value<>(
+            ByteString.copyFromUtf8(lettersOf(blocks) + " ".repeat(resultPadding)));
+    // Large results are ready together, at the next whole second.
+    return resultPadding == 0
+        ? run(() -> done.accept(rows))
+        : loop.schedule(1_000 - Math.floorMod(loop.now(), 1_000), () -> done.accept(rows));
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +145,23 @@ class RoleScriptsTest {
     assertThat(transcript).filteredOn(line -> line.endsWith("covers " + SITES)).hasSize(queries);
   }
 
+  @Test
+  void aRootHoldsOneLargeAnswerAtATimeAndComputesTheOthersAgain() {
+    Peer root = requireNonNull(peers.get("b"));
+    root.engine().padResults(300_000);
+    int queries = 4;
+    for (long key = 0; key < queries; key++) {
+      ask(key, "a", "b", 1);
+    }
+    world.runFor(15_000);
+
+    assertThat(transcript).filteredOn(line -> line.endsWith("covers " + SITES)).hasSize(queries);
+    assertThat(root.engine().results()).isGreaterThan(queries);
+    assertThat(counter(root, "outgoing_bytes_held"))
+        .as("only the packed answers")
+        .isLessThan(1_000);
+  }
+
   private static long counter(Peer peer, String name) {
     return requireNonNull(peer.dataflow().counters().get(name));
   }
@@ -263,7 +281,7 @@ class RoleScriptsTest {
           manifest.getCoveredList().stream().map(CoveredSite::getSite).collect(joining());
       String words =
           "ANSWER "
-              + rows.toStringUtf8()
+              + rows.toStringUtf8().strip()
               + ", covers "
               + covered
               + RoleMessages.missing(manifest.getMissingList());
