@@ -22,4 +22,4 @@ one at a time, so one of many may be refused at its deadline, and a root that ha
 it could have 128; rows still have 48. The messages have new fields and one new call. An earlier build is still sent a copy whole, after it has declined the offer.
 
 **Still open.** A member that sends a large copy slowly on purpose, at about 100 KB/s, holds the receiver's room for minutes, and other large
-answers wait there meanwhile. Small answers are not held up.
+answers wait there meanwhile. Small answers are not held up. A standing question, and a question on the PostgreSQL port, parse their answer into a tree that these budgets do not count.
