@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
@@ -29,6 +31,7 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.transfer.Limits;
@@ -133,9 +136,55 @@ class RoleScriptsTest {
     assertThat(requireNonNull(peers.get("d")).engine().lastIssuedAt()).isEqualTo(rightTime);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {800, 20_000})
+  void aSurgeOfContributionsIsSpilledBeyondTheLimitAndAllAreDelivered(int bytesEach) {
+    Peer busy = requireNonNull(peers.get("h"));
+    busy.engine().pad(bytesEach);
+    busy.engine().hold();
+    int queries = 200;
+    for (long key = 0; key < queries; key++) {
+      ask(key, "a", "b", 1);
+    }
+    world.runFor(200);
+    busy.engine().release();
+    long most = 0;
+    for (int millis = 0; millis < 5_000; millis += 5) {
+      world.runFor(5);
+      most = Math.max(most, counter(busy, "outgoing_bytes_held"));
+    }
+
+    // The chunks that have been read back from the disk have room of their own.
+    assertThat(most).isLessThan(2 * LIMITS.heapBytes());
+    assertThat(counter(busy, "spilled_bytes")).isPositive();
+    assertThat(counter(busy, "outgoing_bytes_held")).isZero();
+    assertThat(transcript).filteredOn(line -> line.endsWith("covers " + SITES)).hasSize(queries);
+  }
+
+  @Test
+  void aRootHoldsOneLargeAnswerAtATimeAndComputesTheOthersAgain() {
+    Peer root = requireNonNull(peers.get("b"));
+    root.engine().padResults(300_000);
+    int queries = 4;
+    for (long key = 0; key < queries; key++) {
+      ask(key, "a", "b", 1);
+    }
+    world.runFor(15_000);
+
+    assertThat(transcript).filteredOn(line -> line.endsWith("covers " + SITES)).hasSize(queries);
+    assertThat(root.engine().results()).isGreaterThan(queries);
+    assertThat(counter(root, "outgoing_bytes_held"))
+        .as("only the packed answers")
+        .isLessThan(1_000);
+  }
+
+  private static long counter(Peer peer, String name) {
+    return requireNonNull(peer.dataflow().counters().get(name));
+  }
+
   private void play(String event, List<String> words) {
     switch (event) {
-      case "ask" -> ask(words.get(0), words.get(1), Double.parseDouble(words.get(2)));
+      case "ask" -> ask(KEY, words.get(0), words.get(1), Double.parseDouble(words.get(2)));
       case "probe" ->
           requireNonNull(peers.get(words.get(0))).overlay().detector().check(words.get(1), 0);
       case "wait" -> world.runFor(Long.parseLong(words.getFirst()));
@@ -167,11 +216,11 @@ class RoleScriptsTest {
   }
 
   /** Puts a query with a fixed key at that root, so that the roles are the same in every run. */
-  private void ask(String asker, String root, double minCoverage) {
+  private void ask(long key, String asker, String root, double minCoverage) {
     Overlay overlay = requireNonNull(peers.get(asker)).overlay();
     Query query =
         Query.newBuilder()
-            .setKey(KEY)
+            .setKey(key)
             .setAskingSite(asker)
             .setIssuedAtMillis(overlay.loop().wallClock())
             .setCellBits(1)
@@ -206,6 +255,7 @@ class RoleScriptsTest {
             (_, _, _, _, problems) -> problems.accept(List.of()),
             (_, done) -> done.accept(true),
             () -> true);
+
     dataflow.keepReceiptsWith((_, _, done) -> engine.log(done));
     return new Peer(host, overlay, engine, dataflow);
   }
@@ -247,12 +297,28 @@ class RoleScriptsTest {
           manifest.getCoveredList().stream().map(CoveredSite::getSite).collect(joining());
       String words =
           "ANSWER "
-              + rows.toStringUtf8()
+              + rows.toStringUtf8().strip()
               + ", covers "
               + covered
               + RoleMessages.missing(manifest.getMissingList());
       packed.accept(PackedAnswer.newBuilder().setId(words).build());
       return Cancellable.NOTHING;
+    }
+
+    @Override
+    public PackedAnswer offer(PackedAnswer answer, Scope scope) {
+      return answer;
+    }
+
+    @Override
+    public Cancellable receive(
+        Query query, String root, PackedAnswer answer, Consumer<Optional<PackedAnswer>> received) {
+      throw new AssertionError("The scripts stand in for the asking peer");
+    }
+
+    @Override
+    public Cancellable makeRoomToOpen(PackedAnswer answer, Runnable open) {
+      throw new AssertionError("The scripts stand in for the asking peer");
     }
 
     @Override

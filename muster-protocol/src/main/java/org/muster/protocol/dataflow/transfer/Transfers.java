@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.attestation.Claim;
@@ -21,6 +20,7 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.MemoryBudget;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
@@ -59,14 +59,29 @@ public final class Transfers {
   private final Limits limits;
   private final Map<Name, BlockStore> stores = new HashMap<>();
   private final Multiset<String> unitsBySender = HashMultiset.create();
-  private long heapBytes;
-  private long spilledBytes;
+  private final Spills spills;
 
-  public Transfers(String self, Dht dht, Engine engine, Limits limits) {
+  private final Push.Means means;
+
+  private final MemoryBudget results;
+  private long incomingBytes;
+  private long outgoingBytes;
+
+  public Transfers(String self, Loop loop, Dht dht, Engine engine, Limits limits) {
     this.self = self;
     this.dht = dht;
     this.engine = engine;
     this.limits = limits;
+    this.results = new MemoryBudget(loop, limits.heapBytes());
+    this.spills = new Spills(loop, engine, limits);
+    long windowBytes = Math.max(limits.heapBytes(), 2L * WINDOW * limits.chunkBytes());
+    this.means =
+        new Push.Means(
+            loop,
+            dht,
+            spills,
+            new MemoryBudget(loop, windowBytes),
+            new MemoryBudget(loop, windowBytes / 2));
     dht.subscribe(Procedures.CHUNK, this::received);
     dht.subscribe(Procedures.DELTAS, this::receivedGroup);
   }
@@ -75,9 +90,24 @@ public final class Transfers {
     return limits;
   }
 
+  /**
+   * The room for the answers of queries that are led here, from their last stage to their fetching.
+   */
+  public MemoryBudget results() {
+    return results;
+  }
+
   /** How much this peer has spilled since it started. */
   public long spilledBytes() {
-    return spilledBytes;
+    return spills.totalBytes();
+  }
+
+  /** How much of the heap the rows and answers that wait to go out take now. */
+  public long outgoingBytes() {
+    return outgoingBytes
+        + means.firstChunks().heldBytes()
+        + means.furtherChunks().heldBytes()
+        + results.heldBytes();
   }
 
   /** How many units of rows it holds now. */
@@ -97,6 +127,7 @@ public final class Transfers {
    * Pushes one block, and runs {@code delivered} when the consumer holds all of it.
    *
    * @param fellows how many blocks share the window with this one, itself included
+   * @param failed told why, if the rows had been spilled and cannot be read back
    */
   public Cancellable push(
       Query query,
@@ -105,7 +136,8 @@ public final class Transfers {
       long block,
       Bundle rows,
       int fellows,
-      Runnable delivered) {
+      Runnable delivered,
+      Consumer<String> failed) {
     List<Chunk> chunks = Chunks.cut(rows, limits.chunkBytes());
     Chunk header =
         Chunk.newBuilder()
@@ -114,39 +146,77 @@ public final class Transfers {
             .setBlock(block)
             .setCount(chunks.size())
             .build();
-    Push push = new Push(to.getSite(), header, chunks, Precedence.of(query), delivered);
-    for (int credit = Math.ceilDiv(WINDOW, fellows); credit > 0; credit--) {
-      push.sendNext();
-    }
-    return push.calls;
+    Push push =
+        new Push(means, to.getSite(), header, chunks, Precedence.of(query), delivered, failed);
+    push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
+    return push;
   }
 
   /** Hashes rows. A few are done at once, before this returns, and many off the loop. */
-  public void digest(Loop loop, List<Bundle> bundles, Consumer<List<ByteString>> done) {
+  public void digest(List<Bundle> bundles, Consumer<Computed<List<ByteString>>> done) {
     Supplier<List<ByteString>> work = () -> bundles.stream().map(Claim::digestOf).toList();
-    if (bundles.stream().mapToLong(Bundle::getSerializedSize).sum() <= limits.chunkBytes()) {
-      done.accept(work.get());
+    if (bundles.stream().allMatch(this::fitsInAMessage)
+        && bundles.stream().mapToLong(Bundle::getSerializedSize).sum() <= limits.chunkBytes()) {
+      done.accept(new Computed.Value<>(work.get()));
     } else {
-      loop.offload(work, done);
+      spills.read(work, done);
     }
   }
 
+  /** Whether the rows can be sent as they are. Any others must be {@linkplain #push pushed}. */
+  public boolean fitsInAMessage(Bundle rows) {
+    return rows.getSerializedSize() <= limits.chunkBytes() && !Spills.isSpilled(rows);
+  }
+
+  /**
+   * Holds blocks that are to be sent, until the result is cancelled. They stay on the heap while
+   * the peer's outgoing rows are within its limit, and {@code held} then gets them before this
+   * returns. Otherwise it gets the same blocks on disk.
+   */
+  public Cancellable hold(Query query, List<Bundle> blocks, Consumer<Computed<List<Bundle>>> held) {
+    if (!staysOnHeap(Spills.bytesOnHeap(blocks), outgoingBytes)) {
+      return spills.spill(query, blocks, held);
+    }
+    Cancellable counted = countOutgoing(blocks);
+    held.accept(new Computed.Value<>(blocks));
+    return counted;
+  }
+
+  /**
+   * Counts blocks that have been {@linkplain #hold held} for a further time. Cancel it only once.
+   */
+  public Cancellable countOutgoing(List<Bundle> blocks) {
+    long bytes = Spills.bytesOnHeap(blocks);
+    outgoingBytes += bytes;
+    return () -> outgoingBytes -= bytes;
+  }
+
+  /** How much of the heap these rows take. */
+  public static long bytesOnHeap(Bundle rows) {
+    return Spills.bytesOnHeap(List.of(rows));
+  }
+
   /** Keeps the rows, on the heap or on disk, until the result is cancelled. */
-  Cancellable keep(Query query, String sender, Bundle rows, Consumer<Computed<Bundle>> kept) {
-    int bytes = rows.getSerializedSize();
-    int units = 1 + bytes / UNIT_BYTES;
+  Cancellable keep(Query query, String sender, Bundle given, Consumer<Computed<Bundle>> kept) {
+    Bundle rows = sender.equals(self) ? given : Spills.asReceived(given);
+    long bytes = bytesOnHeap(rows);
+    int units = 1 + rows.getSerializedSize() / UNIT_BYTES;
     Scope scope = new Scope();
     unitsBySender.add(sender, units);
     scope.add(() -> unitsBySender.remove(sender, units));
-    if (bytes < limits.chunkBytes() / 64 || heapBytes + bytes <= limits.heapBytes()) {
-      heapBytes += bytes;
-      scope.add(() -> heapBytes -= bytes);
+    if (staysOnHeap(bytes, incomingBytes)) {
+      incomingBytes += bytes;
+      scope.add(() -> incomingBytes -= bytes);
       kept.accept(new Computed.Value<>(rows));
     } else {
-      spilledBytes += bytes;
-      scope.add(engine.spill(query, rows, kept));
+      scope.add(
+          spills.spill(query, List.of(rows), result -> kept.accept(result.map(List::getFirst))));
     }
     return scope;
+  }
+
+  private boolean staysOnHeap(long bytes, long bytesBefore) {
+    return bytes < limits.chunkBytes() / 64 || bytesBefore + bytes <= limits.heapBytes();
   }
 
   private void received(Chunk chunk, Responder<Empty> responder) {
@@ -154,6 +224,7 @@ public final class Transfers {
     BlockStore store = stores.get(new Name(chunk.getCreator(), chunk.getStore()));
     if (store == null
         || !store.accepts(sender)
+        || spills.isBehind()
         || !FairShare.hasRoom(MOST_UNITS, held(), () -> unitsBySender.count(sender))) {
       // A chunk can overtake the request that opens its store.
       responder.putOff();
@@ -210,43 +281,5 @@ public final class Transfers {
     }
     store.add(sender, part.getBlock(), rows);
     return store.has(sender, part.getBlock());
-  }
-
-  /** One block on its way. Each acknowledgement lets one more chunk go. */
-  private final class Push {
-    final String site;
-    final Chunk header;
-    final List<Chunk> chunks;
-    final long order;
-    final Runnable delivered;
-    final Map<Integer, Cancellable> unacknowledged = new TreeMap<>();
-    final Scope calls = new Scope();
-    int next;
-
-    Push(String site, Chunk header, List<Chunk> chunks, long order, Runnable delivered) {
-      this.site = site;
-      this.header = header;
-      this.chunks = chunks;
-      this.order = order;
-      this.delivered = delivered;
-      calls.add(() -> unacknowledged.values().forEach(Cancellable::cancel));
-    }
-
-    void sendNext() {
-      if (next < chunks.size()) {
-        int index = next++;
-        Chunk chunk = header.toBuilder().setIndex(index).mergeFrom(chunks.get(index)).build();
-        unacknowledged.put(
-            index, dht.call(site, Procedures.CHUNK, chunk, order, _ -> acknowledged(index)));
-      }
-    }
-
-    void acknowledged(int index) {
-      unacknowledged.remove(index);
-      sendNext();
-      if (unacknowledged.isEmpty()) {
-        delivered.run();
-      }
-    }
   }
 }
