@@ -191,7 +191,7 @@ class ChangedFilesTest {
 
   @Test
   void oldArchivesAreCompressed() throws Exception {
-    Path foreign = Files.writeString(live.resolveSibling("fw.log.99"), lines(5_000, 5_010));
+    Path foreign = dated(Files.writeString(live.resolveSibling("fw.log.99"), lines(5_000, 5_010)));
     for (int turn = 0; turn < 12; turn++) {
       write(20);
       assertEachLineOnce();
