@@ -16,6 +16,7 @@ A root drops its rows once it has packed them, and its answer after the deadline
 
 **Test.** `LargeAnswersTest.answersThatAreStoredAtOnceTravelInPartsAndStayWithinEachPeersBudget`, and
 `RoleScriptsTest.aRootHoldsOneLargeAnswerAtATimeAndComputesTheOthersAgain`, which fail without the fix, and `MemoryBudgetTest`.
+On eight real peers of 682 MB, eight answers of 42 MB at once at one peer, sixteen of 16 MB, and 24 fetches at once were all answered.
 
 **Cost.** Reasoned: a large answer takes at least one more round trip on each of its three hops. At 682 MB the largest answers go through a peer
 one at a time, so one of many may be refused at its deadline, and a root that has no room computes the last stage twice. A text may have 64 MB, where

@@ -13,6 +13,7 @@ and whose reply has it too. So it arrives behind the request, and returns behind
 A relay holds 17 MB for one origin and 48 MB in all, and drops what comes beyond that.
 
 **Test.** `CallsTest.largeFramesThatWaitAtARelayAreNotSentAgain` and `aRelayHoldsLittleForOneOriginAndWhatItDropsIsSentAgain`, which fail without the fix.
+In the first case all five questions are now answered. The site sent 12 MB for three of them, and 24 MB for two, which was not traced.
 
 **Cost.** Reasoned: on a relayed route, a frame that really is lost is repaired one round trip later, and behind the rows of more urgent queries.
 A probe has one new field. A callee of an earlier build ignores it, and may still repeat a large reply.

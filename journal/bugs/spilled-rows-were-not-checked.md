@@ -14,6 +14,8 @@ is a `PeerFault`, so an aggregator or reducer resigns, and a site is missing as 
 Nothing is synced, since the checksums show a lost write as well.
 
 **Test.** `SpoolTest.rowsThatTheDiskHasLostAreThisPeersFaultAndAreNeverRead`, which fails without the fix.
+On the failing volumes, 173 of 173 answers were then exact, and no peer ended. Two earlier runs are void, since the machine had run out of memory:
+one had 97 exact answers and four timeouts, and the other could not be set up.
 
 **Cost.** Reasoned: each reading of spilled rows takes a copy and a CRC-32C. Pieces now share files of 16 MB, which stay open until all their rows
 are unused. No format or message changes.
