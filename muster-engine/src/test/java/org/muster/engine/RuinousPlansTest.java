@@ -8,6 +8,7 @@ import static org.muster.engine.Plans.call;
 import static org.muster.engine.Plans.column;
 import static org.muster.engine.Plans.exchange;
 import static org.muster.engine.Plans.filter;
+import static org.muster.engine.Plans.join;
 import static org.muster.engine.Plans.literal;
 import static org.muster.engine.Plans.literalRows;
 import static org.muster.engine.Plans.plan;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 
 /** Well-typed plans that no planner of ours would make, but that another member can sign. */
@@ -42,10 +44,57 @@ final class RuinousPlansTest extends OnOneEmptySite {
   void aStatementHasALimitedNumberOfOperations() {
     Expression[] tests =
         IntStream.range(0, 16_000)
-            .mapToObj(n -> isTwo(call(DOUBLE, Operator.ADD, column(0), literal(DOUBLE, n))))
+            .mapToObj(n -> isTwo(plus(column(0), n)))
             .toArray(Expression[]::new);
     assertThatThrownBy(() -> run(filter(NUMBERS, call(BOOLEAN, Operator.OR, tests))))
         .hasMessage("the query is too complex");
+  }
+
+  /** DuckDB would flatten these, and then take minutes to rewrite them. */
+  @Test
+  void alternativesCannotBeHiddenInBrackets() {
+    assertThat(run(filter(NUMBERS, alternatives(0, 8_000)))).isEqualTo("[[2.0]]");
+  }
+
+  /** DuckDB would take minutes to choose an order. */
+  @Test
+  void manyTablesThatAreAllComparedArePlannedInTime() {
+    Relation rows = NUMBERS;
+    for (int width = 1; width < 70; width++) {
+      Expression added = column(width);
+      Expression[] equalities =
+          IntStream.range(0, width)
+              .mapToObj(
+                  earlier ->
+                      call(
+                          BOOLEAN,
+                          Operator.EQUAL,
+                          plus(column(earlier), earlier),
+                          plus(added, earlier)))
+              .toArray(Expression[]::new);
+      rows = join(Join.Kind.INNER, rows, NUMBERS, equalities);
+    }
+    assertThat(run(filter(project(rows, column(0)), isTwo(column(0))))).isEqualTo("[[2.0]]");
+  }
+
+  /** Twenty at each level of brackets. */
+  private static Expression alternatives(int first, int count) {
+    if (count == 1) {
+      Expression above = call(BOOLEAN, Operator.GREATER, column(0), literal(DOUBLE, first));
+      Expression equal = call(BOOLEAN, Operator.EQUAL, column(0), literal(DOUBLE, first + 1));
+      return call(BOOLEAN, Operator.AND, above, equal);
+    }
+    int each = count / 20;
+    return call(
+        BOOLEAN,
+        Operator.OR,
+        IntStream.range(0, 20)
+            .mapToObj(n -> alternatives(first + n * each, each))
+            .toArray(Expression[]::new));
+  }
+
+  private static Expression plus(Expression number, int added) {
+    return call(DOUBLE, Operator.ADD, number, literal(DOUBLE, added));
   }
 
   private static Expression isTwo(Expression number) {

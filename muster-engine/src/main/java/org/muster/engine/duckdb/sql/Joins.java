@@ -161,9 +161,7 @@ final class Joins {
   private String on(List<Expression> expressions, Select left, Select right) {
     List<Value> rendered =
         Operators.render(expressions, concat(left.columns(), right.columns()), leaves);
-    return rendered.isEmpty()
-        ? "true"
-        : String.join(" AND ", rendered.stream().map(Value::sql).toList());
+    return StatementSize.allOf(rendered.stream().map(Value::sql).toList());
   }
 
   private static Select append(Select select, Value column) {

@@ -36,6 +36,11 @@ final class Names {
     return block(select, clauses, size.needsFence(select));
   }
 
+  /** Closes the block so that DuckDB optimizes it by itself. */
+  Select fenced(Select select) {
+    return block(select, "", true);
+  }
+
   /** Its branches are fenced off, since a condition above would be copied into each. */
   Select union(List<Select> branches) {
     String others =

@@ -65,7 +65,10 @@ final class Relations {
             Operators.render(relation.getProject().getExpressionsList(), input.columns(), leaves));
       }
       case AGGREGATE -> aggregate(relation.getAggregate(), below);
-      case JOIN -> join(relation.getJoin());
+      case JOIN -> {
+        Select joined = join(relation.getJoin());
+        yield names.size().addJoin() ? names.fenced(joined) : joined;
+      }
       case SORT -> sort(relation.getSort());
       case UNION -> union(relation.getUnion());
       case WINDOW -> window(relation.getWindow());
@@ -105,7 +108,6 @@ final class Relations {
   }
 
   private Select join(Join join) {
-    names.size().addJoinsOrWindows(1);
     OptionalInt networks = leaves.networkSet(join.getRight());
     Select left = render(join.getLeft(), soughtOnLeft(join, networks));
     if (networks.isPresent()) {
@@ -179,7 +181,7 @@ final class Relations {
   private Select window(Window window) {
     Select rows = names.metered(render(window.getInput()));
     List<WindowCall> calls = window.getCallsList();
-    names.size().addJoinsOrWindows(calls.size());
+    names.size().addWindows(calls.size());
     // An earlier block works out how long each joined text will be.
     List<Value> lengths =
         calls.stream()

@@ -46,7 +46,7 @@ record Select(String from, List<String> conditions, List<Value> columns) {
   }
 
   String text(String selectList) {
-    String where = conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions);
+    String where = conditions.isEmpty() ? "" : " WHERE " + StatementSize.allOf(conditions);
     String text = "SELECT " + selectList + " FROM " + from + where;
     if (text.length() > Value.MAX_TEXT) {
       throw new QueryException("the query is too complex");

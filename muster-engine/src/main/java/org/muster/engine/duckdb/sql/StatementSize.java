@@ -2,6 +2,7 @@ package org.muster.engine.duckdb.sql;
 
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,12 +27,34 @@ final class StatementSize {
   private static final int OPERATIONS_OF_A_TABLE = 50;
   private static final int FIELDS_OF_AN_OPERATION = 4;
   private static final int LONGEST_UNFENCED_COLUMN = 2_000;
+  private static final int LONGEST_OPTIMIZED_CONDITIONS = 8_000;
+  private static final int MOST_REORDERED_JOINS = 12;
   private static final Pattern COLUMN = Pattern.compile("\\bc\\d+\\b");
 
   /** For each column, how long it is when written out in terms of the nearest fence or table. */
   private final Object2LongMap<String> writtenOut = new Object2LongOpenHashMap<>();
 
   private long operations;
+  private int joins;
+
+  /**
+   * Joins the conditions of a filter or a join. DuckDB compares conditions in pairs, so those
+   * beyond a modest length are hidden from its optimizer.
+   */
+  static String allOf(List<String> conditions) {
+    List<String> shown = new ArrayList<>();
+    List<String> hidden = new ArrayList<>();
+    long room = LONGEST_OPTIMIZED_CONDITIONS;
+    for (String condition : conditions) {
+      boolean fits = condition.length() <= room;
+      (fits ? shown : hidden).add(condition);
+      room -= fits ? condition.length() : 0;
+    }
+    if (!hidden.isEmpty()) {
+      shown.add("CASE WHEN " + String.join(" AND ", hidden) + " THEN true ELSE false END");
+    }
+    return shown.isEmpty() ? "true" : String.join(" AND ", shown);
+  }
 
   /** The constants of an IN become a table, and cost little. */
   void addCall(Call call, List<Value> arguments, Value result) {
@@ -46,8 +69,13 @@ final class StatementSize {
             : Math.max(0, added) / CHARACTERS_OF_AN_OPERATION);
   }
 
-  /** Each has a table or a sort of its own. */
-  void addJoinsOrWindows(int count) {
+  /** Returns whether the join must be fenced off, so that DuckDB tries few orders of joins. */
+  boolean addJoin() {
+    add(OPERATIONS_OF_A_TABLE);
+    return ++joins > MOST_REORDERED_JOINS;
+  }
+
+  void addWindows(int count) {
     add((long) OPERATIONS_OF_A_TABLE * count);
   }
 
