@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.plan.Table;
 import org.muster.store.ConnectionPool.SqlWork;
 import org.slf4j.Logger;
@@ -84,7 +85,7 @@ final class Database {
     }
     if (Files.exists(folder.writeAheadLog())) {
       // A killed process may have written a batch and not synced it. It is about to be served.
-      StoreFolder.sync(folder.writeAheadLog());
+      DurableFiles.sync(folder.writeAheadLog());
     }
     Database database;
     try {
@@ -164,7 +165,7 @@ final class Database {
     }
   }
 
-  /** Changes no value, in a row or in the ledger, so every snapshot keeps its ID. */
+  /** Changes no row, and every snapshot keeps its ID unless its retention mark is in the future. */
   private void upgrade(int format) throws SQLException {
     LOG.info("Upgrading the logs to format {}", FORMAT_VERSION);
     execute("BEGIN");
@@ -178,7 +179,7 @@ final class Database {
     if (format < 3) {
       execute(Segments.DEFINITION);
     }
-    execute(Ledger.UPGRADE_TO_FORMAT_4);
+    execute(Ledger.upgradeToFormat4(System.currentTimeMillis()));
     execute("UPDATE owner SET version = " + FORMAT_VERSION);
     execute("COMMIT; CHECKPOINT");
   }

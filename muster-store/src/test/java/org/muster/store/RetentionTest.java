@@ -6,6 +6,8 @@ import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -42,6 +44,7 @@ class RetentionTest {
       assertThat(store.head()).isEqualTo(dropped);
 
       retention.apply(now + 20 * DAY);
+      retention.forgetBatchesBefore(Long.MAX_VALUE, now + 20 * DAY);
       assertThat(count(store, Table.FLOWS)).isZero();
       assertThat(store.head().newestRecord()).isEmpty();
     }
@@ -50,6 +53,48 @@ class RetentionTest {
       assertThat(store.position("file")).contains("here");
       assertThat(count(store, Table.BLOCKLIST)).isEqualTo(1);
     }
+  }
+
+  @Test
+  void theMarkStopsAtTheNewestRecordAndAReceiptCountsTheRowsBehindIt() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      long now = System.currentTimeMillis();
+      store.append(flows(now, 10));
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty()).apply(now + 365 * DAY);
+
+      Receipt receipt = store.append(flows(now + 7, 10).withKey("partly late"));
+
+      assertThat(count(store, Table.FLOWS)).isEqualTo(7);
+      assertThat(receipt.expiredRows()).isEqualTo(3);
+      assertThat(store.append(flows(now + 7, 10).withKey("partly late"))).isEqualTo(receipt);
+    }
+  }
+
+  @Test
+  void anUpgradeBringsAMarkBackFromTheFuture() throws Exception {
+    long now = System.currentTimeMillis();
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(now - DAY, 10));
+      store.retainFrom(now + 365 * DAY);
+    }
+    try (Connection old = DriverManager.getConnection("jdbc:duckdb:" + folder + "/logs.duckdb")) {
+      Database.execute(
+          old,
+          "ALTER TABLE ledger DROP expired_rows; ALTER TABLE ledger DROP newest_timely;"
+              + " UPDATE owner SET version = 3");
+    }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(now, 5));
+      assertThat(count(store, Table.FLOWS)).isEqualTo(5);
+      assertThat(store.hasLostLogs()).isFalse();
+    }
+  }
+
+  @Test
+  void roomThatIsFreedInsideTheFileCountsAsLongAsTheLogFits() {
+    assertThat(StoreLimits.DEFAULT.hasRoom(0, 11 << 20, 0)).isFalse();
+    assertThat(StoreLimits.DEFAULT.hasRoom(0, 11 << 20, 80 << 20)).isTrue();
+    assertThat(StoreLimits.DEFAULT.hasRoom(0, 1 << 20, 80 << 20)).isFalse();
   }
 
   @Test
