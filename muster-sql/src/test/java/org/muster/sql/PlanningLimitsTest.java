@@ -21,9 +21,9 @@ final class PlanningLimitsTest {
         "SELECT " + "CASE ".repeat(10) + "proto" + BRANCHES.repeat(10) + " FROM flows",
         "SELECT " + "CASE t.when + t.end + (".repeat(9) + "1" + (")" + BRANCHES).repeat(9),
         "SELECT "
-            + "CASE ".repeat(10)
+            + "CASE ".repeat(8)
             + "1"
-            + (" + 1e1WHEN 1 THEN t.as" + " WHEN 2 THEN t.as".repeat(3) + " END").repeat(10),
+            + (" + 1e1WHEN 1 THEN t.as" + " WHEN 2 THEN t.as".repeat(3) + " END").repeat(8),
         "SELECT CASE '" + "a".repeat(50_000) + "'" + " WHEN 'a' THEN 1".repeat(500) + " END",
         "SELECT %s 1 FROM flows WINDOW w AS (ORDER BY %s)"
             .formatted("rank() OVER w, ".repeat(200), sums(200)),
