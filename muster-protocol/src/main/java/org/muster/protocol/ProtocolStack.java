@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.muster.core.identity.Notary;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
@@ -39,11 +40,14 @@ import org.muster.protocol.verification.AnswerInspector;
 public final class ProtocolStack {
   /**
    * All that the protocol keeps across restarts, the site's own batches, and how much it may hold.
+   *
+   * @param marks lies beside the site's key, and so outlasts the loss of the other disks
    */
   public record Storage(
       Disk roster,
       Disk answers,
       Disk recovery,
+      Disk marks,
       OwnBatches history,
       AnswerLimits answerLimits,
       Limits rowLimits) {}
@@ -67,14 +71,19 @@ public final class ProtocolStack {
       throws IOException {
     this.transport = transport;
     this.overlay = new Overlay(directory.site(), loop, transport, directory, notary);
-    this.membership = Membership.open(overlay, directory, storage.roster());
+    this.membership = Membership.open(overlay, directory, storage.roster(), storage.marks());
     this.portCheck = new PortCheck(overlay, transport, membership);
     this.recovery =
-        new Recovery(overlay, storage.recovery(), storage.history(), membership::isReady);
-    this.answers = new Answers(overlay, notary, storage.answers(), storage.answerLimits());
-    Engine gated =
-        new GatedEngine(
-            loop, engine, () -> membership.isReady() && recovery.standing() == Standing.INTACT);
+        new Recovery(
+            overlay, storage.recovery(), storage.marks(), storage.history(), membership::isReady);
+    this.answers =
+        new Answers(
+            overlay,
+            notary,
+            storage.answers(),
+            storage.answerLimits(),
+            storage.rowLimits().heapBytes());
+    Engine gated = new GatedEngine(loop, engine, membership::isReady, recovery);
     this.dataflow =
         new Dataflow(
             overlay,
@@ -93,11 +102,11 @@ public final class ProtocolStack {
    * @param contacts the addresses of members that this site trusts to know the pact
    */
   public void start(List<String> contacts) {
-    recovery.start();
+    recovery.start(membership.hasLostRoster());
     membership.start(new ContactAddresses(contacts, transport::identify), recovery::check);
     portCheck.start();
     answers.start();
-    membership.whenReady(answers::catchUp);
+    membership.whenReady(() -> answers.catchUp(recovery::mayLackCopies, recovery::refilled));
   }
 
   /**
@@ -111,6 +120,8 @@ public final class ProtocolStack {
   public Readiness readiness() {
     if (!membership.isBootstrapped()) {
       return Readiness.AWAITING_CONTACTS;
+    } else if (membership.awaitsFormerMembers()) {
+      return Readiness.AWAITING_FORMER_MEMBERS;
     } else if (!membership.isReady()) {
       return Readiness.AWAITING_MAJORITY;
     } else if (!overlay.isSettled()) {
@@ -119,6 +130,18 @@ public final class ProtocolStack {
       return Readiness.AWAITING_WITNESSES;
     }
     return answers.isCaughtUp() ? Readiness.READY : Readiness.AWAITING_ANSWERS;
+  }
+
+  /**
+   * Records that the operator accepts whatever this site's disk has lost, and that the site is to
+   * stop waiting for others to say what that was.
+   *
+   * @param done hears false if that could not be saved
+   */
+  public void acceptLoss(Consumer<Boolean> done) {
+    membership.acceptLoss();
+    answers.acceptLoss();
+    recovery.accept(done);
   }
 
   /** To be asked once for each question, before it is planned. See {@link Dataflow#turnAway}. */
@@ -140,6 +163,16 @@ public final class ProtocolStack {
 
   public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
     answers.fetch(id, done);
+  }
+
+  /** See {@link Dataflow#dateQuestionsFrom}. */
+  public void dateQuestionsFrom(LongSupplier earliestMillis) {
+    dataflow.dateQuestionsFrom(earliestMillis);
+  }
+
+  /** See {@link Answers#makeRoomToOpen}. Call it in the callback that gives the answer. */
+  public Cancellable makeRoomToOpen(PackedAnswer answer, Runnable open) {
+    return answers.makeRoomToOpen(answer, open);
   }
 
   /** See {@link Dataflow#keepReceiptsWith}. */
@@ -175,6 +208,7 @@ public final class ProtocolStack {
   public SortedMap<String, Long> counters() {
     SortedMap<String, Long> counters = dataflow.counters();
     counters.put("calls_held", (long) overlay.calls().held());
+    counters.put("answer_bytes_held", answers.heldBytes());
     counters.put("answer_copies", (long) answers.copies());
     return counters;
   }

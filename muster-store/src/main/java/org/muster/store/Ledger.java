@@ -56,7 +56,7 @@ final class Ledger {
   Ledger(Database database) throws SQLException {
     this.database = database;
     connection = database.writer();
-    findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ?");
+    findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ? LIMIT 1");
   }
 
   /**
@@ -78,22 +78,27 @@ final class Ledger {
     return receipt(findKey);
   }
 
-  Optional<Receipt> receiptAt(long sequence) throws SQLException {
-    String sql = SELECT_HEAD + "WHERE row_count IS NOT NULL AND sequence = " + sequence;
+  /** The receipt of the batches from one to another, which must be in the ledger. */
+  Receipt receiptOf(long first, long last) throws SQLException {
+    String sql =
+        SELECT_HEAD
+            + "WHERE row_count IS NOT NULL AND sequence BETWEEN %d AND %d ORDER BY 1"
+                .formatted(first, last);
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      return receipt(statement);
+      return receipt(statement).orElseThrow();
     }
   }
 
   private static Optional<Receipt> receipt(PreparedStatement query) throws SQLException {
+    List<Receipt> receipts = new ArrayList<>();
     try (ResultSet line = query.executeQuery()) {
-      if (!line.next()) {
-        return Optional.empty();
+      while (line.next()) {
+        Head head = head(line);
+        receipts.add(
+            new Receipt(line.getLong(7), line.getLong(8), head.sequence(), head.snapshot()));
       }
-      Head head = head(line);
-      return Optional.of(
-          new Receipt(line.getLong(7), line.getLong(8), head.sequence(), head.snapshot()));
     }
+    return receipts.stream().reduce(Receipt::and);
   }
 
   /** Whether the batches up to a recent head are the ones that it names. */

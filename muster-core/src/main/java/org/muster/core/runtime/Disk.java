@@ -18,14 +18,23 @@ public interface Disk {
 
   Optional<ByteString> read(String name) throws IOException;
 
+  /**
+   * Reads a part of a file. It is shorter where the file ends, and empty if there is no such file.
+   */
+  default ByteString read(String name, int offset, int length) throws IOException {
+    ByteString file = read(name).orElse(ByteString.EMPTY);
+    ByteString rest = file.substring(Math.min(offset, file.size()));
+    return rest.substring(0, Math.min(length, rest.size()));
+  }
+
   boolean has(String name);
 
   /** The file's length in bytes, or 0 if it is not there. */
   long size(String name);
 
   /**
-   * Deletes a file, and returns whether it existed. The deletion is not synced, so a loss of power
-   * may undo it.
+   * Deletes a file, and returns whether it existed. That is durable, unless the kind of disk says
+   * otherwise.
    */
   boolean delete(String name) throws IOException;
 

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
@@ -71,14 +72,15 @@ final class Upload {
     writer.close();
     byte[] body = csv.toByteArray();
     sent = Hashing.sha256().newHasher().putBytes(sent.asBytes()).putBytes(body).hash();
-    boolean stored = site.send(table, body, "import-" + sent, bookmark);
-    if (stored) {
-      tally.addStored(rows);
+    OptionalLong expired = site.send(table, body, "import-" + sent, bookmark);
+    if (expired.isPresent()) {
+      tally.addStored(rows - expired.getAsLong());
+      tally.addExpired(expired.getAsLong());
     } else {
       tally.addAlreadyStored(rows);
     }
     writer = newBatch();
-    return stored;
+    return expired.isPresent();
   }
 
   private CsvWriter newBatch() {

@@ -237,8 +237,7 @@ final class FileFollower implements Closeable {
       bookmarks.add(file.moveBookmark());
     }
     if (!bookmarks.isEmpty()) {
-      positions.commit(batch.rows(), bookmarks);
-      status.stored(batch.rows().size());
+      status.stored(positions.commit(batch.rows(), bookmarks));
     }
     if (finished) {
       close();

@@ -15,6 +15,7 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.sources.Rotations.Rotated;
 import org.muster.store.Bookmark;
 import org.muster.store.LogBatch;
+import org.muster.store.Receipt;
 import org.muster.store.SiteStore;
 
 /** Keeps a {@link FileFollower}'s bookmarks in the store, in one transaction with its rows. */
@@ -41,7 +42,7 @@ record Positions(Path live, LogFormat format, Rotations rotations, SiteStore sto
   }
 
   /** A batch holds the rows of one table and one bookmark, so this may take several. */
-  void commit(List<Row> rows, List<Bookmark> bookmarks) throws IOException {
+  Receipt commit(List<Row> rows, List<Bookmark> bookmarks) throws IOException {
     List<LogBatch> batches = new ArrayList<>();
     Multimaps.index(rows, Row::table)
         .asMap()
@@ -52,7 +53,7 @@ record Positions(Path live, LogFormat format, Rotations rotations, SiteStore sto
     for (int i = 0; i < bookmarks.size(); i++) {
       batches.set(i, batches.get(i).withBookmark(bookmarks.get(i)));
     }
-    store.appendTogether(batches);
+    return store.appendTogether(batches);
   }
 
   private Position first(List<Rotated> rotated) throws IOException {

@@ -104,6 +104,14 @@ public final class ClientMemory {
       return fits;
     }
 
+    /** The same for bytes that can also wait on a disk, and so leave most of the room to others. */
+    public boolean holdIfAmple(long total) {
+      synchronized (ClientMemory.this) {
+        long held = counted.stream().mapToLong(account -> account.bytes).sum();
+        return (total <= freeBytes || held < limit / 4) && hold(total);
+      }
+    }
+
     public void release() {
       hold(0);
     }

@@ -110,6 +110,11 @@ public final class HealthMonitor {
         loop::execute);
   }
 
+  /** Returns the time as most of the linked members have it. Call it on the loop. */
+  public long medianTime() {
+    return network().medianTime(loop.wallClock());
+  }
+
   private HealthReport.Standing standing() {
     Membership membership = stack.membership();
     return new HealthReport.Standing(
@@ -119,7 +124,8 @@ public final class HealthMonitor {
         overlay.roster().members().size(),
         overlay.roster().find(overlay.self()).map(Member::address),
         Optional.of(membership.lastTally())
-            .filter(tally -> !membership.isReady() && tally.getSilent() > 0));
+            .filter(tally -> !membership.isReady() && tally.getSilent() > 0),
+        stack.recovery().awaitedWitnesses());
   }
 
   private HealthReport.Network network() {

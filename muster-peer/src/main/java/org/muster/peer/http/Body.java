@@ -43,7 +43,7 @@ final class Body implements Closeable {
 
   void append(ByteBuf bytes) throws IOException {
     length += bytes.readableBytes();
-    if (file == null && (length > MAX_BYTES_IN_MEMORY || !account.hold(2 * length))) {
+    if (file == null && (length > MAX_BYTES_IN_MEMORY || !account.holdIfAmple(2 * length))) {
       Path path = spoolFolder.resolve("upload-" + UUID.randomUUID());
       file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
       memory.writeTo(Channels.newOutputStream(file));

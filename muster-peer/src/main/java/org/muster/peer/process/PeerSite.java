@@ -63,7 +63,7 @@ final class PeerSite implements SiteView {
 
   private CompletableFuture<Void> acceptLostBatches() {
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
-    loop.execute(() -> stack.recovery().accept(saved::complete));
+    loop.execute(() -> stack.acceptLoss(saved::complete));
     return saved.thenCompose(
         done ->
             done

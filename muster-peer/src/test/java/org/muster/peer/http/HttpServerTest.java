@@ -184,6 +184,13 @@ class HttpServerTest {
   }
 
   @Test
+  void bodiesThatWaitLeaveRoomForReplies() {
+    ClientMemory memory = new ClientMemory(1 << 20, Duration.ZERO);
+    while (memory.open(0, () -> {}).holdIfAmple(1_000)) {}
+    assertThat(memory.open(0, () -> {}).hold(1_000)).isTrue();
+  }
+
+  @Test
   void aClientThatHasStoppedReadingMakesWayForAnother() throws IOException {
     server.close();
     listen(new ClientMemory(LARGE.size(), Duration.ZERO));

@@ -90,7 +90,8 @@ final class IncomingCalls {
       }
     }
     Frame frame = Frame.newBuilder().setProbeReply(reply).build();
-    links.sendBy(route, frame, Transport.URGENT, Router.IGNORE);
+    links.sendBy(
+        route, frame, probe.hasOrder() ? probe.getOrder() : Transport.URGENT, Router.IGNORE);
   }
 
   private <Q extends MessageLite, R extends MessageLite> void run(
@@ -128,6 +129,7 @@ final class IncomingCalls {
     private final long ageMillis;
     private Route route;
     private Runnable onAbandoned = Router.IGNORE;
+    private Runnable onEnded = Router.IGNORE;
     private Cancellable queuedReply = Cancellable.NOTHING;
     private boolean ended;
     Consumer<Q> onUpdate = _ -> {};
@@ -167,13 +169,13 @@ final class IncomingCalls {
       }
       ended = true;
       // The call is held until its reply has left, or a probe would have a large one sent twice.
-      send(reply.toByteString(), 0, this::forget);
+      send(Messages.serialize(reply), 0, this::forget);
     }
 
     @Override
     public void report(R report) {
       if (!ended) {
-        newestReport = report.toByteString();
+        newestReport = Messages.serialize(report);
         reports++;
         sendReport();
       }
@@ -223,6 +225,11 @@ final class IncomingCalls {
       onAbandoned = action;
     }
 
+    @Override
+    public void onEnded(Runnable action) {
+      onEnded = action;
+    }
+
     /**
      * A reply could wait for a minute on a link that has been cut. So when the caller comes by
      * another route, the call is forgotten, found unknown, and put again.
@@ -241,6 +248,7 @@ final class IncomingCalls {
     private void forget() {
       if (calls.remove(key, this)) {
         callers.remove(key.caller());
+        onEnded.run();
       }
     }
 
@@ -252,6 +260,7 @@ final class IncomingCalls {
         ended = true;
         onAbandoned.run();
       }
+      onEnded.run();
     }
   }
 }

@@ -4,15 +4,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.muster.core.files.DurableFiles;
 import org.muster.core.runtime.Disk;
 
 /**
@@ -49,7 +54,7 @@ public final class FannedDisk implements Disk {
     top.write(folder.resolve(name), content);
     if (!isDurable) {
       // The root is synced last, because syncing the file has by then done most of that work.
-      FileDisk.sync(root);
+      DurableFiles.sync(root);
       durableFolders.add(prefix);
     }
   }
@@ -57,6 +62,16 @@ public final class FannedDisk implements Disk {
   @Override
   public Optional<ByteString> read(String name) throws IOException {
     return FileDisk.read(folderOf(name).resolve(name));
+  }
+
+  @Override
+  public ByteString read(String name, int offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(folderOf(name).resolve(name))) {
+      return UnsafeByteOperations.unsafeWrap(
+          Channels.newInputStream(channel.position(offset)).readNBytes(length));
+    } catch (NoSuchFileException e) {
+      return ByteString.EMPTY;
+    }
   }
 
   @Override
@@ -69,6 +84,7 @@ public final class FannedDisk implements Disk {
     return folderOf(name).resolve(name).toFile().length();
   }
 
+  /** The deletion is not synced. Only spare copies are deleted, and one that returns goes again. */
   @Override
   public boolean delete(String name) throws IOException {
     return Files.deleteIfExists(folderOf(name).resolve(name));
@@ -113,10 +129,10 @@ public final class FannedDisk implements Disk {
       }
     }
     for (Path folder : filled) {
-      FileDisk.sync(folder);
+      DurableFiles.sync(folder);
     }
     if (!filled.isEmpty()) {
-      FileDisk.sync(root);
+      DurableFiles.sync(root);
     }
   }
 

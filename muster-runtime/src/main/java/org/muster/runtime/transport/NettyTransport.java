@@ -50,7 +50,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.settings = settings;
     names = new HostNames(loop, InetAddress::getByName);
     handshaker = new Handshaker(loop, tls, credentials, settings.handshakeMillis());
-    uplink = new Uplink(loop, settings.uplinkMegabits());
+    uplink = new Uplink(loop, settings.uplinkMegabits(), Runtime.getRuntime().maxMemory());
     listener = new Listener(loop, handshaker, settings, this::accept);
   }
 

@@ -21,8 +21,8 @@ import org.muster.protocol.overlay.SessionResponder;
  * One contribution on its way to one aggregator.
  *
  * <p>A contribution that fits in a chunk goes in the reply, or with others from the {@link
- * DeltaQueue}. A larger one is offered first. When the aggregator has given credit the rows are
- * pushed, and the reply follows once they are delivered.
+ * DeltaQueue}. A larger one is offered first, and so is one that has been spilled. When the
+ * aggregator has given credit the rows are pushed, and the reply follows once they are delivered.
  */
 final class Delivery implements Cancellable {
   private final Context context;
@@ -53,7 +53,9 @@ final class Delivery implements Cancellable {
   }
 
   void start(DeltaQueue queue) {
-    responder.onAbandoned(this::cancel);
+    // A reply that holds the rows may wait for the link, so they count until it has left.
+    scope.add(context.transfers().countOutgoing(List.of(rows())));
+    responder.onEnded(this::cancel);
     if (reply.getContribution().hasRows()) {
       whenReleasedTo(() -> Optional.of(aggregator()), () -> offerOrQueue(queue));
     } else {
@@ -63,7 +65,7 @@ final class Delivery implements Cancellable {
 
   private void offerOrQueue(DeltaQueue queue) {
     int bytes = rows().getSerializedSize();
-    if (bytes > context.transfers().limits().chunkBytes()) {
+    if (!context.transfers().fitsInAMessage(rows())) {
       responder.onUpdate(this::pushOnCredit);
       responder.report(ContributeReply.newBuilder().setOfferedBytes(bytes).build());
     } else {
@@ -143,7 +145,15 @@ final class Delivery implements Cancellable {
     scope.add(
         context
             .transfers()
-            .push(query, aggregator(), to, block, rows(), 1, () -> replyWithBlock(block)));
+            .push(
+                query,
+                aggregator(),
+                to,
+                block,
+                rows(),
+                1,
+                () -> replyWithBlock(block),
+                _ -> responder.reply(Contributor.absent(MissingSite.Reason.FAILED))));
   }
 
   /**

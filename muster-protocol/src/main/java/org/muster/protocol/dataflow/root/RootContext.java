@@ -2,9 +2,12 @@ package org.muster.protocol.dataflow.root;
 
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.role.Counters.Counter;
@@ -38,6 +41,7 @@ final class RootContext {
   private final FailureReports.Tally failures;
   private final Consumer<String> onFailure;
   private final Map<String, Appointment> appointments = new HashMap<>();
+  private final Set<String> outdated = new HashSet<>();
 
   /**
    * @param onFailure hears of a failure of the query once that is believed
@@ -114,9 +118,16 @@ final class RootContext {
     put.dismiss(holder);
   }
 
-  /** Weighs the failures that an aggregator has heard from its sites. */
-  void heard(AggregateReport report) {
+  /** Whether an aggregator has said that the site's version cannot compute this plan. */
+  boolean isOutdated(String site) {
+    return outdated.contains(site);
+  }
 
+  /** Weighs the failures that an aggregator has heard from its sites, and notes the outdated. */
+  void heard(AggregateReport report) {
+    report.getMissingList().stream()
+        .filter(missing -> missing.getReason() == MissingSite.Reason.OUTDATED)
+        .forEach(missing -> outdated.add(missing.getSite()));
     failures.add(report.getFailuresList()).ifPresent(onFailure);
   }
 }
