@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -214,6 +215,7 @@ final class Peer implements Closeable {
             disk("roster"),
             new FannedDisk(configuration.stateDir().resolve("answers")),
             disk("recovery"),
+            marks(),
             new StoreHistory(store),
             answerLimits(),
             Limits.forHeap(Runtime.getRuntime().maxMemory() / resources.sites));
@@ -236,6 +238,21 @@ final class Peer implements Closeable {
 
   private Disk disk(String name) throws IOException {
     return new FileDisk(configuration.stateDir().resolve(name));
+  }
+
+  /** Opens the folder beside the key. A site that may not write there runs without that guard. */
+  private Disk marks() throws IOException {
+    Path key = configuration.identity().key();
+    Path folder = key.resolveSibling(key.getFileName() + ".marks");
+    try {
+      return new FileDisk(folder);
+    } catch (IOException readOnly) {
+      LOG.warn(
+          "Cannot make {}, so a founder would take a lost disk for its first start: {}",
+          folder,
+          readOnly.toString());
+      return disk("marks");
+    }
   }
 
   /** Reads the saved and the standing questions, and adds their calls. */

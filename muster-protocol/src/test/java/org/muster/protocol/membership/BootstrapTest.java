@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.membership.RosterPeers.Replica;
 import org.muster.testkit.SeededPact;
 
@@ -61,6 +62,26 @@ class BootstrapTest {
     assertThat(pact.world.runUntil(120_000, wiped::isReady)).isFalse();
     cut.cancel();
     assertJoinsTheTruePact(wiped);
+  }
+
+  @Test
+  void aContactThatExpelledSitesOutvotedIsHeardWhenItReturns() {
+    Replica newcomer = joinAmongExpelledSites();
+    pact.world.runFor(30_000);
+
+    members.getLast().restart();
+    pact.world.runFor(30_000);
+
+    assertThat(founders).noneMatch(newcomer::knows);
+    assertThat(members.subList(2, ADMITTED)).allMatch(newcomer::knows);
+  }
+
+  @Test
+  @ExpectedFailure("expelled-sites-capture-a-newcomer")
+  void expelledSitesDoNotOutvoteAContact() {
+    Replica newcomer = joinAmongExpelledSites();
+
+    assertThat(pact.world.runUntil(30_000, newcomer::isReady)).isFalse();
   }
 
   @Test
@@ -148,6 +169,15 @@ class BootstrapTest {
     assertThat(largest[0]).isLessThan(1_100_000);
   }
 
+  /** The founder and two members are expelled and start anew, and the one contact is down. */
+  private Replica joinAmongExpelledSites() {
+    grow(1);
+    founders = List.of(founders.getFirst(), members.get(0), members.get(1));
+    expelFoundersAndRestartThemEmpty();
+    members.getLast().host.crash();
+    return pact.join(members.getLast());
+  }
+
   private void grow(int count) {
     pact = RosterPeers.founded(count, count);
     pact.useHellos();
@@ -156,7 +186,9 @@ class BootstrapTest {
     assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
   }
 
-  /** They have no contacts, so they hear of nobody else and take themselves for the pact. */
+  /**
+   * They have no contacts or marks, so they hear of nobody else and take themselves for the pact.
+   */
   private void expelFoundersAndRestartThemEmpty() {
     for (Replica founder : founders) {
       boolean stored =
@@ -166,6 +198,7 @@ class BootstrapTest {
       assertThat(stored).isTrue();
       founder.host.crash();
       founder.host.disk().wipe();
+      founder.host.keyDisk().wipe();
     }
     pact.world.runFor(10_000);
     founders.forEach(Replica::restart);
