@@ -179,6 +179,7 @@ final class Announcer {
 
   /** Names the nearest members in reach, if they can take over. Returns whether that is news. */
   private boolean chooseWitnesses() {
+    settled = settled.withoutDeparted(overlay.roster());
     Witnesses inReach = Witnesses.of(Witnesses.inReach(overlay));
     boolean canTakeOver =
         inReach.count() == Witnesses.COUNT

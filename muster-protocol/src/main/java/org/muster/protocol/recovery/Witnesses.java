@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -48,6 +49,10 @@ record Witnesses(List<String> sites, int count) {
         .filter(site -> !overlay.detector().suspects(site))
         .limit(COUNT)
         .toList();
+  }
+
+  Witnesses withoutDeparted(Roster roster) {
+    return new Witnesses(sites.stream().filter(site -> !roster.hasDeparted(site)).toList(), count);
   }
 
   /** Whether those that pass the test are enough to write a note. */

@@ -497,6 +497,21 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void witnessesThatWereExpelledTogetherDelayNoBatch(int membersLeft) {
+    SeededPact pact = SeededPact.of(6);
+    roster = pact.roster();
+    Site site = startPact();
+    for (int number = membersLeft; number < 6; number++) {
+      roster = roster.with(List.of(pact.expel(SeededPact.siteName(number))));
+      Objects.requireNonNull(sites.get(SeededPact.siteName(number))).host.crash();
+    }
+    world.runFor(5_000);
+    assertThat(site.ingest()).isLessThan(Recovery.ACKNOWLEDGE_WITHIN_MILLIS / 2);
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   @Test
   void theOnlyMemberNeedsNoWitness() {
     roster = SeededPact.of(1).roster();
