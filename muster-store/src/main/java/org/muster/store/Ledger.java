@@ -12,10 +12,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
@@ -38,11 +40,6 @@ final class Ledger {
         retained_from BIGINT, committed_at BIGINT, row_count BIGINT, key_hash UUID,
         source TEXT, position TEXT, newest_timely BIGINT, expired_rows BIGINT)""";
 
-  /** Older lines get NULLs. */
-  static final String UPGRADE_TO_FORMAT_4 =
-      "ALTER TABLE ledger ADD COLUMN newest_timely BIGINT;"
-          + " ALTER TABLE ledger ADD COLUMN expired_rows BIGINT";
-
   /** A line from before format 4 has a timely record only if its newest was not far ahead. */
   private static final String SELECT_HEAD =
       """
@@ -60,6 +57,20 @@ final class Ledger {
     this.database = database;
     connection = database.writer();
     findKey = connection.prepareStatement(SELECT_HEAD + "WHERE key_hash = ?");
+  }
+
+  /**
+   * Older lines get NULLs in the new columns. A mark that a wrong clock has moved into the future
+   * comes back to just after the newest record, which changes no snapshot's rows.
+   */
+  static String upgradeToFormat4(long nowMillis) {
+    return """
+        ALTER TABLE ledger ADD COLUMN newest_timely BIGINT;
+        ALTER TABLE ledger ADD COLUMN expired_rows BIGINT;
+        UPDATE ledger SET retained_from = newest + 1
+        FROM (SELECT max(newest_record) AS newest FROM ledger)
+        WHERE retained_from > newest + 1 AND retained_from > %d"""
+        .formatted(nowMillis);
   }
 
   Optional<Receipt> receiptFor(String key) throws SQLException {
@@ -122,6 +133,10 @@ final class Ledger {
     return firstHead("WHERE sequence = " + sequence);
   }
 
+  OptionalLong lastCommitMillis() throws SQLException {
+    return Database.number(connection, "SELECT arg_max(committed_at, sequence) FROM ledger");
+  }
+
   /** The batch of the oldest among the last so many blocklists. */
   long oldestBlocklist(int last) throws SQLException {
     String newest =
@@ -129,13 +144,29 @@ final class Ledger {
     return Database.number(connection, "SELECT min(batch) FROM (" + newest + ")").orElse(0);
   }
 
-  Optional<String> position(String source) throws SQLException {
-    String sql = "SELECT arg_max(position, sequence) FROM ledger WHERE source = ?";
+  /** The last position of each of the sources that has one. */
+  Map<String, String> positions(Collection<String> sources) throws SQLException {
+    String sql =
+        """
+        SELECT source, position FROM ledger WHERE source IS NOT NULL AND sequence IN
+          (SELECT max(sequence) FROM ledger WHERE source IN (SELECT unnest(?)) GROUP BY source)""";
+    Map<String, String> positions = new HashMap<>();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setString(1, source);
+      statement.setObject(1, connection.createArrayOf("TEXT", sources.toArray()));
       try (ResultSet line = statement.executeQuery()) {
-        line.next();
-        return Optional.ofNullable(line.getString(1));
+        while (line.next()) {
+          positions.put(line.getString(1), line.getString(2));
+        }
+      }
+    }
+    return positions;
+  }
+
+  private void checkReplaced(@Nullable Bookmark bookmark) throws SQLException {
+    if (bookmark != null && bookmark.replaces() != null) {
+      String present = positions(List.of(bookmark.source())).getOrDefault(bookmark.source(), "");
+      if (!bookmark.replaces().equals(Bookmark.digest(present))) {
+        throw new StaleBookmarkException();
       }
     }
   }
@@ -153,6 +184,9 @@ final class Ledger {
    */
   List<Commit> commit(Head before, List<LogBatch> batches, SiteNetworks networks, long nowMillis)
       throws SQLException {
+    for (LogBatch batch : batches) {
+      checkReplaced(batch.bookmark());
+    }
     database.execute("BEGIN");
     List<Commit> commits = new ArrayList<>();
     for (LogBatch batch : batches) {
@@ -222,13 +256,13 @@ final class Ledger {
     database.commit(connection);
   }
 
-  /** Forgets older batches and their keys, but never the head or a source's last bookmark. */
-  int trim(Head head, long beforeMillis) throws SQLException {
+  /** Forgets older batches and their keys, but never a source's last bookmark. */
+  int trim(long beforeSequence, long beforeMillis) throws SQLException {
     return database.change(
         """
         DELETE FROM ledger WHERE committed_at < %d AND sequence < %d AND sequence NOT IN
           (SELECT max(sequence) FROM ledger WHERE source IS NOT NULL GROUP BY source)"""
-            .formatted(beforeMillis, head.sequence()));
+            .formatted(beforeMillis, beforeSequence));
   }
 
   private Optional<Head> firstHead(String clauses) throws SQLException {

@@ -4,21 +4,21 @@ import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpNetwork;
-import org.muster.core.schema.Row;
 import org.muster.core.schema.Schema;
 import org.muster.core.schema.SiteNetworks;
 import org.muster.store.ReopeningDatabase.Open;
@@ -33,9 +33,6 @@ public final class SiteStore implements Closeable {
 
   /** In bytes, for the sort's temporary files and for the new copy. */
   private static final long ROOM_TO_MOVE_A_ROW = 200;
-
-  /** The write-ahead log cannot use the room inside the database's file. */
-  private static final long ROOM_FOR_A_SHORT_LOG = 2 << 20;
 
   private final StoreFolder folder;
   private final String site;
@@ -130,29 +127,10 @@ public final class SiteStore implements Closeable {
         });
   }
 
-  /**
-   * Appends RFC 4180 text with a header line. Other batches wait while it is read, so that must not
-   * depend on a client. It may be opened twice, and its streams may be left unclosed.
-   *
-   * @throws BadRowException naming the first bad line; nothing has been stored
-   */
-  public Receipt appendCsv(Table table, ByteSource csv, @Nullable String key)
-      throws StoreException {
-    Iterable<Row> rows =
-        () -> {
-          try {
-            return CsvRows.strict(table, csv.openStream());
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        };
-    return append(LogBatch.of(table, rows).withKey(key));
-  }
-
-  /** The same, for text that is in memory. */
+  /** Appends text that is in memory; see {@link LogBatch#ofCsv}. */
   public Receipt appendCsv(Table table, ByteArrayInputStream csv, @Nullable String key)
       throws StoreException {
-    return appendCsv(table, ByteSource.wrap(csv.readAllBytes()), key);
+    return append(LogBatch.ofCsv(table, ByteSource.wrap(csv.readAllBytes())).withKey(key));
   }
 
   /** Appends a batch that is too large to pass row by row. It is stored whole or not at all. */
@@ -237,6 +215,8 @@ public final class SiteStore implements Closeable {
   /** Goes on with the rows that are left. A store that was replaced must be opened anew instead. */
   public void acceptLoss() throws StoreException {
     if (hasLostLogs()) {
+      // What is left is not what the present snapshot ID names, so an empty batch gives a new one.
+      append(LogBatch.of(Table.FLOWS, List.of()));
       storage.acceptLoss();
     }
   }
@@ -253,6 +233,15 @@ public final class SiteStore implements Closeable {
     return storage.trouble();
   }
 
+  /** Reads every value of every table, and so throws if a block in use fails its checksum. */
+  public void readEverything() throws StoreException {
+    try (Snapshot snapshot = pin()) {
+      snapshot.read(TableReader::readEverything);
+    } catch (SQLException e) {
+      throw storage.failure(e);
+    }
+  }
+
   /** {@link Head#chain} as it was after an earlier batch; empty once retention has forgotten it. */
   public Optional<ByteString> chainAt(long sequence) throws StoreException {
     return storage.exclusively(open -> open.ledger().headAt(sequence).map(Head::chain));
@@ -260,7 +249,12 @@ public final class SiteStore implements Closeable {
 
   /** The position in the last {@link Bookmark} that was committed for the source. */
   public Optional<String> position(String source) throws StoreException {
-    return storage.exclusively(open -> open.ledger().position(source));
+    return Optional.ofNullable(positions(List.of(source)).get(source));
+  }
+
+  /** The {@link #position} of each of the sources that has one. */
+  public Map<String, String> positions(Collection<String> sources) throws StoreException {
+    return storage.exclusively(open -> open.ledger().positions(sources));
   }
 
   /** To be called about once a minute. The system's own cache keeps what this lets go of. */
@@ -354,9 +348,17 @@ public final class SiteStore implements Closeable {
     return limits;
   }
 
-  /** Their idempotency keys go with them. */
-  void forgetBatchesBefore(long millis) throws StoreException {
-    storage.exclusively(open -> open.ledger().trim(head(), millis));
+  /** Those that are before both, and never the head. Their idempotency keys go with them. */
+  void forgetBatchesBefore(long sequence, long millis) throws StoreException {
+    storage.exclusively(open -> open.ledger().trim(Math.min(sequence, head().sequence()), millis));
+  }
+
+  OptionalLong lastCommitMillis() throws StoreException {
+    return storage.exclusively(open -> open.ledger().lastCommitMillis());
+  }
+
+  Path clockFile() {
+    return folder.clock();
   }
 
   long createdAtMillis() throws StoreException {
@@ -368,16 +370,11 @@ public final class SiteStore implements Closeable {
     storage.close();
   }
 
-  /** The file seldom shrinks, so the room that retention has freed inside it counts too. */
   private void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
     long free = folder.freeBytes();
-    long spare = free - neededBytes;
-    if (spare >= limits.reservedDiskBytes()) {
-      return;
-    }
-    // Half of what a reorganisation needs is for temporary files.
-    if (free - neededBytes / 2 < ROOM_FOR_A_SHORT_LOG
-        || spare + current.database().reusableBytes() < limits.reservedDiskBytes()) {
+    // The second test takes a statement, which most batches can do without.
+    if (!limits.hasRoom(neededBytes, free, 0)
+        && !limits.hasRoom(neededBytes, free, current.database().reusableBytes())) {
       throw new StoreException(
           "The disk of %s is full (%d MB free): make room, or keep fewer logs."
               .formatted(folder.database(), free >> 20),
