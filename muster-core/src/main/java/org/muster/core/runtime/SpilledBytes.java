@@ -128,7 +128,7 @@ public final class SpilledBytes {
 
   private static int checksumOf(ByteBuffer page) {
     CRC32C checksum = new CRC32C();
-    checksum.update(page.array());
+    checksum.update(page.duplicate().clear());
     return (int) checksum.getValue();
   }
 

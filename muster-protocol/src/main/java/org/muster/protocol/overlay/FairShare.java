@@ -11,6 +11,8 @@ public final class FairShare {
   private FairShare() {}
 
   /**
+   * Whether the member may take one more place.
+   *
    * @param own counts the places that the member holds. It is asked only once the table is half
    *     full
    */

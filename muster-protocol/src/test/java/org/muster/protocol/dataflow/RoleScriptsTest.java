@@ -128,6 +128,7 @@ class RoleScriptsTest {
     long rightTime = asker.host().loop().wallClock();
     asker.host().setClockError(-Duration.ofHours(3).toMillis());
     asker.dataflow().dateQuestionsFrom(() -> rightTime);
+    peers.values().forEach(peer -> peer.engine().hold());
     Terms terms = Terms.newBuilder().setDeadlineMillis(DEADLINE_MILLIS).build();
     var question = new PlannedQuestion("", NameEngine.plan(), 0, terms, "alice", true);
     var _ = asker.dataflow().ask(question, DEADLINE_MILLIS, _ -> {});

@@ -11,9 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,7 @@ final class ContributionTracker implements Cancellable {
   private final long startedAt;
   private final long ceiling;
   private final Map<String, Site> sites = new LinkedHashMap<>();
-  private final SortedSet<String> otherMembers = new TreeSet<>();
+  private final NavigableSet<String> otherMembers = new TreeSet<>();
   private final List<FailureReport> failures = new ArrayList<>();
   private long askAgainAt = Long.MIN_VALUE;
   private long lastArrivalAt;
@@ -181,7 +181,7 @@ final class ContributionTracker implements Cancellable {
         .toList();
   }
 
-  SortedSet<String> otherMembers() {
+  NavigableSet<String> otherMembers() {
     return Collections.unmodifiableSortedSet(otherMembers);
   }
 
@@ -231,7 +231,7 @@ final class ContributionTracker implements Cancellable {
     long limit = job.context().transfers().limits().groupBytes();
     int bitsLeft = Groups.bitsLeft(group, job.query().getCellBits());
     // Small sites reply first, so the projection grows. Once most rows have come, it is too late.
-    if (projected <= Math.max(limit, 1.5 * credited) || bitsLeft == 0) {
+    if (projected <= Math.max((double) limit, 1.5 * credited) || bitsLeft == 0) {
       offering.forEach(Site::giveCredit);
       return 0;
     }

@@ -54,7 +54,6 @@ public final class Transfers {
   private record Name(String creator, long number) {}
 
   private final String self;
-  private final Dht dht;
   private final Engine engine;
   private final Limits limits;
   private final Map<Name, BlockStore> stores = new HashMap<>();
@@ -69,7 +68,6 @@ public final class Transfers {
 
   public Transfers(String self, Loop loop, Dht dht, Engine engine, Limits limits) {
     this.self = self;
-    this.dht = dht;
     this.engine = engine;
     this.limits = limits;
     this.results = new MemoryBudget(loop, limits.heapBytes());
