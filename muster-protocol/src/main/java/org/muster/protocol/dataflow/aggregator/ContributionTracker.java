@@ -182,7 +182,7 @@ final class ContributionTracker implements Cancellable {
   }
 
   NavigableSet<String> otherMembers() {
-    return Collections.unmodifiableSortedSet(otherMembers);
+    return Collections.unmodifiableNavigableSet(otherMembers);
   }
 
   List<FailureReport> failures() {
