@@ -38,6 +38,11 @@ final class Footprints {
   /** The folders that are meant to gain files. */
   private static final List<String> ARCHIVES = List.of("answers", "audit");
 
+  /**
+   * The history of answers grows to this many files: 1,000 entries, 20 to a file, and a new one.
+   */
+  private static final int MOST_HISTORY_FILES = 51;
+
   private final LocalFleet pact;
   private final Path peersTemporaryFolder;
   private final Path folder;
@@ -112,12 +117,19 @@ final class Footprints {
     return Long.parseLong(total.group(1));
   }
 
-  /** Counts files. They come and go meanwhile, which {@link Files#walk} would take for an error. */
-  private static long filesUnder(File folder) {
-    return entries(folder.toPath()).stream()
-        .filter(entry -> !ARCHIVES.contains(entry.getName()))
-        .mapToLong(entry -> 1 + filesUnder(entry))
-        .sum();
+  /**
+   * Counts the files that should not grow in number. They come and go meanwhile, which {@link
+   * Files#walk} would take for an error.
+   */
+  static long filesUnder(File folder) {
+    long files =
+        entries(folder.toPath()).stream()
+            .filter(entry -> !ARCHIVES.contains(entry.getName()))
+            .mapToLong(entry -> 1 + filesUnder(entry))
+            .sum();
+    return folder.getName().equals("answer-history")
+        ? Math.max(0, files - MOST_HISTORY_FILES)
+        : files;
   }
 
   private static List<File> entries(Path folder) {

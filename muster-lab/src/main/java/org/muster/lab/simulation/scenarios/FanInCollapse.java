@@ -109,11 +109,17 @@ final class FanInCollapse {
   }
 
   /**
-   * An aggregator is also one of an answer's 16 replicas only by chance, and then is struck as one.
+   * The victim is a replica of the answer only by chance, or the one peer that places its copies. A
+   * reducer has usually sent its own rows before it is appointed. If the rehearsal saw such a step,
+   * the victim is struck there too, which takes more tries.
    */
   private int mostTries(Step step) {
-    boolean byChance = step.kind().equals("gets keep") || step.kind().equals("has sent keep reply");
-    return byChance ? Math.max(MOST_TRIES, 5 * trial.pact.sites().size()) : MOST_TRIES;
+    String purpose = step.kind().replaceAll("^(gets|has sent) | reply$", "");
+    boolean byChance =
+        purpose.equals("keep")
+            || purpose.equals("place")
+            || (role == Role.REDUCER && purpose.equals("contribute"));
+    return byChance ? Math.max(MOST_TRIES, 15 * trial.pact.sites().size()) : MOST_TRIES;
   }
 
   private List<Step> rehearse() {
