@@ -2,6 +2,7 @@ package org.muster.peer.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -12,9 +13,12 @@ import org.muster.core.plan.Plan;
 import org.muster.core.plan.Proofs;
 import org.muster.core.plan.checks.ContributionBounds;
 import org.muster.core.plan.checks.PlanChecker;
+import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Outcome;
+import org.muster.core.query.Query;
 import org.muster.core.query.Terms;
+import org.muster.protocol.answers.AnswerCodec;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.passes.Pass;
@@ -54,6 +58,16 @@ class PassRulesTest {
             List.of(refusal(Reason.LATE), Outcome.newBuilder().setOverloaded("").build(), UNPROVED))
         .allMatch(outcome -> after(scout, outcome).equals(scout.plain()));
     assertThat(PassRules.millisFor(scout, 20_000)).isLessThan(15_000);
+  }
+
+  /** A root can pack 48 MB of such rows into 50 KB, and their tree would take a gigabyte. */
+  @Test
+  void aScoutsRowsAreNotParsedIfThereAreMoreThanAScoutCanHave() {
+    String rows = "[[7],[67936]";
+
+    assertThat(after(scout, answerWith(rows + "]"))).isInstanceOf(Pass.Hinted.class);
+    assertThat(after(scout, answerWith(rows + ",[]".repeat(1_000_000) + "]")))
+        .isEqualTo(scout.plain());
   }
 
   @Test
@@ -114,6 +128,16 @@ class PassRulesTest {
 
   private static Pass after(Pass pass, Outcome outcome) {
     return PassRules.after(pass, outcome).orElseThrow().get();
+  }
+
+  private static Outcome answerWith(String rows) {
+    return Outcome.newBuilder()
+        .setAnswer(
+            AnswerCodec.draft(
+                Query.getDefaultInstance(),
+                Manifest.getDefaultInstance(),
+                ByteString.copyFromUtf8(rows)))
+        .build();
   }
 
   private static Outcome refusal(Reason reason) {

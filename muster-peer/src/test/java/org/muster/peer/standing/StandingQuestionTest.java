@@ -196,6 +196,15 @@ class StandingQuestionTest {
   }
 
   @Test
+  void anAnswerThatIsTooLargeToParseIsReportedAsUnsuitable() throws Exception {
+    pact.rows = "['%s', 5, 1]".formatted("x".repeat(9 << 20));
+    pass(1);
+
+    assertThat(values("code")).containsExactly("invalid_query");
+    assertThat(pact.stored).isZero();
+  }
+
+  @Test
   void onlyALastingOverloadIsReported() throws Exception {
     pact.failure = new Verdict.Overloaded("Busy.");
     pass(2);

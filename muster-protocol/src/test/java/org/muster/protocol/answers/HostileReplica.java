@@ -3,6 +3,7 @@ package org.muster.protocol.answers;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,9 +17,11 @@ import org.muster.protocol.answers.wire.KeepRequest;
 import org.muster.protocol.answers.wire.Kept;
 import org.muster.protocol.answers.wire.Listing;
 import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.answers.wire.Part;
 import org.muster.protocol.answers.wire.StorageReceipt;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.Procedure;
 
 /**
  * A member that stores nothing. It signs for every copy, in its own name and in every other
@@ -112,6 +115,48 @@ public final class HostileReplica {
   /** The locators that others have fetched from this member. */
   public List<String> served() {
     return List.copyOf(served);
+  }
+
+  /** Offers the victim a copy of that size, and another whenever one is declined. */
+  void keepOffering(String victim, Procedure<KeepRequest, Kept> procedure, int bytes) {
+    KeepRequest.Builder request = KeepRequest.newBuilder().setOrder(Long.MIN_VALUE + 1);
+    request.getOfferedBuilder().setNumber(overlay.loop().random().nextLong()).setSize(bytes);
+    overlay
+        .calls()
+        .call(victim, procedure, request.build(), 0, _ -> keepOffering(victim, procedure, bytes));
+  }
+
+  /** Says of that copy that its file has this size. */
+  void describe(String locator, int bytes) {
+    offered.put(
+        locator,
+        Copy.newBuilder()
+            .setLocator(locator)
+            .setFileBytes(bytes)
+            .setHolder(overlay.self())
+            .build());
+  }
+
+  /** Answers each request for a part with zeros, at that pace for each transfer. */
+  void trickle(int partsPerSecond) {
+    Map<String, Long> startedAt = new HashMap<>();
+    Part zeros =
+        Part.newBuilder().setData(ByteString.copyFrom(new byte[PartsDownload.PART_BYTES])).build();
+    overlay
+        .calls()
+        .serve(
+            AnswerProcedures.PART,
+            (request, responder) -> {
+              long now = overlay.loop().now();
+              String transfer = responder.caller() + " " + request.getOffered();
+              if (request.getOffset() == 0) {
+                startedAt.put(transfer, now);
+              }
+              long due =
+                  startedAt.getOrDefault(transfer, now)
+                      + 1_000L * (request.getOffset() / PartsDownload.PART_BYTES) / partsPerSecond;
+              overlay.loop().schedule(Math.max(0, due - now), () -> responder.reply(zeros));
+            });
   }
 
   int placeCalls() {

@@ -241,6 +241,29 @@ class CallsTest {
   }
 
   @Test
+  void oneHugeFrameAtARelayStopsNeitherOtherOriginsNorSmallFrames() {
+    String relay = findRelay();
+    List<String> others =
+        hosts.keySet().stream()
+            .filter(site -> !List.of(caller, callee, relay).contains(site))
+            .toList();
+    Frame.Builder huge = Frame.newBuilder();
+    huge.getToRelayBuilder()
+        .setSite(others.get(1))
+        .setOrder(Long.MAX_VALUE)
+        .setFrame(ByteString.copyFrom(new byte[50 << 20]));
+    host(others.get(0)).transport().send(relay, huge.build(), 0, () -> {});
+    assertThat(world.runUntil(60_000, () -> host(relay).transport().backlogMillis() > 15_000))
+        .isTrue();
+
+    call(10);
+    call(100_000);
+    world.runFor(3_000);
+
+    assertThat(events).containsExactly("replied", "replied");
+  }
+
+  @Test
   void aLargeReplyThatIsStuckOnACutLinkIsSentAgainThroughANeighbour() {
     workMillis = 1_000;
     call(1 << 20);
