@@ -101,7 +101,8 @@ public final class EngineBenchmark {
     pseudonyms = IntStream.range(0, sites).mapToObj(this::pseudonymsOf).toList();
     memory = new Memory(memoryBytes, Ticker.systemTicker());
     workspace =
-        new Workspace(directory.resolve("spill"), new Semaphore((int) (memoryBytes * 2 / 3 >> 10)));
+        new Workspace(
+            directory.resolve("spill"), new Semaphore((int) (memoryBytes * 2 / 3 / 1024)));
     stores = IntStream.range(0, sites).parallel().mapToObj(site -> load(site, directory)).toList();
   }
 

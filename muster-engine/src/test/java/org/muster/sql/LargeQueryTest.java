@@ -55,8 +55,9 @@ final class LargeQueryTest {
       })
   void aTextCannotBeMultiplied(String grown, @TempDir Path folder) throws IOException {
     String sql =
-        "SELECT length(%s) FROM (SELECT repeat('s', 9000 + n) AS t FROM generate_series(1, 2) n) s";
-    assertThatThrownBy(() -> run(sql.formatted(grown), folder)).hasMessageContaining("0,000 bytes");
+        "SELECT length(%s) FROM (SELECT repeat('s', 9000 + n) AS t FROM generate_series(1, 2) n) s"
+            .formatted(grown);
+    assertThatThrownBy(() -> run(sql, folder)).hasMessageContaining("0,000 bytes");
   }
 
   @Test

@@ -123,6 +123,7 @@ public final class AsaParser extends LineParser {
   }
 
   @Override
+  @SuppressWarnings("JdkObsolete") // hitEnd() says whether more input could change the match.
   boolean mayBeCut(String line) {
     Matcher tag = TAG.matcher(line);
     return tag.find()

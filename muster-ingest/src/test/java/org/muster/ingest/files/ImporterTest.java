@@ -213,9 +213,9 @@ class ImporterTest {
     // An IPFIX message with a template and a record: two addresses, a start, and a total of bytes.
     String message =
         "000a003c6b3a00000000000000000000000200180100000400080004000c00040096000400550004"
-            + "0100001400000001000000026b390000%08x";
+            + "0100001400000001000000026b390000";
     for (int total : new int[] {1_000, 1_100}) {
-      byte[] bytes = HexFormat.of().parseHex(message.formatted(total));
+      byte[] bytes = HexFormat.of().parseHex(message + HexFormat.of().toHexDigits(total));
       load(LogFormat.NETFLOW, Files.write(folder.resolve("capture"), bytes));
     }
     try (Snapshot snapshot = store.pin()) {
@@ -263,8 +263,10 @@ class ImporterTest {
 
   private void importFirstPacketAsFormat2Did() throws IOException {
     String csv =
-        "ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule,direction\r\n"
-            + "2027-01-01T01:00:00.000Z,::,::1,,,47,drop,DROP,\r\n";
+        """
+        ts,src_ip,dst_ip,src_port,dst_port,proto,action,rule,direction\r
+        2027-01-01T01:00:00.000Z,::,::1,,,47,drop,DROP,\r
+        """;
     String key = "import-" + Hashing.sha256().hashString("\0\0\0\0" + csv, UTF_8);
     store.appendCsv(Table.FIREWALL, new ByteArrayInputStream(csv.getBytes(UTF_8)), key);
   }

@@ -345,9 +345,11 @@ class ChangedFilesTest {
   }
 
   private static String lines(int from, int to) {
-    String form = "%s gate kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n";
     return IntStream.range(from, to)
-        .mapToObj(line -> form.formatted(Instant.ofEpochSecond(1_799_000_000 + line), line))
+        .mapToObj(
+            line ->
+                "%s gate kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n"
+                    .formatted(Instant.ofEpochSecond(1_799_000_000 + line), line))
         .collect(joining());
   }
 

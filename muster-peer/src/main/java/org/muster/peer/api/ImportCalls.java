@@ -24,6 +24,8 @@ public final class ImportCalls {
   private ImportCalls() {}
 
   /**
+   * Adds the call by which an import learns how much of each log is stored.
+   *
    * @param threads may wait for the store
    */
   public static void addTo(Routes routes, KnownLog.Finder logs, Executor threads) {
