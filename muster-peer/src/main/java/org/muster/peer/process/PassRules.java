@@ -2,6 +2,7 @@ package org.muster.peer.process;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,9 @@ import org.muster.sql.passes.Pass;
 final class PassRules {
   /** The share of the remaining time that a scout may take. The rest is for the later passes. */
   private static final double SCOUTS_SHARE_OF_TIME = 0.6;
+
+  /** A scout has at most 100,000 rows, of one integer each. */
+  private static final int MOST_SCOUT_BYTES = 2 << 20;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -82,9 +86,11 @@ final class PassRules {
   private static Pass following(Pass.Scout scout, Outcome outcome) {
     JsonNode rows;
     try {
-      rows =
-          JSON.readTree(
-              SignedAnswer.parse(AnswerCodec.open(outcome.getAnswer())).rows().newInput());
+      ByteString text = SignedAnswer.parse(AnswerCodec.open(outcome.getAnswer())).rows();
+      if (text.size() > MOST_SCOUT_BYTES) {
+        return scout.plain();
+      }
+      rows = JSON.readTree(text.newInput());
     } catch (IOException malformed) {
       return scout.plain();
     }

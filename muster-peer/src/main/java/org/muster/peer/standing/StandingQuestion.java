@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
 final class StandingQuestion {
   static final int MOST_UNDELIVERED = 50;
 
+  /** An answer is parsed into a tree, which can take fifteen times as much as its text. */
+  private static final int MOST_ANSWER_BYTES = 8 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(StandingQuestion.class);
   private static final int DELIVERED_KEPT = 20;
   private static final int OVERLOADS_BEFORE_REPORT = 3;
@@ -199,6 +202,12 @@ final class StandingQuestion {
     }
 
     boolean isWorthStoring(ByteString json) {
+      if (json.size() > MOST_ANSWER_BYTES) {
+        objection =
+            "The answer has over %d MB, which is too much for a standing question. Add a LIMIT."
+                .formatted(MOST_ANSWER_BYTES >> 20);
+        return false;
+      }
       try {
         Answer answer = Answer.parse(json.toStringUtf8());
         ReportedRows.News found = reported.compare(answer, terms, now());

@@ -116,6 +116,7 @@ public final class Answers implements Archive {
   public long heldBytes() {
     return transfers.forAnswers().heldBytes()
         + transfers.forReplica().heldBytes()
+        + transfers.forPushed().heldBytes()
         + texts.heldBytes();
   }
 
@@ -184,13 +185,19 @@ public final class Answers implements Archive {
     Runnable fetch =
         () -> {
           if (answer.hasOffered()) {
-            scope.add(transfers.fetch(root, answer.getOffered(), order, room, fetched));
+            scope.add(transfers.fetchAnswer(root, answer.getOffered(), order, fetched));
           } else {
             received.accept(Optional.of(answer));
           }
         };
-    // The draft is still held while the answer is packed again under its final ID.
-    scope.add(room.reserve(2L * bytes, order, fetch));
+    // The draft is still held while the answer is packed again under its final ID. A small one is
+    // here already, so that waiting would save nothing.
+    if (bytes > CopyTransfers.MOST_PUSHED_BYTES) {
+      scope.add(room.reserve(2L * bytes, order, fetch));
+    } else {
+      scope.add(room.charge(2L * bytes));
+      fetch.run();
+    }
     return scope;
   }
 

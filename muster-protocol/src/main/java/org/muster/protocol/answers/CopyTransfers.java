@@ -16,6 +16,7 @@ import org.muster.protocol.answers.wire.KeepRequest;
 import org.muster.protocol.answers.wire.Part;
 import org.muster.protocol.answers.wire.PartRequest;
 import org.muster.protocol.dht.Dht;
+import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Responder;
 
@@ -35,12 +36,13 @@ final class CopyTransfers {
   static final int MOST_BYTES = 64 << 20;
 
   /** A new answer of up to this size travels in the message that speaks of it. */
-  private static final int MOST_PUSHED_BYTES = 256 << 10;
+  static final int MOST_PUSHED_BYTES = 256 << 10;
 
   private final Overlay overlay;
   private final ReplicaStore replicaStore;
   private final MemoryBudget forAnswers;
   private final MemoryBudget forReplica;
+  private final MemoryBudget forPushed;
   private final Map<Long, ByteString> offered = new HashMap<>();
   private final Map<String, Long> lastPartAtBySite = new HashMap<>();
 
@@ -49,6 +51,7 @@ final class CopyTransfers {
     this.replicaStore = replicaStore;
     this.forAnswers = new MemoryBudget(overlay.loop(), budgetBytes);
     this.forReplica = new MemoryBudget(overlay.loop(), budgetBytes);
+    this.forPushed = new MemoryBudget(overlay.loop(), budgetBytes / 4);
     Dht.of(overlay).subscribe(AnswerProcedures.PART, this::serve);
   }
 
@@ -75,6 +78,14 @@ final class CopyTransfers {
     return forReplica;
   }
 
+  /**
+   * The room for new copies that have come whole. They wait only for this peer's disk, and so must
+   * not share their room with copies that wait for their senders.
+   */
+  MemoryBudget forPushed() {
+    return forPushed;
+  }
+
   /** Serves the bytes until the scope is cancelled, unless they are few enough to be pushed. */
   Optional<OfferedBytes> offer(ByteString bytes, Scope scope) {
     if (bytes.size() <= MOST_PUSHED_BYTES) {
@@ -99,14 +110,36 @@ final class CopyTransfers {
   }
 
   /**
-   * Fetches what a site has offered, for a caller that holds room for it in that budget. The result
-   * is empty if the site stops sending, or sends slowly while a query waits for the room.
+   * Fetches the answer that a root has offered, for a query of this peer that holds room for it.
+   * The result is empty if the root stops sending, or sends slowly while a query waits for the
+   * room.
    */
-  Cancellable fetch(
+  Cancellable fetchAnswer(
+      String root, OfferedBytes offer, long order, Consumer<Optional<ByteString>> done) {
+    return fetch(
+        root, offer, order, () -> forAnswers.isAwaitedBefore(Fetching.ORDER), () -> false, done);
+  }
+
+  /**
+   * Fetches a copy that a site has offered unasked, for a caller that holds room for it in that
+   * budget. Any member can make such an offer, so it keeps the room from others for one turn only.
+   */
+  Cancellable fetchOffered(
       String site,
       OfferedBytes offer,
       long order,
       MemoryBudget room,
+      Consumer<Optional<ByteString>> done) {
+    BooleanSupplier isAwaited = () -> room.isAwaitedBefore(Calls.BACKGROUND);
+    return fetch(site, offer, order, isAwaited, isAwaited, done);
+  }
+
+  private Cancellable fetch(
+      String site,
+      OfferedBytes offer,
+      long order,
+      BooleanSupplier isInAHurry,
+      BooleanSupplier mustGiveWay,
       Consumer<Optional<ByteString>> done) {
     if (site.equals(overlay.self())) {
       done.accept(Optional.ofNullable(offered.get(offer.getNumber())));
@@ -114,11 +147,12 @@ final class CopyTransfers {
     }
     PartRequest source = PartRequest.newBuilder().setOffered(offer.getNumber()).build();
     return new PartsDownload(overlay, lastPartAtBySite, site, source, offer.getSize(), order, done)
-        .start(() -> room.isAwaitedBefore(Fetching.ORDER));
+        .start(isInAHurry, mustGiveWay);
   }
 
   /**
-   * Fetches the copy that a reply has described, for a caller that holds room for it.
+   * Fetches the copy that a reply has described, for a caller that holds room for it. After one
+   * turn it gives way to a new answer that waits for that room.
    *
    * @param isInAHurry whether to give up on a holder that sends slowly
    * @param done given what the file holds, or nothing if it was not sent
@@ -127,6 +161,7 @@ final class CopyTransfers {
       String holder,
       Copy description,
       long order,
+      MemoryBudget room,
       BooleanSupplier isInAHurry,
       Consumer<Optional<CopyFiles.Found>> done) {
     String locator = description.getLocator();
@@ -146,7 +181,7 @@ final class CopyTransfers {
     scope.add(
         new PartsDownload(
                 overlay, lastPartAtBySite, holder, source, description.getFileBytes(), order, parse)
-            .start(isInAHurry));
+            .start(isInAHurry, () -> room.isAwaitedBefore(Fetching.ORDER)));
     return scope;
   }
 

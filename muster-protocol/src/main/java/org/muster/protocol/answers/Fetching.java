@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.MemoryBudget;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
@@ -26,6 +27,7 @@ final class Fetching {
   static final long ORDER = Calls.BACKGROUND - 1;
 
   private static final long SEARCH_MILLIS = 8_000;
+  private static final long SECOND_OPINION_MILLIS = 3_000;
   private static final long LONGEST_WAIT_FOR_ROOM_MILLIS = 120_000;
 
   /**
@@ -93,6 +95,9 @@ final class Fetching {
     Cancellable timer =
         overlay.loop().schedule(LONGEST_WAIT_FOR_ROOM_MILLIS, () -> finish(Optional.empty()));
     scope.add(timer);
+    if (procedure.equals(AnswerProcedures.GET)) {
+      scope.add(overlay.loop().schedule(SECOND_OPINION_MILLIS, this::lookForWholeCopy));
+    }
     // Checking the copy takes as much again.
     scope.add(
         transfers
@@ -106,14 +111,24 @@ final class Fetching {
                 }));
   }
 
+  /** A holder may describe a small copy as large, so as to send it slowly. The others have it. */
+  private void lookForWholeCopy() {
+    Consumer<Optional<Lookup.Reply<Copy>>> take =
+        reply -> reply.ifPresent(whole -> finish(Optional.of(whole.body())));
+    step.add(new Lookup<>(overlay, procedure, request, this::isSound, take).start(sites));
+  }
+
   private Cancellable download(String informant, Copy description) {
     boolean isHurried = ++tries <= MOST_HURRIED_TRIES;
     String holder = procedure.equals(AnswerProcedures.GET) ? informant : description.getHolder();
+    MemoryBudget room = transfers.forAnswers();
+    Scope downloading = step;
     return transfers.fetch(
         holder,
         description,
         ORDER,
-        () -> isHurried,
+        room,
+        () -> isHurried || room.isAwaitedBefore(Calls.BACKGROUND),
         file -> {
           // A holder that may only have been slow is asked again, after all the others.
           sites.remove(informant);
@@ -126,6 +141,9 @@ final class Fetching {
                 .offload(
                     () -> isSound(copy),
                     sound -> {
+                      if (downloading.isCancelled()) {
+                        return;
+                      }
                       if (sound) {
                         finish(Optional.of(copy));
                       } else {

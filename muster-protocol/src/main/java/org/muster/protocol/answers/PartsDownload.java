@@ -14,9 +14,9 @@ import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * Fetches some bytes from one site, a few parts at a time. It has no time limit, and gives up on a
- * lack of progress. More parts are asked for at once while they come promptly, so a thin link never
- * has a long queue of them.
+ * Fetches some bytes from one site, a few parts at a time. It gives up on a lack of progress, and
+ * has a time limit only while others wait for its room. More parts are asked for at once while they
+ * come promptly, so a thin link never has a long queue of them.
  */
 final class PartsDownload implements Cancellable {
   static final int PART_BYTES = 64 << 10;
@@ -28,6 +28,12 @@ final class PartsDownload implements Cancellable {
 
   /** A site that sends fewer parts between two reviews is slow. */
   private static final int FEWEST_PARTS = 4;
+
+  /** So is one that would need more reviews than this for the whole, which makes two minutes. */
+  private static final int MOST_REVIEWS = 40;
+
+  /** How long a download that takes turns may keep its room from others that wait. */
+  private static final long TURN_MILLIS = 9_000;
 
   /** How long a site that seems to be alive may send no part, of this download or of another. */
   private static final long LONGEST_PAUSE_MILLIS = 15_000;
@@ -74,9 +80,10 @@ final class PartsDownload implements Cancellable {
 
   /**
    * @param isInAHurry whether a site that is slow is given up too
+   * @param mustGiveWay whether the download is given up, at any pace, once it has had its turn
    */
-  PartsDownload start(BooleanSupplier isInAHurry) {
-    timer = loop.schedule(REVIEW_GAP_MILLIS, () -> review(isInAHurry));
+  PartsDownload start(BooleanSupplier isInAHurry, BooleanSupplier mustGiveWay) {
+    timer = loop.schedule(REVIEW_GAP_MILLIS, () -> review(isInAHurry, mustGiveWay));
     askForMore();
     return this;
   }
@@ -89,14 +96,17 @@ final class PartsDownload implements Cancellable {
     bytes = new byte[0];
   }
 
-  private void review(BooleanSupplier isInAHurry) {
+  private void review(BooleanSupplier isInAHurry, BooleanSupplier mustGiveWay) {
     long pause = loop.now() - Math.max(startedAt, lastPartAtBySite.getOrDefault(site, startedAt));
     long allowed = overlay.detector().suspects(site) ? REVIEW_GAP_MILLIS : LONGEST_PAUSE_MILLIS;
-    if (pause >= allowed || (partsSinceReview < FEWEST_PARTS && isInAHurry.getAsBoolean())) {
+    boolean isSlow = partsSinceReview < Math.max(FEWEST_PARTS, size / PART_BYTES / MOST_REVIEWS);
+    if (pause >= allowed
+        || (isSlow && isInAHurry.getAsBoolean())
+        || (loop.now() - startedAt >= TURN_MILLIS && mustGiveWay.getAsBoolean())) {
       finish(Optional.empty());
     } else {
       partsSinceReview = 0;
-      timer = loop.schedule(REVIEW_GAP_MILLIS, () -> review(isInAHurry));
+      timer = loop.schedule(REVIEW_GAP_MILLIS, () -> review(isInAHurry, mustGiveWay));
     }
   }
 

@@ -230,6 +230,7 @@ final class RepairFetcher {
                       holder,
                       description,
                       Calls.BACKGROUND,
+                      budget,
                       () -> budget.isAwaitedBefore(Calls.BACKGROUND),
                       received));
             } else {

@@ -1,8 +1,10 @@
 package org.muster.protocol.answers;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.MemoryBudget;
@@ -28,6 +30,7 @@ final class Replica {
   private final ReplicaStore replicaStore;
   private final CopyTransfers transfers;
   private final StorageSignatures signatures;
+  private final Set<String> sitesInLine = new HashSet<>();
   private final DailyQuota quota;
 
   Replica(
@@ -44,17 +47,30 @@ final class Replica {
     this.quota = quota;
   }
 
-  /** A large copy is fetched once there is room for it. A small one is put off until then. */
+  /**
+   * A large copy is fetched once there is room for it. A small one is put off until then. Offers
+   * wait in the order of their arrival, one for each site, so no site can keep the others out.
+   */
   void keep(KeepRequest request, Responder<Kept> responder) {
     MemoryBudget room = transfers.forReplica();
     Scope scope = new Scope();
     responder.onEnded(scope::cancel);
     Runnable fetch =
         () -> fetch(request, room, responder, scope, whole -> write(whole, responder, scope));
-    if (request.hasOffered() && request.getSerializedSize() <= Calls.CONTROL_BYTES) {
-      scope.add(room.reserve(bytesOf(request), request.getOrder(), fetch));
-    } else if (takeRoom(room, request, scope)) {
+    if (!request.hasOffered() && takeRoom(transfers.forPushed(), request, scope)) {
       fetch.run();
+    } else if (request.hasOffered()
+        && request.getSerializedSize() <= Calls.CONTROL_BYTES
+        && sitesInLine.add(responder.caller())) {
+      Scope inLine = new Scope();
+      inLine.add(() -> sitesInLine.remove(responder.caller()));
+      scope.add(inLine);
+      Runnable granted =
+          () -> {
+            inLine.cancel();
+            fetch.run();
+          };
+      scope.add(room.reserve(bytesOf(request), 0, granted));
     } else {
       responder.putOff();
     }
@@ -111,7 +127,7 @@ final class Replica {
       next.accept(request);
     } else if (CopyTransfers.isPossibleSize(request.getOffered().getSize())) {
       scope.add(
-          transfers.fetch(
+          transfers.fetchOffered(
               responder.caller(), request.getOffered(), request.getOrder(), room, fetched));
     } else {
       reply(responder, List.of());

@@ -16,24 +16,31 @@ import org.slf4j.LoggerFactory;
 final class Router {
   static final Runnable IGNORE = () -> {};
 
-  /** What may wait here for one origin: the chunks in flight of two blocks. */
-  private static final int MOST_BYTES_PER_ORIGIN = 17 << 20;
-
-  private static final int MOST_BYTES = 48 << 20;
-
-  /**
-   * Small frames may go this far beyond those limits, so that rows do not make a site look dead.
-   */
-  private static final int CONTROL_RESERVE_BYTES = 1 << 20;
-
   private static final int BOOKKEEPING_BYTES = 256;
+
+  /** The relayed frames of one kind that wait here for a link. */
+  private record Backlog(int mostPerOrigin, int most, Multiset<String> bytesByOrigin) {
+    Backlog(int mostPerOrigin, int most) {
+      this(mostPerOrigin, most, HashMultiset.create());
+    }
+
+    /** The new frame itself is not counted here, so that one of any size can pass. */
+    boolean hasRoomFor(String origin) {
+      return bytesByOrigin.count(origin) < mostPerOrigin && bytesByOrigin.size() < most;
+    }
+  }
 
   private final String self;
   private final Loop loop;
   private final Transport transport;
   private final Transport.Receiver loopback;
   private final OriginProofs proofs;
-  private final Multiset<String> bytesByOrigin = HashMultiset.create();
+
+  /** One origin may have the chunks of two blocks in flight. */
+  private final Backlog largeFrames = new Backlog(17 << 20, 48 << 20);
+
+  /** They are counted apart, so that rows do not make a site look dead. */
+  private final Backlog smallFrames = new Backlog(2 << 20, 16 << 20);
 
   Router(
       String self,
@@ -74,17 +81,16 @@ final class Router {
   /** Passes on a frame for which this peer is the relay, or drops it if too much is waiting. */
   void forward(String origin, Frame.Relayed relayed) {
     Frame frame = Frame.newBuilder().setFromRelay(relayed.toBuilder().setSite(origin)).build();
-    int bytes = frame.getSerializedSize() + BOOKKEEPING_BYTES;
-    int reserve = bytes <= Calls.CONTROL_BYTES ? CONTROL_RESERVE_BYTES : 0;
-    // The frame itself is not counted here, so that one of any size can pass.
-    if (bytesByOrigin.count(origin) < MOST_BYTES_PER_ORIGIN + reserve
-        && bytesByOrigin.size() < MOST_BYTES + reserve) {
-      bytesByOrigin.add(origin, bytes);
+    Backlog backlog = frame.getSerializedSize() <= Calls.CONTROL_BYTES ? smallFrames : largeFrames;
+    // A huge frame takes its origin's whole share, but nobody else's.
+    int bytes = Math.min(frame.getSerializedSize() + BOOKKEEPING_BYTES, backlog.mostPerOrigin());
+    if (backlog.hasRoomFor(origin)) {
+      backlog.bytesByOrigin().add(origin, bytes);
       send(
           Route.direct(relayed.getSite()),
           frame,
           relayed.getOrder(),
-          () -> bytesByOrigin.remove(origin, bytes));
+          () -> backlog.bytesByOrigin().remove(origin, bytes));
     }
   }
 

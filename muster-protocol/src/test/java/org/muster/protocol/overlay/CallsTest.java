@@ -241,7 +241,7 @@ class CallsTest {
   }
 
   @Test
-  void oneHugeFrameAtARelayStopsNeitherOtherOriginsNorSmallFrames() {
+  void oneOriginsHugeFrameAtARelayDoesNotStopTheFramesOfOthers() {
     String relay = findRelay();
     List<String> others =
         hosts.keySet().stream()
