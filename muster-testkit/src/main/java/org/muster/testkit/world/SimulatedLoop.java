@@ -21,6 +21,7 @@ public final class SimulatedLoop implements Loop {
   private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
   private boolean paused;
   private boolean stopped;
+  private boolean offloadStalls;
   private long stepsToFault;
   private Runnable fault = () -> {};
 
@@ -36,6 +37,11 @@ public final class SimulatedLoop implements Loop {
   public void afterSteps(int steps, Runnable fault) {
     stepsToFault = steps;
     this.fault = fault;
+  }
+
+  /** No work that is offloaded from now on ever ends, though the loop itself goes on. */
+  public void stallOffloadedWork() {
+    offloadStalls = true;
   }
 
   @Override
@@ -71,6 +77,9 @@ public final class SimulatedLoop implements Loop {
    */
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> done) {
+    if (offloadStalls) {
+      return;
+    }
     schedule(
         random.nextInt(LONGEST_OFFLOAD_STEP_MILLIS),
         () -> {

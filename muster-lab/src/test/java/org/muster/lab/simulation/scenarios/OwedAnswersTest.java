@@ -1,0 +1,146 @@
+package org.muster.lab.simulation.scenarios;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Terms;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Faults.Outage;
+import org.muster.lab.simulation.pact.Reply;
+import org.muster.lab.simulation.pact.SeenAnswer;
+import org.muster.lab.simulation.pact.Site;
+
+/** Faults that leave enough healthy sites, so that an answer over all of those is owed. */
+class OwedAnswersTest {
+  private static final int SITES = 24;
+
+  @Test
+  @ExpectedFailure("stalled-disk-failed-its-cells-questions")
+  void aRootThatMakesNoProgressIsReplaced() {
+    Trial trial = settledPact(0.01, 1);
+    List<Reply> replies = new ArrayList<>();
+    trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, Trial.TERMS, replies::add);
+    awaitRoot(trial).host().loop().stallOffloadedWork();
+    trial.awaitReplies();
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Answered.class);
+  }
+
+  @Test
+  @ExpectedFailure("missed-probe-cost-a-running-site")
+  void aSiteThatMissesOneProbeIsWaitedFor() {
+    Trial trial = settledPact(0.01, 1);
+    Site asker = trial.pact.sites().getFirst();
+    trial.faults.repairAfter(
+        1_500, trial.faults.strike(trial.pact.sites().getLast(), Outage.PAUSE));
+
+    assertThat(trial.ask(asker, Shape.HISTOGRAM))
+        .isInstanceOfSatisfying(
+            Reply.Answered.class, reply -> assertThat(reply.answer().missing()).isEmpty());
+  }
+
+  @Test
+  @ExpectedFailure("missed-probe-cost-a-running-site")
+  void aRefusalWithoutARootDoesNotBlameTheSitesThatReplied() {
+    Trial trial = settledPact(0.01, 1);
+    Site asker = trial.pact.sites().getFirst();
+    Site absent = trial.pact.sites().getLast();
+    trial.faults.strike(absent, Outage.PAUSE);
+    Terms everySite = Trial.TERMS.toBuilder().setMinCoverage(1).build();
+    List<Reply> replies = new ArrayList<>();
+    trial.clients.ask(asker, Shape.HISTOGRAM, everySite, replies::add);
+    Site root = awaitRoot(trial);
+    trial.world.runFor(18_400);
+    trial.faults.strike(root, Outage.PAUSE);
+    trial.awaitReplies();
+
+    assertThat(replies)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Reply.Refused.class,
+            reply ->
+                assertThat(reply.refusal().getMissingList())
+                    .extracting(MissingSite::getSite)
+                    .isSubsetOf(absent.name(), root.name()));
+  }
+
+  @Test
+  @ExpectedFailure("burst-on-an-idle-pact-got-no-429")
+  void theExcessOfABurstOnAnIdlePactIsTurnedAwayAtOnce() {
+    Trial trial = settledPact(1, 0.02);
+    int questions = 80;
+    List<Reply> replies = new ArrayList<>();
+    for (int question = 0; question < questions; question++) {
+      trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, Trial.TERMS, replies::add);
+      trial.world.runFor(25);
+    }
+    trial.awaitReplies();
+
+    assertThat(replies.stream().filter(Reply.Refused.class::isInstance).count())
+        .isLessThanOrEqualTo(questions / 5);
+    assertThat(replies).anyMatch(Reply.Answered.class::isInstance);
+  }
+
+  @Test
+  @ExpectedFailure("starved-peers-cost-healthy-sites")
+  void aFewStarvedPeersCostNoHealthySiteAndNoAnswer() {
+    Trial trial = settledPact(0.2, 1);
+    List<Site> starved = Stream.of(5, 11, 17).map(trial.pact.sites()::get).toList();
+    List<Site> healthy = new ArrayList<>(trial.pact.sites());
+    healthy.removeAll(starved);
+    checkState(countLosses(trial, healthy, 40) == 0, "There are losses with no peer starved");
+    starved.forEach(site -> starve(trial, site));
+    trial.world.runFor(6_000);
+
+    assertThat(countLosses(trial, healthy, 200)).isZero();
+  }
+
+  /** Has these sites ask with a deadline of 3 s, and counts the replies that lack any of them. */
+  private static long countLosses(Trial trial, List<Site> sites, int questions) {
+    Terms hurried = Terms.newBuilder().setMinCoverage(0.6).setDeadlineMillis(3_000).build();
+    List<Reply> replies = new ArrayList<>();
+    for (int question = 0; question < questions; question++) {
+      trial.clients.ask(sites.get(question % sites.size()), Shape.HISTOGRAM, hurried, replies::add);
+      trial.world.runFor(300);
+    }
+    trial.awaitReplies();
+    return replies.stream()
+        .filter(
+            reply ->
+                !(reply instanceof Reply.Answered(SeenAnswer answer))
+                    || answer.missing().stream()
+                        .anyMatch(missing -> sites.contains(trial.pact.site(missing.getSite()))))
+        .count();
+  }
+
+  /** A pact whose peers have run for too long to be spared roles. */
+  private static Trial settledPact(double scale, double cores) {
+    Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, scale, cores);
+    trial.world.runFor(20_000);
+    return trial;
+  }
+
+  private static Site awaitRoot(Trial trial) {
+    trial.world.runUntil(5_000, () -> trial.pact.sites().stream().anyMatch(OwedAnswersTest::leads));
+    return trial.pact.sites().stream().filter(OwedAnswersTest::leads).findFirst().orElseThrow();
+  }
+
+  private static boolean leads(Site site) {
+    return site.counters().getOrDefault("roots_held", 0L) > 0;
+  }
+
+  /** From now on the site runs for a sixth of the time, in spells of a tenth of a second. */
+  private static void starve(Trial trial, Site site) {
+    Cancellable pause = trial.faults.strike(site, Outage.PAUSE);
+    long millis = trial.random.nextLong(100, 900);
+    trial.faults.repairAfter(millis, pause);
+    trial.world.schedule(millis + 100, () -> starve(trial, site));
+  }
+}
