@@ -79,6 +79,10 @@ public final class Trail {
     return timeOf(row) > newestMillis;
   }
 
+  public boolean isOlderThanNewest(Row row) {
+    return timeOf(row) < newestMillis;
+  }
+
   /** Returns whether the last row came from a record with this hash. */
   public boolean endsWith(long hash) {
     return Long.valueOf(hash).equals(landmarks.get(rows - 1));
@@ -130,7 +134,7 @@ public final class Trail {
     return kept.build();
   }
 
-  private static long timeOf(Row row) {
+  public static long timeOf(Row row) {
     return switch (row) {
       case Flow flow -> flow.timeMillis();
       case FirewallEvent event -> event.timeMillis();

@@ -7,9 +7,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
@@ -17,6 +20,7 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.Trail;
 import org.muster.ingest.sources.Rotations.Rotated;
 import org.muster.store.Bookmark;
 import org.muster.store.SiteStore;
@@ -82,6 +86,12 @@ final class FileFollower implements Closeable {
     } catch (StaleBookmarkException importedMeanwhile) {
       close();
       return true;
+    } catch (BrokenArchiveException broken) {
+      close();
+      if (!rotations.setAside(broken)) {
+        throw broken;
+      }
+      return true;
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -104,11 +114,11 @@ final class FileFollower implements Closeable {
   private @Nullable FollowedFile open() throws IOException {
     Optional<FileStart> liveStart =
         Files.exists(live) ? Optional.of(FileStart.of(live)) : Optional.empty();
+    FollowedFile found = position.hasFile() ? findAgain(liveStart) : null;
+    if (found != null) {
+      return found;
+    }
     if (position.hasFile()) {
-      FollowedFile found = findAgain(liveStart);
-      if (found != null) {
-        return found;
-      }
       // The file may yet come back, with its folder or as the copy that is being written.
       if (!hasContent(liveStart.orElseThrow(this::noFile))) {
         return null;
@@ -139,7 +149,7 @@ final class FileFollower implements Closeable {
 
   /**
    * Finds the file that was being read. A copy that has the last stored line in its place comes
-   * first. The live file comes last if it begins otherwise, since it may have lost its beginning.
+   * first. Files that begin otherwise come last, since it may have lost its beginning.
    */
   private @Nullable FollowedFile findAgain(Optional<FileStart> liveStart) throws IOException {
     Fingerprint wanted = position.getFile();
@@ -158,11 +168,52 @@ final class FileFollower implements Closeable {
     for (Path copy : liveMatches ? List.of(live) : copies) {
       found = found != null ? found : FollowedFile.atItsSeam(opener, copy, wanted, log);
     }
+    if (found == null) {
+      List<Bookmark> overlaps = overlaps(new Trail(log.progress()), wanted, Overlap::whole);
+      if (!overlaps.isEmpty()) {
+        position = withoutFile().build();
+        overlaps.add(positions.bookmark(position));
+        positions.commit(List.of(), overlaps);
+        return null;
+      }
+    }
     Optional<Fingerprint> other =
         liveStart.map(FileStart::fingerprint).filter(start -> start.getLength() > 0);
     return found != null || other.isEmpty()
         ? found
         : FollowedFile.atItsSeam(opener, live, other.get(), log);
+  }
+
+  /**
+   * Returns bookmarks for the files yet to be read that repeat lines of a log. Each file thus
+   * becomes a log of its own, of which those lines count as stored.
+   */
+  private List<Bookmark> overlaps(Trail log, Fingerprint own, Predicate<Overlap> wanted)
+      throws IOException {
+    Map<Fingerprint, Path> files = new LinkedHashMap<>();
+    rotations.list().stream()
+        .filter(file -> isUnread(file) && !file.start().matches(own))
+        .forEach(file -> files.putIfAbsent(file.start().fingerprint(), file.path()));
+    if (Files.exists(live)) {
+      FileStart start = FileStart.of(live);
+      if (!start.bytes().isEmpty() && !start.matches(own)) {
+        files.put(start.fingerprint(), live);
+      }
+    }
+    List<Bookmark> bookmarks = new ArrayList<>();
+    for (Map.Entry<Fingerprint, Path> file : files.entrySet()) {
+      Optional<Overlap> overlap =
+          Overlap.find(opener, file.getValue(), file.getKey(), log).filter(wanted);
+      if (overlap.isPresent()) {
+        FollowedFile.progressUpTo(
+                opener, file.getValue(), file.getKey(), overlap.get().bytes(), store::positions)
+            .ifPresent(bookmarks::add);
+        if (overlap.get().rowsInDoubt() > 0) {
+          noteLoss(doubt(overlap.get().rowsInDoubt()));
+        }
+      }
+    }
+    return bookmarks;
   }
 
   /** While a file is being compressed there are two copies, and the older is complete. */
@@ -224,12 +275,18 @@ final class FileFollower implements Closeable {
     if (!batch.rows().isEmpty() || (finished && !wasFinishedBefore(log))) {
       file.takeRowsInDoubt().ifPresent(rows -> noteLoss(doubt(rows)));
     }
+    List<Bookmark> bookmarks = new ArrayList<>();
     if (finished) {
+      if (log.isCutShort()) {
+        noteLoss(log.path() + " lacks its end");
+      }
+      if (!wasFinishedBefore(log)) {
+        bookmarks.addAll(overlaps(file.trail(), log.start().fingerprint(), _ -> true));
+      }
       position = finish(log);
     } else if (!batch.rows().isEmpty() && !isAt(file.name(), log)) {
       position = at(file.name(), log);
     }
-    List<Bookmark> bookmarks = new ArrayList<>();
     if (!position.equals(before)) {
       bookmarks.add(positions.bookmark(position));
     }

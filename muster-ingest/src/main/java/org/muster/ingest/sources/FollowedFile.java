@@ -100,17 +100,13 @@ final class FollowedFile implements Closeable {
 
   static boolean givesRows(Opener opener, Path file, Fingerprint start) throws IOException {
     try (LogReading reading = opener.open(file, start, START)) {
-      Line line = reading.nextUncounted(false);
-      while (line != null && line.rows().isEmpty()) {
-        line = reading.nextUncounted(false);
-      }
-      return line != null;
+      return reading.nextWithRows() != null;
     }
   }
 
   /**
    * Returns the bookmark which says that a file's lines up to an offset have been stored. It is
-   * empty if they give no row, or if the site knows the log already.
+   * empty if they give no row, or if the site has as much of the log already.
    */
   static Optional<Bookmark> progressUpTo(
       Opener opener, Path path, Fingerprint start, long offset, KnownLog.Finder site)
@@ -125,12 +121,18 @@ final class FollowedFile implements Closeable {
         return Optional.empty();
       }
       file.log = file.opening.identify(site);
-      return file.log.isNew() ? Optional.of(file.moveBookmark()) : Optional.empty();
+      boolean further = file.trail.rows() > file.log.progress().getRows();
+      return further ? Optional.of(file.moveBookmark()) : Optional.empty();
     }
   }
 
   OpenLog log() {
     return reading.log;
+  }
+
+  /** The rows that have been stored, and those that have been read since. */
+  Trail trail() {
+    return trail;
   }
 
   String name() {

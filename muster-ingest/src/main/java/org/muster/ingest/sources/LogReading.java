@@ -1,7 +1,6 @@
 package org.muster.ingest.sources;
 
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,19 +56,14 @@ final class LogReading implements Closeable {
             .setLines(lines)
             .setHeader(parser.header().orElse(""))
             .build();
-    String whole;
-    try {
-      whole = log.lines().next();
-    } catch (EOFException cutShort) {
-      if (!Rotations.isSettled(log.modifiedMillis())) {
-        throw cutShort;
-      }
+    String whole = log.nextLine();
+    if (log.isCutShort()) {
       if (ending) {
         others.malformed(where(), new MalformedException(DropReason.TRUNCATED, "a broken archive"));
       }
       return null;
     }
-    String text = whole == null && ending ? log.lines().rest() : whole;
+    String text = whole == null && ending ? log.rest() : whole;
     if (text == null) {
       return null;
     }
@@ -87,6 +81,15 @@ final class LogReading implements Closeable {
   /** Like {@link #next}, for lines that are only looked at. */
   @Nullable Line nextUncounted(boolean ending) throws IOException {
     return next(ending, uncounted);
+  }
+
+  /** Like {@link #nextUncounted}, but passes over lines that give no row. */
+  @Nullable Line nextWithRows() throws IOException {
+    Line line = nextUncounted(false);
+    while (line != null && line.rows().isEmpty()) {
+      line = nextUncounted(false);
+    }
+    return line;
   }
 
   void skipToEnd() throws IOException {

@@ -4,6 +4,7 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import org.apache.commons.compress.compressors.CompressorInputStream;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.Compression;
 import org.muster.ingest.lines.LineReader;
 
@@ -30,6 +32,7 @@ final class OpenLog implements Closeable {
   private FileStart start;
   private ByteString lastBytes = ByteString.EMPTY;
   private long lastBytesOffset;
+  private boolean cutShort;
 
   OpenLog(Path path, long offset) throws IOException {
     this.path = path;
@@ -48,7 +51,11 @@ final class OpenLog implements Closeable {
 
       if (compressed) {
         content = unpacked;
-        ByteStreams.exhaust(ByteStreams.limit(content, offset));
+        try {
+          ByteStreams.exhaust(ByteStreams.limit(content, offset));
+        } catch (IOException e) {
+          throw new BrokenArchiveException(path, e);
+        }
       } else {
         content = Channels.newInputStream(channel.position(offset));
       }
@@ -64,8 +71,27 @@ final class OpenLog implements Closeable {
     return path;
   }
 
-  LineReader lines() {
-    return lines;
+  /** The next line that has its newline; null if there is none yet, or if {@link #isCutShort}. */
+  @Nullable String nextLine() throws IOException {
+    try {
+      return cutShort ? null : lines.next();
+    } catch (IOException e) {
+      cutShort = e instanceof EOFException && Rotations.isSettled(modifiedMillis());
+      if (cutShort) {
+        return null;
+      }
+      throw compressed ? new BrokenArchiveException(path, e) : e;
+    }
+  }
+
+  /** The last line, if that has no newline. */
+  @Nullable String rest() {
+    return lines.rest();
+  }
+
+  /** Returns whether this is an archive that has been found to lack its end. */
+  boolean isCutShort() {
+    return cutShort;
   }
 
   long offset() {

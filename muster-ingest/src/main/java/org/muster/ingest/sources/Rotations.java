@@ -27,13 +27,20 @@ final class Rotations {
   /** A file that cannot be unpacked is assumed to be still under compression for this long. */
   private static final Duration TIME_TO_COMPRESS = Duration.ofMinutes(1);
 
+  /** The fault may have been the disk's, so they are tried again. */
+  private static final Duration BROKEN_FILES_REST = Duration.ofHours(1);
+
   private static final Pattern DATED_FOLDER = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final int DATED_FOLDERS_READ = 31;
   private static final int STARTS_CACHED = 4_096;
 
   record Rotated(Path path, long modifiedMillis, FileStart start) {}
 
-  private record Version(Path path, @Nullable Object inode, long size, FileTime modified) {}
+  private record Version(Path path, @Nullable Object inode, long size, FileTime modified) {
+    Version(Path path, BasicFileAttributes now) {
+      this(path, now.fileKey(), now.size(), now.lastModifiedTime());
+    }
+  }
 
   private final Path live;
   private final Path folder;
@@ -45,6 +52,8 @@ final class Rotations {
 
   private final Cache<Version, FileStart> starts =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(STARTS_CACHED).build();
+  private final Cache<Version, BrokenArchiveException> broken =
+      CacheBuilder.newBuilder().concurrencyLevel(1).expireAfterWrite(BROKEN_FILES_REST).build();
   private @Nullable Path unreadable;
   private long unreadableMillis;
 
@@ -139,6 +148,16 @@ final class Rotations {
         .anyMatch(other -> other.modifiedMillis() > stray.modifiedMillis());
   }
 
+  /**
+   * Has {@link #list} leave an archive out as unreadable. Returns false if that is no help, or if
+   * the file may still be under compression.
+   */
+  boolean setAside(BrokenArchiveException failure) throws IOException {
+    BasicFileAttributes now = Files.readAttributes(failure.file(), BasicFileAttributes.class);
+    return isSettled(now.lastModifiedTime().toMillis())
+        && broken.asMap().putIfAbsent(new Version(failure.file(), now), failure) == null;
+  }
+
   static boolean isSettled(long modifiedMillis) {
     return System.currentTimeMillis() - modifiedMillis > TIME_TO_COMPRESS.toMillis();
   }
@@ -155,7 +174,11 @@ final class Rotations {
     if (!now.isRegularFile()) {
       return Optional.empty();
     }
-    Version version = new Version(file, now.fileKey(), now.size(), now.lastModifiedTime());
+    Version version = new Version(file, now);
+    BrokenArchiveException failure = broken.getIfPresent(version);
+    if (failure != null) {
+      throw failure;
+    }
     FileStart start = starts.getIfPresent(version);
     if (start == null) {
       start = FileStart.of(file);

@@ -13,7 +13,8 @@ import org.muster.ingest.sources.LogReading.Line;
  *
  * <p>If the file has the last stored line, the new ones follow that. If its end was lost, the seam
  * lies after the last landmark that it still has, and before the next. A line in between is new if
- * it is later than every stored one. Otherwise it is in doubt, and is left out.
+ * it is later than every stored one. Otherwise it is in doubt, and is left out. So is an old line
+ * in the next landmark's place, which may be a piece of that with a new line joined to it.
  */
 final class Seam {
   private final Trail trail;
@@ -74,11 +75,20 @@ final class Seam {
     if (line.rows().isEmpty()) {
       return false;
     }
-    if (doubtfulRows >= unknownRows || line.rows().stream().anyMatch(trail::isNewerThanAll)) {
+    boolean mayBePiece =
+        !passedTheEnd
+            && doubtfulRows == unknownRows
+            && line.rows().stream().allMatch(trail::isOlderThanNewest);
+    if ((doubtfulRows >= unknownRows && !mayBePiece)
+        || line.rows().stream().anyMatch(trail::isNewerThanAll)) {
       return true;
     }
     doubtfulRows += line.rows().size();
     return false;
+  }
+
+  boolean hasPassedTheEnd() {
+    return passedTheEnd;
   }
 
   /** Returns how many rows have been left out that may not have been stored. */

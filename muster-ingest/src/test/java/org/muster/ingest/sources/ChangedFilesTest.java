@@ -17,9 +17,11 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +128,107 @@ class ChangedFilesTest {
     Files.writeString(live, lines(60, 100));
     write(5);
     assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "a new file takes its place: {0}, the peer is down: {1}")
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aFileThatLostItsBeginningIsKnownFromThenOn(boolean replaced, boolean down) throws Exception {
+    write(100);
+    assertEachLineOnce();
+    if (down) {
+      restart();
+    }
+    if (replaced) {
+      Files.delete(live);
+    }
+    Files.writeString(live, lines(60, 100));
+    write(5);
+    assertEachLineOnce();
+    importFile(live);
+    compress(rotate("fw.log.1"));
+    write(5);
+    assertEachLineOnce();
+  }
+
+  @Test
+  void aFileLosesItsBeginningAndIsRotatedWhileThePeerIsDown() throws Exception {
+    write(100);
+    assertEachLineOnce();
+    restart();
+    Files.writeString(live, lines(60, 100));
+    write(5);
+    rotate("fw.log.1");
+    write(5);
+    assertEachLineOnce();
+  }
+
+  @Test
+  void aShorterFileTakesThePlaceOfOneThatIsKeptAndStillWrittenTo() throws Exception {
+    write(100);
+    assertEachLineOnce();
+    write(10);
+    rotate("fw.log.bak");
+    Files.writeString(live, lines(60, 100));
+    write(5);
+    assertEachLineOnce();
+  }
+
+  @Test
+  void aFileLosesItsBeginningAndGetsItBack() throws Exception {
+    write(100);
+    for (int first : new int[] {60, 0, 60}) {
+      drain();
+      Files.delete(live);
+      Files.writeString(live, lines(first, written));
+      write(5);
+    }
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  @Test
+  void equalLinesOnBothSidesOfARotationAreAllStored() throws Exception {
+    write(10);
+    assertEachLineOnce();
+    rotate("fw.log.1");
+    Files.writeString(live, lines(9, 10).repeat(3));
+    drain();
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(13);
+  }
+
+  @Test
+  void aFileIsCutInsideALineAndWrittenOn() throws Exception {
+    write(100);
+    assertEachLineOnce();
+    restart();
+    String kept = lines(0, 96);
+    Files.writeString(live, kept.substring(0, kept.length() - 2) + lines(5_000, 5_001));
+    write(5);
+    drain();
+    assertStored(IntStream.range(0, written));
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest(name = "it is cut short: {0}, its lines were stored before: {1}")
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aBrokenArchiveDoesNotStopTheSource(boolean cut, boolean stored) throws Exception {
+    write(stored ? 30_000 : 10);
+    assertEachLineOnce();
+    int storedBefore = written;
+    restart();
+    write(30_000 - written);
+    Path archive = compress(rotate("fw.log.1"));
+    byte[] bytes = Files.readAllBytes(archive);
+    Arrays.fill(bytes, bytes.length / 2, bytes.length, (byte) -1);
+    dated(Files.write(archive, cut ? Arrays.copyOf(bytes, bytes.length / 2) : bytes));
+    write(5);
+    drain();
+    try (Snapshot snapshot = store.pin()) {
+      List<String> ports = SampleRows.select(snapshot, "src_port", Table.FIREWALL);
+      assertThat(Set.copyOf(ports)).hasSameSizeAs(ports).hasSizeGreaterThan(storedBefore);
+      assertThat(ports).contains("30000", "30004");
+    }
+    assertThat(status.trouble()).isPresent();
   }
 
   @Test
