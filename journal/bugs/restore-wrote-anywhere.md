@@ -14,3 +14,8 @@ operator adds `--trust-paths`.
 **Test.** `BackupTest.anArchiveCannotChooseWhereFilesAreWritten`.
 
 **Cost.** A site with another layout needs that option on a bare machine.
+
+**Attempt to break it.** Archives that named `.bash_profile` as the key, or `.ssh` as the state folder, were run and were
+accepted, since those lie beside a configuration in a home folder. Now the files must also have the names that Muster gives them,
+and the state must be in `state` beside them or in `/var/lib/muster`
+(`BackupTest.anArchiveCannotChooseNamesBesideTheConfiguration`, which fails without that).

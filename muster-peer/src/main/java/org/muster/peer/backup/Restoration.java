@@ -20,9 +20,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -41,8 +41,12 @@ import org.muster.peer.configuration.SiteConfiguration;
  * <p>A restore that was cut short can be run again, and no peer starts in the folder until then.
  */
 public final class Restoration {
-  /** What `muster init` and the package call the state folder. No system reads such a folder. */
-  private static final Set<String> USUAL_STATE_NAMES = Set.of("state", "muster");
+  /** Where the package keeps the state. */
+  private static final Path INSTALLED_STATE = Path.of("/var/lib/muster");
+
+  /** The names that Muster gives a site's files. No shell or service reads such a file. */
+  private static final Pattern USUAL_NAMES =
+      Pattern.compile("charter|admission|token|\\w[\\w.-]*\\.(key|admission|site|tokens)");
 
   private final ZipFile zip;
 
@@ -108,15 +112,19 @@ public final class Restoration {
   private static void checkPlaces(Path configurationFile, Path state, Collection<Path> siteFiles)
       throws IOException {
     List<Path> elsewhere = new ArrayList<>(siteFiles);
-    if (!USUAL_STATE_NAMES.contains(String.valueOf(state.getFileName()))) {
+    elsewhere.remove(configurationFile);
+    Path folder = configurationFile.resolveSibling(".").normalize();
+    elsewhere.removeIf(
+        path ->
+            folder.equals(path.normalize().getParent())
+                && USUAL_NAMES.matcher(String.valueOf(path.getFileName())).matches());
+    if (!List.of(folder.resolve("state"), INSTALLED_STATE).contains(state.normalize())) {
       elsewhere.add(state);
     }
-    Path folder = configurationFile.normalize().getParent();
-    elsewhere.removeIf(path -> Objects.equals(path.normalize().getParent(), folder));
     if (!elsewhere.isEmpty()) {
       throw new IOException(
-          ("The configuration in the backup would have %s written, away from %s. If that is"
-                  + " right, add --trust-paths.")
+          ("The configuration in the backup would have %s written, which is not usual for %s."
+                  + " If that is right, add --trust-paths.")
               .formatted(elsewhere, configurationFile));
     }
   }

@@ -23,6 +23,8 @@ import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.plan.Table;
 import org.muster.core.roster.SiteDetails;
 import org.muster.peer.enrolment.NewSite;
@@ -204,6 +206,19 @@ class BackupTest {
     }
     Restoration.run(archive, root.resolve("new/muster.toml"), true);
     assertThat(victim.resolve("logs")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"key, .bash_profile", "state_dir, .ssh", "state_dir, bin", "state_dir, ../a/muster"})
+  void anArchiveCannotChooseNamesBesideTheConfiguration(String setting, String name)
+      throws IOException {
+    String honest = Files.readString(root.resolve("old/muster.toml"));
+    String line = setting + " = \"" + name + "\"";
+    rewrite(Map.of(Layout.CONFIGURATION, honest.replaceAll("(?m)^" + setting + " =.*", line)));
+
+    assertThatThrownBy(() -> Restoration.run(archive, root.resolve("home/muster.toml"), false))
+        .hasMessageContaining("--trust-paths");
+    assertThat(root.resolve("home")).doesNotExist();
   }
 
   @Test
