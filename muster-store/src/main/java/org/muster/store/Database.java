@@ -288,6 +288,24 @@ final class Database {
     executeOrDiscard(connection, "ROLLBACK");
   }
 
+  /**
+   * Throws if the file was written over, as DuckDB takes another file's blocks for its own. This
+   * does not wait for a commit, which has just made the same check.
+   */
+  void confirmReading() throws SQLException {
+    OpenFiles open = files;
+    if (open != null && gate.readLock().tryLock()) {
+      try {
+        open.checkHeaders();
+      } catch (IOException e) {
+        fail();
+        throw new SQLException(e.getMessage(), e);
+      } finally {
+        gate.readLock().unlock();
+      }
+    }
+  }
+
   /** Even these can lack memory, and the connection is then stuck in an aborted transaction. */
   private void executeOrDiscard(Connection connection, String sql) throws SQLException {
     try {

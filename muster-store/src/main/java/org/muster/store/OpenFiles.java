@@ -46,6 +46,11 @@ final class OpenFiles implements Closeable {
   /** Throws unless the database's file is as the last commit or checkpoint left it. */
   void checkDatabase() throws IOException {
     check(databaseKey.equals(StoreFolder.keyOf(folder.database())));
+    checkHeaders();
+  }
+
+  /** Throws if another file has been written over the open one. No commit may be running. */
+  void checkHeaders() throws IOException {
     check(headers.equals(readHeaders()));
   }
 
@@ -85,7 +90,7 @@ final class OpenFiles implements Closeable {
     }
   }
 
-  private ByteString readHeaders() throws IOException {
+  private synchronized ByteString readHeaders() throws IOException {
     byte[] bytes = new byte[HEADER_BYTES];
     database.seek(0);
     database.readFully(bytes);

@@ -58,7 +58,8 @@ public final class Retention {
       }
       checkedCutoff = cutoff;
     }
-    applySizeLimit(nowMillis);
+    // The given time lags after a stop, and would keep all the records since, whatever their size.
+    applySizeLimit(Math.max(nowMillis, System.currentTimeMillis()));
   }
 
   /**

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * The time that retention goes by. A peer cannot tell a long stop from a clock that has jumped, and
  * all the members of a pact can have one bad time server. So this time gains only as much as the
  * peer has run. It makes up a jump once the peer has run for the retention's age since, when the
- * records from before the jump have expired by any clock. For one thread at a time.
+ * records from before the jump have expired by any clock. Even then it goes no further than the
+ * newest record, since the devices' clocks may be the right ones. For one thread at a time.
  */
 public final class RetentionClock {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionClock.class);
@@ -79,7 +80,8 @@ public final class RetentionClock {
     jumpMillis = Math.min(jumpMillis, clockMillis - believedMillis);
     waitedMillis += runMillis;
     if (jumpMillis == 0 || waitedMillis >= maxAgeMillis) {
-      believedMillis += jumpMillis;
+      long newestRecord = store.head().newestTimelyRecord().orElse(believedMillis);
+      believedMillis = Math.clamp(newestRecord, believedMillis, believedMillis + jumpMillis);
       jumpMillis = clockMillis - believedMillis;
       waitedMillis = 0;
     }

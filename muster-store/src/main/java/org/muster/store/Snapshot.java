@@ -68,6 +68,7 @@ public final class Snapshot implements AutoCloseable {
   public void read(Reading reading) throws SQLException {
     database.beginAndRun(connection, () -> reading.run(new TableReader(connection, head)));
     database.rollBack(connection);
+    database.confirmReading();
   }
 
   /**

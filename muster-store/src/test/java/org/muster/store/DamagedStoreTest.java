@@ -187,6 +187,31 @@ class DamagedStoreTest {
     assertThatThrownBy(() -> SiteStore.open(copy, "site")).hasMessageContaining("Corrupt WAL");
   }
 
+  /** DuckDB's checksums do not tell a block from the one that another file has in its place. */
+  @Test
+  void aQuestionGetsNoRowsFromAFileThatWasWrittenOver() throws Exception {
+    Path other = root.resolve("other");
+    for (Path each : List.of(folder, other)) {
+      try (SiteStore store = SiteStore.open(each, "site")) {
+        store.append(flows(each.equals(other) ? 1 : 0, 100_000));
+      }
+    }
+    // The other file is one checkpoint behind, as an older copy would be.
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(SampleRows.blocklist("192.0.2.0/24"));
+    }
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      try (Snapshot snapshot = store.pin()) {
+        byte[] foreign = Files.readAllBytes(other.resolve(StoreFolder.DATABASE));
+        overwrite(folder.resolve(StoreFolder.DATABASE), 0, foreign);
+        assertThatThrownBy(() -> SampleRows.select(snapshot, "sum(src_ip_low)", Table.FLOWS))
+            .hasMessageContaining("replaced");
+      }
+      assertThatThrownBy(store::pin).isInstanceOf(StoreException.class);
+      assertThat(store.hasLostLogs()).isTrue();
+    }
+  }
+
   @Test
   void aDamagedBlockIsReportedWhenItIsFirstRead() throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {

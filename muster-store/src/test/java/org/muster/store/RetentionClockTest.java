@@ -53,12 +53,23 @@ class RetentionClockTest {
 
   @Test
   void aLongStopIsMadeUpAfterAWeekOfRunningButALaterJumpIsNot() throws Exception {
+    beginDaysAgo(40);
+    store.append(flows(start + 39 * DAY, 1));
     clock.believe(start + 30 * DAY);
     for (int day = 1; day < 7; day++) {
       assertThat(afterADay(30 * DAY)).isEqualTo(start + day * DAY);
       restart();
     }
     assertThat(afterADay(365 * DAY)).isEqualTo(start + 37 * DAY);
+  }
+
+  @Test
+  void aJumpThatTheRecordsDoNotShareIsNeverMadeUp() throws Exception {
+    beginDaysAgo(40);
+    for (int day = 1; day <= 20; day++) {
+      store.append(flows(start + day * DAY, 1));
+      assertThat(afterADay(365 * DAY)).isEqualTo(start + day * DAY);
+    }
   }
 
   @Test
@@ -74,6 +85,11 @@ class RetentionClockTest {
     afterADay(0);
     retention.forgetBatchesBefore(clock.sequenceAWeekAgo(), start + 365 * DAY);
     assertThat(store.chainAt(first.sequence())).isEmpty();
+  }
+
+  /** So that the test's records are not dated ahead of the real clock. */
+  private void beginDaysAgo(int days) {
+    start = clock.believe(start - days * DAY);
   }
 
   private long afterADay(long aheadMillis) {

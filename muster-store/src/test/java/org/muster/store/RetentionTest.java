@@ -147,6 +147,17 @@ class RetentionTest {
     }
   }
 
+  /** After a stop of some days, the time that retention goes by is that much behind. */
+  @Test
+  void theLimitOnSizeDoesNotWaitForATimeThatLags() throws Exception {
+    long now = System.currentTimeMillis();
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(now - DAY, 250_000));
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20)).apply(now - 3 * DAY);
+      assertThat(count(store, Table.FLOWS)).isLessThan(250_000);
+    }
+  }
+
   @Test
   void dropsTheOldestBySizeButNotFromUnderAQuery() throws Exception {
     long limit = 8 << 20;

@@ -1,0 +1,15 @@
+# After a stop, the limit on size spared the records of as long a time
+
+**Fixed.** Crash or hang. It was caused by [the fix for wrong clocks](wrong-clock-dropped-all-logs.md), and never released.
+
+**How it showed.** After a stop of three days, no record of the last three days was dropped, however far the logs were over
+`gigabytes`. A flood could have filled the disk, and batches would then have been refused.
+
+**Cause.** The limit on size always keeps the last minute. It counted that minute back from the time that retention goes by, which
+lags after a stop, or after a clock has been set back.
+
+**Fix.** It counts from the later of that time and the machine's clock.
+
+**Test.** `RetentionTest.theLimitOnSizeDoesNotWaitForATimeThatLags`, which fails without the fix.
+
+**Cost.** None.
