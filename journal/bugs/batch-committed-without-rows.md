@@ -18,3 +18,7 @@ lines (`LedgerCheck`). A store that the old release has harmed so is `recovering
 
 **Cost.** Reasoned. When a batch lacks memory, every question that is reading the store at that site fails, light ones too, as it did
 before. An opening reads one column of the rows in no segment, and of up to five million others. Older batches are not compared.
+
+**Attempt to break it.** A harness wrote keyed batches of 3 to 130,000 rows beside compaction, retention and a reader that
+compared every batch, with 64 MB and two questions that always ran out of memory. In 2,500 batches, 216 reopenings and 18 kills,
+none was refused, lost or doubled, and no opening reported a false loss.

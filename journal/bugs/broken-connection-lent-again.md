@@ -15,3 +15,6 @@ they are registered.
 **Test.** `LackOfMemoryTest.aConnectionThatIsStuckInATransactionIsNotLentAgain` and `theDriversWrapperIsNotTakenForTheError`.
 
 **Cost.** None.
+
+**Attempt to break it.** A harness ran light questions beside two that always ran out of memory, for 200 seconds. Light ones went
+on succeeding, with right counts. It did not look at a site that had become idle.

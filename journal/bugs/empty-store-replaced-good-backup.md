@@ -14,3 +14,6 @@ continues that history, which needs no word from the witnesses. For an archive w
 
 **Cost.** After a loss has been accepted, backups to the old name fail until one is forced. Archives gain a comment, which older releases
 ignore.
+
+**Attempt to break it.** Only read: an older store that has grown past the archive, an archive that was forced, and a trimmed
+ledger. Nothing was found.

@@ -22,3 +22,9 @@ without the fix. `aBookmarkOfStateFormat2IsGoneOnFrom` checks the upgrade.
 **Cost.** The state format is now 3, since an earlier release would go on from a stale bookmark. Reasoned, not measured: a
 bookmark is about 400 bytes larger, each line is hashed, each commit looks up the bookmark that it replaces, and a file
 that has changed is read once more. A loss of more than sixteen rows raises a problem even if no line was missed.
+
+**Attempt to break it.** An upgrade from f9e5d496 was run on a real peer, with four kinds of rotation and kills, and stored each
+line once. Removing a file's first lines [broke the fix](shortened-file-stored-again.md). So did a file that was cut inside a line
+and then written on, whose joined line repeated a stored row; such a line is now left out and reported if it is older than the
+newest stored row (`aFileIsCutInsideALineAndWrittenOn`). The existing `FileFollowerTest` kept its assertions, and its lines gained
+an unread last column, so that one without a newline counts as whole.

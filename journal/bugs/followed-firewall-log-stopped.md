@@ -14,3 +14,6 @@ table, and puts its bookmark on the last. Syslog sources and imports already kep
 line format. `SiteStoreTest.batchesThatAreAppendedTogetherAreStoredAllOrNone` checks the transaction.
 
 **Cost.** None. Such a commit takes two sequence numbers, and still syncs once.
+
+**Attempt to break it.** Only read: the transaction, its retry after a failed commit, and the bookmarks when there are more of
+them than tables. Nothing was found.

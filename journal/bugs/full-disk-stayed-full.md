@@ -13,3 +13,7 @@ after 1 MB of log and not 16, so that they do not use the reserve up. An opening
 then frees it by retention.
 
 **Cost.** Reasoned. A nearly full disk gets more checkpoints, so batches are slower there.
+
+**Attempt to break it.** A harness filled and freed a tmpfs at random, so that batches, checkpoints, compaction and retention
+failed midway, and killed the process 17 times. Writing always resumed, and all of 5,500 batches were there once. Freeing the disk
+by retention alone was only read.

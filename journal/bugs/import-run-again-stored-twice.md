@@ -21,3 +21,7 @@ request and one lasting line of the ledger for each file. An older, shorter copy
 
 **Still open.** An earlier release kept no record of its imports beyond their keys. If a file that it imported has grown
 since, or now gives other rows, importing it again stores up to 4 MB of its rows twice, or all from the changed row on.
+
+**Attempt to break it.** Importing a followed file that had lost its first lines was run, and stored rows twice, which is [now
+fixed](shortened-file-stored-again.md). Imports that are cut short, or run beside a follower, were only read, and nothing was
+found.

@@ -16,3 +16,5 @@ added to since.
 **Test.** `BackupTest.aRestoreThatWasCutShortKeepsThePeerAwayAndCanBeRunAgain` and `aRestoreThatFailsAtTheKeyCanBeRunAgain`.
 
 **Cost.** None.
+
+**Attempt to break it.** Only read: a kill after each step, and a second restore from another archive. Nothing was found.

@@ -12,3 +12,6 @@ seven such days ago, so no wall clock decides.
 **Test.** `RetentionClockTest.aKeyIsKeptForAWeekOfRunningWhateverItsDate`.
 
 **Cost.** Keys are kept for seven to nine days of running, and longer after an upgrade or a restore, so the ledger is somewhat larger.
+
+**Attempt to break it.** Only read: jumps in both directions, and a lost `clock` file. Each only keeps keys for longer. A key from
+before an upgrade was run, and was still known.

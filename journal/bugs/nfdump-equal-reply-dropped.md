@@ -14,3 +14,6 @@ else.
 **Test.** `ImporterTest.aReplyAsLargeAsItsRequestIsReportedAndCanBeAdded`, which fails without the fix.
 
 **Cost.** One more option. Records that do repeat their counters are reported too.
+
+**Attempt to break it.** Only the changed case in `lines.txt` was checked. It expects the same row as before and the new report,
+so it is stricter.

@@ -18,3 +18,7 @@ from before the source are remembered by their first bytes. No setting for archi
 and `aFileThatIsGoneIsReportedAfterARestartToo`, which fail without the fix.
 
 **Cost.** Reasoned: one line of the ledger stays for each file. An archive that gets a new time is unpacked once more.
+
+**Attempt to break it.** A real peer followed files that were renamed, copied and truncated, or packed by gzip and xz, through
+kills and an upgrade, and then every archive got a new time. Each line was stored once. A corrupt archive [stopped the
+source](broken-archive-stopped-its-source.md), which is now fixed.

@@ -17,3 +17,5 @@ fail without the fix.
 
 **Cost.** A bookmark of state format 2 does not say its format, so every source on that path starts from it, even one that
 is added later.
+
+**Attempt to break it.** Only read: two sources on files with the same lines, and on two spellings of one path. Nothing was found.

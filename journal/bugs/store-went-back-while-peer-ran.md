@@ -17,3 +17,7 @@ piece of work and after each commit. It also syncs the name of every new write-a
 `aLogThatIsDeletedUnderTheStoreCostsNoBatch`.
 
 **Cost.** Reasoned. A batch takes four more calls of `stat`, and two reads of 12 kB. A site whose store went back needs a restart.
+
+**Attempt to break it.** Another database was written over the open file, as `cp` does. Questions were then answered from it until
+the next batch or tidying, for up to a minute. A reading now compares the file's headers when it ends, which takes one read of 12
+kB (`DamagedStoreTest.aQuestionGetsNoRowsFromAFileThatWasWrittenOver`, which fails without that).

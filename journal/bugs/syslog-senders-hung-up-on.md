@@ -14,3 +14,5 @@ message. TCP's keep-alive finds the dead ones.
 
 **Cost.** A message over TCP may have 128 KB instead of 1 MB, so that all connections together hold no more half-sent text
 than before. Their buffers take up to 37 MB.
+
+**Attempt to break it.** Only read: the making of room, both framings, and messages that are too long. Nothing was found.

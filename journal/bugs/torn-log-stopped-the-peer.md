@@ -14,3 +14,7 @@ acknowledged batch looks like a tear; the witnesses then report the loss.
 **Test.** `DamagedStoreTest.aTornLastBatchIsDropped` and `aLogThatIsDamagedBeforeItsLastBatchIsNotCut`.
 
 **Cost.** The copy, of about 16 MB at most, stays until the operator deletes it or the next tear replaces it.
+
+**Attempt to break it.** About 60 tears were run: a page of zeros, a page of noise or a tail of zeros, at the start, middle and
+end of the last batch, also in a new log. The store always opened with all earlier batches, and the next batch outlasted another
+crash.

@@ -14,3 +14,8 @@ only when the peer has run for the retention's age since. That also keeps a slow
 
 **Cost.** A stop looks like a jump. After one, records are kept longer by its length, until the peer has run for `days`, or twice that if it
 was already waiting. The limit on size is not delayed. One small file is written each minute.
+
+**Attempt to break it.** A clock that stayed a year ahead for `days` was run, and was then believed, so that the latest records
+would have been dropped too. A jump is now made up only as far as the newest record
+(`RetentionClockTest.aJumpThatTheRecordsDoNotShareIsNeverMadeUp`, which fails without that); the test of a long stop gained such a
+record, and kept its assertions. The fix had also [delayed the limit on size](size-limit-waited-after-a-stop.md).
