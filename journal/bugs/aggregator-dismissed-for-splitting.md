@@ -14,3 +14,6 @@ of a site which has just been expelled fail too. It loses its role, and is not c
 **Test.** The script `split-after-a-seal.txt` of `RoleScriptsTest`, which fails without the fix.
 
 **Cost.** None.
+
+**Attempt to break it.** In the simulator, two large sites made their offers at 260 moments from 7 s to 19 s into a question of 20 s, so that the split met the closing of the cell and the last round.
+Every question was answered, with each site counted once, and only those two sites were ever missing.

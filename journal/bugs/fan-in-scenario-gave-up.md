@@ -14,3 +14,6 @@ every question of the search must still be answered over all the healthy sites.
 It takes minutes, so `./test` does not run it.
 
 **Cost.** A seed whose rehearsal meets such a step takes longer.
+
+**Attempt to break it.** The change to the scenario was read by someone who did not write it. It is as strict: only the search for a step is longer, every step must still be struck,
+and every question must still cover all the healthy sites.

@@ -17,3 +17,6 @@ fail without the fix, and `aFetchGoesOnWithAnotherHolderIfOneIsDamagedAndOneStop
 **Cost.** Measured: the fetch above takes 2.7 s, and 4 MB. Reasoned: a copy of over 64 KB takes at least one more round trip. Below about 0.7 Mbit/s a fetch
 loses 12 s to its first four holders. A holder does not check a large file as it serves it, so it finds damage only when it next scrubs that file.
 The request and the reply have new fields. A holder of an earlier build still sends the copy whole.
+
+**Attempt to break it.** Real peers of f9e5d496 and new ones fetched copies that they lacked in one pact, and got the same bytes. In the simulator, a holder that overstated
+a copy and sent it slowly held the fetch up: see [that bug](slow-sender-held-the-room-for-answers.md).

@@ -22,5 +22,6 @@ On eight real peers of 682 MB, eight answers of 42 MB at once at one peer, sixte
 one at a time, so one of many may be refused at its deadline, and a root that has no room computes the last stage twice. A text may have 64 MB, where
 it could have 128; rows still have 48. The messages have new fields and one new call. An earlier build is still sent a copy whole, after it has declined the offer.
 
-**Still open.** A member that sends a large copy slowly on purpose, at about 100 KB/s, holds the receiver's room for minutes, and other large
-answers wait there meanwhile. Small answers are not held up. A standing question, and a question on the PostgreSQL port, parse their answer into a tree that these budgets do not count.
+**Attempt to break it.** In a real pact of three peers of f9e5d496 and three new ones, answers of 8 MB were asked, stored and fetched in both directions. Seven real peers of 682 MB
+gave eight answers of 41 MB at once, and went on answering while one was killed or paused. By reading, no honest peer of f9e5d496 wrote a text of over 64 MB, since its rows had 48 at most.
+Two things broke, and have files of their own: [a slow sender could hold the room](slow-sender-held-the-room-for-answers.md), and [two readers parsed an answer without a bound](answer-was-parsed-without-a-bound.md).

@@ -15,3 +15,5 @@ the copy that is not the key. A type's other claims, `nullable` and `digits`, ex
 **Test.** `ScreeningTest.noClaimAboutAnAddressExcusesARepeatOfIt`, and the last case of `WidespreadKeysTest.aCraftedPlanCannotCountOneSiteAsTen`. Both fail without the fix.
 
 **Cost.** A site derives the plan's bounds once more for each question. This was not measured.
+
+**Attempt to break it.** Only by reading. A second batch for one exchange, a claim of sorted rows, and a key that is cast were followed through `Screening`, and none excuses a repeated address.

@@ -10,10 +10,13 @@ every 200 ms. Large replies and reports were repeated in the same way. The relay
 
 **Fix.** On a relayed route, an urgent probe no longer proves a loss. The caller asks again with a probe that has the call's own place in the queues,
 and whose reply has it too. So it arrives behind the request, and returns behind any reply, and only then is the request sent again.
-A relay holds 17 MB for one origin and 48 MB in all, and drops what comes beyond that.
+A relay holds 17 MB of large frames for one origin and 48 MB in all, and drops what comes beyond that.
 
 **Test.** `CallsTest.largeFramesThatWaitAtARelayAreNotSentAgain` and `aRelayHoldsLittleForOneOriginAndWhatItDropsIsSentAgain`, which fail without the fix.
 In the first case all five questions are now answered. The site sent 12 MB for three of them, and 24 MB for two, which was not traced.
 
 **Cost.** Reasoned: on a relayed route, a frame that really is lost is repaired one round trip later, and behind the rows of more urgent queries.
 A probe has one new field. A callee of an earlier build ignores it, and may still repeat a large reply.
+
+**Attempt to break it.** One frame of 50 MB, sent in the simulator, made the relay drop everybody's frames, which is [now fixed](huge-frame-stopped-a-relay.md).
+A change of relay during a transfer, and probes from an earlier build, were only read, and no fault was found.

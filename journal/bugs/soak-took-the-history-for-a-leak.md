@@ -12,3 +12,6 @@
 which is still growing to its plateau then; that limit is unchanged.
 
 **Cost.** None.
+
+**Attempt to break it.** The change to the drill was read by someone who did not write it. The ceiling of 51 is the one that `AnswerHistory` keeps to, and it applies to that folder alone.
+So the drill overlooks at most 51 files there, and is otherwise as strict.

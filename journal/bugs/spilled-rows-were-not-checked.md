@@ -19,3 +19,6 @@ one had 97 exact answers and four timeouts, and the other could not be set up.
 
 **Cost.** Reasoned: each reading of spilled rows takes a copy and a CRC-32C. Pieces now share files of 16 MB, which stay open until all their rows
 are unused. No format or message changes.
+
+**Attempt to break it.** While six clients asked four real peers, the open spill files of two were zeroed in places or cut short 1,154 times. All 97 answers were exact, and no peer ended.
+In 21 of them one of those two sites was missing, mostly as `unreachable` and not as `failed`. By reading, nothing in the engine or the dataflow reads spilled rows except through `SpilledBytes`.

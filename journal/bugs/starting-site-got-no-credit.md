@@ -11,3 +11,5 @@
 **Test.** The script `starting-site.txt` of `RoleScriptsTest`, which fails without the fix.
 
 **Cost.** None.
+
+**Attempt to break it.** Only by reading. An offer cannot reopen a site whose rows have been taken, since its reply has closed the session, so no site is counted twice.

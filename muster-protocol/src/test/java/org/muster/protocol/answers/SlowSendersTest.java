@@ -3,11 +3,14 @@ package org.muster.protocol.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.answers.wire.KeepRequest;
 import org.muster.protocol.answers.wire.Kept;
 import org.muster.protocol.overlay.Procedure;
@@ -54,13 +57,36 @@ class SlowSendersTest {
     offerToAll(hostile, AnswerProcedures.PLACE, HUGE_BYTES, 1);
     offerToAll(hostile, AnswerProcedures.PLACE, MEDIUM_BYTES, 8);
 
-    assertThat(receive(100_000, 100)).isPresent();
-    assertThat(receive(LARGE_BYTES, 15_000)).isPresent();
+    assertThat(isReceived(100_000, 100)).isTrue();
+    assertThat(isReceived(LARGE_BYTES, 15_000)).isTrue();
   }
 
   @Test
-  void aHolderThatOverstatesACopyAndTricklesItDoesNotHoldUpItsFetch() {
-    String id = pact.store(asker);
+  void aHolderThatOverstatesASmallCopyAndTricklesItDoesNotHoldUpItsFetch() {
+    assertThat(isFetchedPastASlowHolder(100)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("slow-sender-held-the-room-for-answers")
+  void aHolderThatTricklesALargerCopyDoesNotHoldUpItsFetch() {
+    assertThat(isFetchedPastASlowHolder(MEDIUM_BYTES)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("slow-sender-held-the-room-for-answers")
+  void aRootThatTricklesItsAnswerDoesNotHoldUpAnotherLargeOne() {
+    pact.corrupt(villain).trickle(PARTS_PER_SECOND);
+    pact.world.runFor(3_000);
+    PackedAnswer.Builder offer = PackedAnswer.newBuilder();
+    offer.getOfferedBuilder().setSize(HUGE_BYTES);
+    var _ = pact.peer(asker).receive(Query.getDefaultInstance(), villain, offer.build(), _ -> {});
+
+    assertThat(isReceived(LARGE_BYTES, 15_000)).isTrue();
+  }
+
+  /** Stores an answer of that size, whose first holder then overstates it and trickles. */
+  private boolean isFetchedPastASlowHolder(int bytes) {
+    String id = pact.tryToStore(asker, bytes).id().orElseThrow();
     pact.world.runFor(1_000);
     String locator = Copies.locator(id);
     List<String> ranked = pact.ranked(locator);
@@ -68,8 +94,7 @@ class SlowSendersTest {
     hostile.trickle(PARTS_PER_SECOND);
     hostile.describe(locator, HUGE_BYTES);
     pact.world.runFor(3_000);
-
-    assertThat(pact.fetch(ranked.getLast(), id)).isPresent();
+    return givesAnswer(20_000, done -> pact.peer(ranked.getLast()).fetch(id, done));
   }
 
   private void offerToAll(
@@ -83,14 +108,20 @@ class SlowSendersTest {
     pact.world.runFor(500);
   }
 
-  /** Has the asking peer take in a root's answer of that size, within that time. */
-  private Optional<PackedAnswer> receive(int bytes, long millis) {
+  /** Whether the asking peer takes in a root's answer of that size within that time. */
+  private boolean isReceived(int bytes, long millis) {
     PackedAnswer answer =
         PackedAnswer.newBuilder().setCiphertext(ByteString.copyFrom(new byte[bytes])).build();
-    return pact.world.await(
+    return givesAnswer(
         millis,
         done -> {
           var _ = pact.peer(asker).receive(Query.getDefaultInstance(), asker, answer, done);
         });
+  }
+
+  private boolean givesAnswer(long millis, Consumer<Consumer<Optional<PackedAnswer>>> start) {
+    List<PackedAnswer> given = new ArrayList<>();
+    start.accept(answer -> answer.ifPresent(given::add));
+    return pact.world.runUntil(millis, () -> !given.isEmpty());
   }
 }
