@@ -1,5 +1,6 @@
 package org.muster.protocol;
 
+import org.muster.core.roster.SiteRecords;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -81,6 +82,7 @@ public final class ProtocolStack {
             overlay,
             notary,
             storage.answers(),
+ storage.recovery(),
             storage.answerLimits(),
             storage.rowLimits().heapBytes());
     Engine gated = new GatedEngine(loop, engine, membership::isReady, recovery);
@@ -178,6 +180,11 @@ public final class ProtocolStack {
   /** See {@link Dataflow#keepReceiptsWith}. */
   public void keepReceiptsWith(ReceiptLog log) {
     dataflow.keepReceiptsWith(log);
+  }
+
+  /** See {@link Answers#prepareFor}. */
+  public void handOverAnswers(List<SiteRecords> records, Consumer<Boolean> done) {
+    answers.prepareFor(records, done);
   }
 
   /** See {@link Answers#usage}. */

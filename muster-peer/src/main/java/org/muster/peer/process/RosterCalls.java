@@ -41,12 +41,14 @@ final class RosterCalls {
   private record Line(
       Member member, String link, Optional<LinkReport> report, Optional<Sighting> sighting) {}
 
+  private final ProtocolStack stack;
   private final Overlay overlay;
   private final Membership membership;
   private final NettyTransport transport;
   private final Census census;
 
   private RosterCalls(ProtocolStack stack, NettyTransport transport, Census census) {
+    this.stack = stack;
     this.census = census;
     this.overlay = stack.overlay();
     this.membership = stack.membership();
@@ -164,6 +166,28 @@ final class RosterCalls {
 
   private void publish(Call call) throws HttpException, IOException {
     List<SiteRecords> records = examine(ByteString.readFrom(call.exchange().body()));
+    CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
+    overlay.loop().execute(() -> stack.handOverAnswers(records, handedOver::complete));
+    whenDone(
+        call.exchange(),
+        handedOver,
+        safe -> {
+          if (safe) {
+            spread(call, records);
+          } else {
+            call.exchange()
+                .reply(
+                    new HttpException(
+                        503,
+                        "unconfirmed",
+                        "Nothing was published, because the sites that would leave may still have the"
+                            + " last copies of some answers. They are handing those over. Publish"
+                            + " it again in a minute, or remove fewer sites at a time."));
+          }
+        });
+  }
+
+  private void spread(Call call, List<SiteRecords> records) {
     CompletableFuture<Boolean> stored = new CompletableFuture<>();
     overlay
         .loop()

@@ -39,8 +39,9 @@ import org.muster.protocol.dataflow.engine.Engine;
  * them off the loop.
  */
 public final class AnswerCodec {
-  private static final int NAME_DIGITS = 40;
+  static final int NAME_DIGITS = 40;
   private static final Pattern NAME = Pattern.compile("[0-9a-f]{" + NAME_DIGITS + "}");
+  private static final Pattern LOCATOR = Pattern.compile("(?:" + NAME.pattern() + "){1,2}");
   private static final Pattern HEAD =
       Pattern.compile("\\{\"id\":\"([0-9a-f]{40})\",\"salt\":\"([0-9a-f]{32})\",");
   private static final int HEAD_BYTES = head("0".repeat(NAME_DIGITS), "0".repeat(32)).size();
@@ -135,8 +136,9 @@ public final class AnswerCodec {
     }
   }
 
+  /** Whether the text is a plain locator, or a {@linkplain Rivals rival} name. */
   static boolean isLocator(String text) {
-    return NAME.matcher(text).matches();
+    return LOCATOR.matcher(text).matches();
   }
 
   private static PackedAnswer packRest(ByteString rest, long saltHigh, long saltLow) {

@@ -21,6 +21,18 @@ public record AnswerLimits(long reserveBytes, long baseQuotaBytes) {
    */
   private static final int ROOM_PER_COPY_BYTE = 64;
 
+  /**
+   * One site's answers may take this many times the room that is left. So a site that asks without
+   * end gets three quarters of the room, and the others share the rest.
+   */
+  private static final int SHARE_PER_ROOM_BYTE = 3;
+
+  /**
+   * Repair stops when the copies take this many times the room that is left. It cannot tell whose
+   * answers it fetches, so it would otherwise bring in what a site was refused as beyond its share.
+   */
+  private static final int REPAIRED_PER_ROOM_BYTE = 8;
+
   /** The defaults, with a reserve of at most a quarter of the disk. */
   public static AnswerLimits forDisk(long totalBytes) {
     return DEFAULT.withReserve(Math.min(DEFAULT.reserveBytes, totalBytes / 4));
@@ -40,6 +52,15 @@ public record AnswerLimits(long reserveBytes, long baseQuotaBytes) {
 
   static long largestCopy(long room) {
     return room / ROOM_PER_COPY_BYTE;
+  }
+
+  /** Whether a site whose answers take so many bytes at a replica may store another there. */
+  static boolean isWithinShare(long siteBytes, long room) {
+    return siteBytes / SHARE_PER_ROOM_BYTE <= room;
+  }
+
+  static boolean hasRoomForRepair(long answerBytes, long room) {
+    return answerBytes / REPAIRED_PER_ROOM_BYTE <= room;
   }
 
   /** What one site's questions may store in a day, counting each answer once. */

@@ -1,5 +1,8 @@
 package org.muster.protocol.answers;
 
+import org.muster.protocol.answers.wire.HandOverReply;
+import org.muster.protocol.answers.wire.HandOverRequest;
+import org.muster.protocol.answers.wire.Arrivals;
 import com.google.protobuf.Empty;
 import org.muster.protocol.answers.wire.ConfirmRequest;
 import org.muster.protocol.answers.wire.Copy;
@@ -51,6 +54,18 @@ final class AnswerProcedures {
 
   static final Procedure<ListRequest, Listing> LIST =
       new Procedure<>("list", ListRequest.parser(), Listing.parser(), RenewalPolicy.PATIENT);
+
+  /** Tells a replica of copies that the caller has taken, in case it holds other bytes. */
+  static final Procedure<Arrivals, Empty> COMPARE =
+      new Procedure<>("compare", Arrivals.parser(), Empty.parser(), RenewalPolicy.PATIENT);
+
+  static final Procedure<HandOverRequest, HandOverReply> HAND_OVER =
+      new Procedure<>(
+          "hand-over", HandOverRequest.parser(), HandOverReply.parser(), RenewalPolicy.NORMAL);
+
+  /** An offer from a site that is leaving. The reply comes once the copies have been fetched. */
+  static final Procedure<Offer, OfferReply> TAKE_OVER =
+      new Procedure<>("take-over", Offer.parser(), OfferReply.parser(), RenewalPolicy.NORMAL);
 
   private AnswerProcedures() {}
 }

@@ -1,5 +1,6 @@
 package org.muster.protocol.answers;
 
+import org.muster.core.roster.SiteRecords;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,11 +52,13 @@ public final class Answers implements Archive {
   private final Repair repair;
   private final CatchUp catchUp;
   private final HandoffCleanup handoffCleanup;
+  private final Departures departures;
 
   /**
+   * @param counts where the quotas' counts are kept, apart from the copies
    * @param budgetBytes the capacity of each of the budgets for answers in memory
    */
-  public Answers(Overlay overlay, Notary notary, Disk disk, AnswerLimits limits, long budgetBytes) {
+  public Answers(Overlay overlay, Notary notary, Disk disk, Disk counts, AnswerLimits limits, long budgetBytes) {
     Loop loop = overlay.loop();
     this.overlay = overlay;
     this.placement = new Placement(overlay);
@@ -63,17 +66,21 @@ public final class Answers implements Archive {
     this.signatures = new StorageSignatures(overlay, notary);
     this.transfers = new CopyTransfers(overlay, replicaStore, budgetBytes);
     this.texts = new MemoryBudget(loop, budgetBytes);
-    this.ownQuota = new DailyQuota(loop, () -> limits.dailyQuota(members()));
+    this.ownQuota = new DailyQuota(loop, counts, "own-quota", () -> limits.dailyQuota(members()));
     LongSupplier limitAtReplica = () -> limits.dailyQuotaAtReplica(members());
+    DailyQuota ofHolders = new DailyQuota(loop, counts, "holders-quotas", limitAtReplica);
+    DailyQuota ofAskers = new DailyQuota(loop, counts, "askers-quotas", limitAtReplica);
+    Rivals rivals = new Rivals(overlay, placement, replicaStore);
     CopyValidator validator =
-        new CopyValidator(placement, signatures, new DailyQuota(loop, limitAtReplica));
+        new CopyValidator(placement, signatures, ofHolders, replicaStore, rivals);
     RepairFetcher fetcher = new RepairFetcher(overlay, replicaStore, transfers, validator);
     this.catchUp = new CatchUp(overlay, placement, fetcher);
     this.repair = new Repair(overlay, placement, replicaStore, fetcher, catchUp::isIncomplete);
     this.handoffCleanup = new HandoffCleanup(placement, replicaStore, signatures);
+    this.departures = new Departures(overlay, placement, replicaStore, fetcher, handoffCleanup);
     Replica replica =
         new Replica(
-            placement, replicaStore, transfers, signatures, new DailyQuota(loop, limitAtReplica));
+            placement, replicaStore, transfers, signatures, ofAskers, rivals, departures);
     Dht dht = placement.dht();
     dht.subscribe(AnswerProcedures.PLACE, replica::place);
     dht.subscribe(AnswerProcedures.KEEP, replica::keep);
@@ -101,6 +108,16 @@ public final class Answers implements Archive {
   /** Takes the operator's word that the replicas which stay silent are not worth waiting for. */
   public void acceptLoss() {
     catchUp.acceptLoss();
+  }
+
+  /**
+   * Has the sites that these records would remove hand their copies to the members that stay. Call
+   * it with valid records, before they are published.
+   *
+   * @param done told false if publishing them now could lose an answer
+   */
+  public void prepareFor(List<SiteRecords> records, Consumer<Boolean> done) {
+    departures.prepareFor(records, done);
   }
 
   public boolean isCaughtUp() {
@@ -256,8 +273,8 @@ public final class Answers implements Archive {
           } else {
             failed.accept(
                 ("The answer could not be stored safely: too few sites have room for its %d kB, on"
-                        + " their disks and in their daily quotas for this site. An answer with"
-                        + " fewer rows may fit.")
+                        + " their disks, in this site's share of them, and in their daily quotas"
+                        + " for this site. An answer with fewer rows may fit.")
                     .formatted(CopyFiles.bytesOnDisk(prepared.copy()) >> 10));
           }
         };
@@ -281,6 +298,19 @@ public final class Answers implements Archive {
   private void get(CopyRequest request, Responder<Copy> responder) {
     int mostBytes = request.getMostBytes() > 0 ? request.getMostBytes() : Integer.MAX_VALUE;
     Consumer<Optional<Copy>> reply = copy -> replyTo(responder).accept(copy.map(this::withHolder));
+    if (request.getRival()) {
+      replicaStore.listRivals(
+          request.getLocator(),
+          names -> {
+            if (names.isEmpty()) {
+              reply.accept(Optional.empty());
+            } else {
+              String drawn = names.get(overlay.loop().random().nextInt(names.size()));
+              replicaStore.read(drawn, mostBytes, reply);
+            }
+          });
+      return;
+    }
     replicaStore.read(
         request.getLocator(),
         mostBytes,

@@ -1,5 +1,6 @@
 package org.muster.protocol.answers;
 
+import java.util.HexFormat;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import org.muster.core.identity.Signatures;
@@ -50,8 +51,11 @@ public final class Copies {
 
   /** Whether the copy was signed by someone who knows the ID that its locator stands for. */
   static boolean isAuthentic(Copy copy, ByteString digest) {
-    String locator = copy.getLocator();
-    return AnswerCodec.isLocator(locator)
+    if (!AnswerCodec.isLocator(copy.getLocator())) {
+      return false;
+    }
+    String locator = copy.getLocator().substring(0, AnswerCodec.NAME_DIGITS);
+    return (!isRival(copy.getLocator()) || copy.getLocator().equals(rivalName(locator, digest)))
         && locator.equals(locator(locator, copy.getPublicKey()))
         && Signatures.verifyOnce(
             copy.getPublicKey(), PURPOSE, statement(locator, digest), copy.getSignature());
@@ -60,6 +64,7 @@ public final class Copies {
   /** Whether this is a name from before copies were signed, whose copy cannot be checked alone. */
   static boolean isUnsigned(String locator) {
     return AnswerCodec.isLocator(locator)
+        && !isRival(locator)
         && !locator.startsWith(SIGNED_MARK, Placement.RANGE_DIGITS);
   }
 
@@ -68,6 +73,15 @@ public final class Copies {
     return isUnsigned(copy.getLocator())
         ? copy.getPublicKey().isEmpty() && copy.getSignature().isEmpty()
         : isAuthentic(copy, digest);
+  }
+
+  /** A name that only these bytes can have. See {@link Rivals}. */
+  static String rivalName(String locator, ByteString digest) {
+    return locator + AnswerCodec.name(locator + HexFormat.of().formatHex(digest.toByteArray()));
+  }
+
+  static boolean isRival(String name) {
+    return name.length() > AnswerCodec.NAME_DIGITS;
   }
 
   static ByteString digest(Copy copy) {

@@ -37,23 +37,30 @@ final class CopyValidator {
   private final Placement placement;
   private final StorageSignatures signatures;
   private final DailyQuota quota;
+  private final ReplicaStore replicaStore;
+  private final Rivals rivals;
 
-  CopyValidator(Placement placement, StorageSignatures signatures, DailyQuota quota) {
+  CopyValidator(Placement placement, StorageSignatures signatures, DailyQuota quota, ReplicaStore replicaStore, Rivals rivals) {
     this.overlay = signatures.overlay();
     this.placement = placement;
     this.signatures = signatures;
     this.quota = quota;
+ this.replicaStore = replicaStore;
+ this.rivals = rivals;
   }
 
   void vet(Copy copy, String holder, Consumer<Boolean> done) {
     overlay
         .loop()
         .offload(
-            () -> Optional.of(Copies.digest(copy)).filter(hash -> Copies.isPlausible(copy, hash)),
+            () -> Optional.of(Copies.digest(copy)).filter(hash -> Copies.isPlausible(copy, hash) && hasRoomFor(copy)),
             digest -> {
               if (digest.isEmpty()) {
                 done.accept(false);
-              } else if (!Copies.isUnsigned(copy.getLocator()) && quota.tryCharge(holder, copy)) {
+                return;
+              }
+              rivals.announce(copy, digest.get());
+              if (!Copies.isUnsigned(copy.getLocator()) && quota.tryCharge(holder, copy)) {
                 done.accept(true);
               } else {
                 inquire(
@@ -63,6 +70,12 @@ final class CopyValidator {
                     testimony -> done.accept(admits(copy, holder, testimony)));
               }
             });
+  }
+
+  /** It blocks. A copy that replaces a damaged file needs no more room. */
+  private boolean hasRoomFor(Copy copy) {
+    return AnswerLimits.hasRoomForRepair(replicaStore.bytes(), replicaStore.room())
+        || replicaStore.hasFile(copy.getLocator());
   }
 
   private boolean admits(Copy copy, String holder, Testimony testimony) {

@@ -1,29 +1,47 @@
 package org.muster.protocol.answers;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.answers.wire.QuotaCounts;
+import org.muster.protocol.recovery.SavedFile;
 
 /**
  * Counts the bytes of the copies that each site is responsible for. A site's day begins with its
- * first copy. The counts are in memory only, so a restart begins a new day for every site.
+ * first copy. The counts are saved soon after they change, so they outlast a restart.
  */
 final class DailyQuota {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long SAVE_DELAY_MILLIS = 2_000;
 
   private record Day(long endsAt, long bytes) {}
 
   private final Loop loop;
   private final LongSupplier limit;
-  private final Map<String, Day> dayBySite = new HashMap<>();
+  private final SavedFile file;
+  private final Map<String, Day> dayBySite = new TreeMap<>();
+  private final Map<String, Long> storedBySite = new HashMap<>();
+  private boolean saveIsDue;
 
-  DailyQuota(Loop loop, LongSupplier limit) {
+  /** Reads the counts from the file of that name, so it blocks. */
+  DailyQuota(Loop loop, Disk disk, String name, LongSupplier limit) {
     this.loop = loop;
     this.limit = limit;
+    this.file = new SavedFile(loop, disk, name);
+    try {
+      file.load(QuotaCounts.parser()).ifPresent(this::restore);
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
   }
 
   long limit() {
@@ -49,10 +67,56 @@ final class DailyQuota {
     }
     Day day = today(site).orElse(new Day(loop.now() + DAY_MILLIS, 0));
     dayBySite.put(site, new Day(day.endsAt(), day.bytes() + CopyFiles.bytesOnDisk(copy)));
+    saveSoon();
     return true;
+  }
+
+  /** The bytes that have been stored at the site's expense, on all days together. */
+  long stored(String site) {
+    return storedBySite.getOrDefault(site, 0L);
+  }
+
+  /** Notes that a copy which was charged to the site has found room on the disk. */
+  void noteStored(String site, Copy copy) {
+    storedBySite.merge(site, CopyFiles.bytesOnDisk(copy), Long::sum);
+    saveSoon();
   }
 
   private Optional<Day> today(String site) {
     return Optional.ofNullable(dayBySite.get(site)).filter(day -> loop.now() < day.endsAt());
+  }
+
+  private void restore(QuotaCounts saved) {
+    for (QuotaCounts.Count count : saved.getCountsList()) {
+      // A clock that has been set back must not make the day longer than a day.
+      long left = Math.min(DAY_MILLIS, count.getDayEndsAt() - loop.wallClock());
+      dayBySite.put(count.getSite(), new Day(loop.now() + left, count.getDayBytes()));
+      storedBySite.put(count.getSite(), count.getStoredBytes());
+    }
+  }
+
+  private void saveSoon() {
+    if (!saveIsDue) {
+      saveIsDue = true;
+      loop.schedule(
+          SAVE_DELAY_MILLIS,
+          () -> {
+            saveIsDue = false;
+            file.save(this::counts, _ -> {});
+          });
+    }
+  }
+
+  private ByteString counts() {
+    QuotaCounts.Builder counts = QuotaCounts.newBuilder();
+    dayBySite.forEach(
+        (site, day) ->
+            counts
+                .addCountsBuilder()
+                .setSite(site)
+                .setDayEndsAt(loop.wallClock() + day.endsAt() - loop.now())
+                .setDayBytes(day.bytes())
+                .setStoredBytes(stored(site)));
+    return counts.build().toByteString();
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.protocol.answers;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,16 +34,24 @@ final class Fetching {
    */
   private static final int MOST_HURRIED_TRIES = 4;
 
+  /** Each replica gives one of its rivals at random, so they are all asked several times. */
+  private static final int ROUNDS_FOR_RIVALS = 8;
+
   private final Overlay overlay;
   private final CopyTransfers transfers;
   private final String id;
-  private final CopyRequest request;
+  private final List<String> replicas;
   private final Supplier<List<String>> delegates;
   private final Consumer<Optional<PackedAnswer>> done;
 
   /** The length of the text. Any sound copy gives the same, so any thread may set it. */
   private final AtomicInteger textBytes = new AtomicInteger();
 
+  /** Whether a site has sent other bytes than the answer's. Any thread may set it. */
+  private final AtomicBoolean hasSeenJunk = new AtomicBoolean();
+
+  private CopyRequest request;
+  private int rivalRounds;
   private Procedure<CopyRequest, Copy> procedure = AnswerProcedures.GET;
   private List<String> sites;
   private Scope step = new Scope();
@@ -61,6 +70,7 @@ final class Fetching {
     this.transfers = transfers;
     this.id = id;
     this.request = request;
+    this.replicas = replicas;
     this.sites = new ArrayList<>(replicas);
     this.delegates = delegates;
     this.done = done;
@@ -79,9 +89,16 @@ final class Fetching {
   private void found(Optional<Lookup.Reply<Copy>> reply) {
     if (reply.isPresent() && CopyTransfers.isDescription(reply.get().body())) {
       awaitRoom(reply.get().site(), reply.get().body());
+    } else if (reply.isEmpty() && hasSeenJunk.get() && rivalRounds < ROUNDS_FOR_RIVALS) {
+      rivalRounds++;
+      request = request.toBuilder().setRival(true).build();
+      procedure = AnswerProcedures.GET;
+      sites = new ArrayList<>(replicas);
+      lookUp();
     } else if (reply.isPresent() || procedure.equals(AnswerProcedures.SEARCH_CELL)) {
       finish(reply.map(Lookup.Reply::body));
     } else {
+      request = request.toBuilder().setRival(false).build();
       procedure = AnswerProcedures.SEARCH_CELL;
       sites = new ArrayList<>(delegates.get());
       lookUp();
@@ -147,6 +164,7 @@ final class Fetching {
   private boolean isSound(Copy copy) {
     OptionalInt length = AnswerCodec.provenLength(id, copy.getCiphertext());
     length.ifPresent(textBytes::set);
+    hasSeenJunk.compareAndSet(false, length.isEmpty());
     return length.isPresent();
   }
 

@@ -37,6 +37,7 @@ final class HandoffCleanup {
   private final ReplicaStore replicaStore;
   private final StorageSignatures signatures;
   private long gapMillis = SHORTEST_GAP_MILLIS;
+  private long pausedUntil = Long.MIN_VALUE;
   private boolean hasAsked;
   private boolean hasDeleted;
 
@@ -54,6 +55,11 @@ final class HandoffCleanup {
     hasAsked = false;
     hasDeleted = false;
     overlay.loop().schedule(gapMillis, () -> sweepFrom(0));
+  }
+
+  /** Deletes nothing for a while, because those who would sign the receipts may be leaving. */
+  void pause(long millis) {
+    pausedUntil = overlay.loop().now() + millis;
   }
 
   private void sweepFrom(int first) {
@@ -133,7 +139,7 @@ final class HandoffCleanup {
               .toList();
       awaited = confirmed.size() == digests.size() ? 0 : awaited - 1;
       if (awaited == 0) {
-        replicaStore.delete(confirmed, this::goOn);
+        replicaStore.delete(overlay.loop().now() < pausedUntil ? List.of() : confirmed, this::goOn);
       }
     }
 

@@ -113,6 +113,22 @@ final class Placement {
     return dht.owners(pointOf(range), count);
   }
 
+  /** The range's replicas as they would be without the members that are left out. */
+  List<String> replicasWithout(int range, Predicate<String> isLeftOut) {
+    for (int count = COPIES; ; count *= 2) {
+      List<String> candidates = nearest(range, count);
+      List<String> others = candidates.stream().filter(isLeftOut.negate()).limit(COPIES).toList();
+      if (others.size() == COPIES || candidates.size() < count) {
+        return others;
+      }
+    }
+  }
+
+  /** Whether these sites are enough to hold every confirmed copy of one of the range's answers. */
+  boolean couldHoldAll(Set<String> sites, int range) {
+    return nearest(range, COPIES).stream().filter(sites::contains).count() >= safeCopies();
+  }
+
   boolean isRightful(String site, int range) {
     return nearest(range, RIGHTFUL_RANKS).contains(site);
   }

@@ -21,7 +21,7 @@ final class Replica {
   /** The most copies that one call can have confirmed, since each is read from the disk. */
   static final int MOST_CONFIRMED = 32;
 
-  private record Examined(ByteString digest, boolean isValid, boolean isHeld) {}
+  private record Examined(ByteString digest, boolean isValid, boolean isHeld, long room) {}
 
   private final Overlay overlay;
   private final Placement placement;
@@ -29,19 +29,23 @@ final class Replica {
   private final CopyTransfers transfers;
   private final StorageSignatures signatures;
   private final DailyQuota quota;
+  private final Rivals rivals;
+  private final Departures departures;
 
   Replica(
       Placement placement,
       ReplicaStore replicaStore,
       CopyTransfers transfers,
       StorageSignatures signatures,
-      DailyQuota quota) {
+      DailyQuota quota, Rivals rivals, Departures departures) {
     this.overlay = signatures.overlay();
     this.placement = placement;
     this.replicaStore = replicaStore;
     this.transfers = transfers;
     this.signatures = signatures;
     this.quota = quota;
+ this.rivals = rivals;
+ this.departures = departures;
   }
 
   /** A large copy is fetched once there is room for it. A small one is put off until then. */
@@ -127,19 +131,31 @@ final class Replica {
         scope,
         examined -> {
           if (!isMeantForThisPeer(request, responder.caller())
-              || !(examined.isHeld() || quota.tryCharge(request.getAskingSite(), copy))) {
+              || departures.isAbandoning(Placement.rangeOf(copy.getLocator()))
+              || !(examined.isHeld() || tryCharge(request.getAskingSite(), copy, examined.room()))) {
             reply(responder, List.of());
             return;
           }
           Consumer<Boolean> written =
-              stored ->
-                  reply(
-                      responder,
-                      stored
-                          ? List.of(signatures.receipt(copy.getLocator(), examined.digest()))
-                          : List.of());
+              stored -> {
+                if (stored && !examined.isHeld()) {
+                  quota.noteStored(request.getAskingSite(), copy);
+                }
+                reply(
+                    responder,
+                    stored
+                        ? List.of(signatures.receipt(copy.getLocator(), examined.digest()))
+                        : List.of());
+              };
+          rivals.announce(copy, examined.digest());
           scope.add(replicaStore.write(copy, written));
         });
+  }
+
+  private boolean tryCharge(String site, Copy copy, long room) {
+    // Copies that were handed on and deleted have stayed in the site's count.
+    long siteBytes = Math.min(quota.stored(site), replicaStore.bytes());
+    return AnswerLimits.isWithinShare(siteBytes, room) && quota.tryCharge(site, copy);
   }
 
   private void coordinate(
@@ -191,7 +207,7 @@ final class Replica {
               ByteString digest = Copies.digest(request.getCopy());
               boolean isValid = signatures.isValid(request, digest, sender);
               return new Examined(
-                  digest, isValid, isValid && replicaStore.hasFile(request.getCopy().getLocator()));
+                  digest, isValid, isValid && replicaStore.hasFile(request.getCopy().getLocator()), replicaStore.room());
             },
             examined -> {
               if (!examined.isValid()) {

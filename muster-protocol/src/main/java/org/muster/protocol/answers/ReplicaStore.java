@@ -104,6 +104,11 @@ final class ReplicaStore {
     return limits.room(freeBytes, bytes());
   }
 
+  /** How many more bytes the copies may take now. It blocks, so call it off the loop. */
+  long room() {
+    return room(disk.freeBytes());
+  }
+
   /** Whether a file of a later format has been found since the start. */
   boolean hasFilesTooNew() {
     return hasFilesTooNew;
@@ -159,6 +164,13 @@ final class ReplicaStore {
                     .addAllLocators(withoutDamaged(page))
                     .setResumeAfter(page.size() == pageSize ? page.getLast() : "")
                     .build()));
+  }
+
+  /** Lists the rival names under a plain locator. */
+  void listRivals(String locator, Consumer<List<String>> done) {
+    loop.offload(
+        () -> AnswerCodec.isLocator(locator) ? files.locators(locator).orElse(List.of()) : List.<String>of(),
+        names -> done.accept(withoutDamaged(names.stream().filter(Copies::isRival).toList())));
   }
 
   /** Finds which of these copies are absent or damaged here. */
@@ -375,7 +387,7 @@ final class ReplicaStore {
       return new Written(false, Optional.empty());
     }
     long growth = CopyFiles.bytesOnDisk(copy) - (replacing ? files.bytesOnDisk(locator) : 0);
-    if (growth > AnswerLimits.largestCopy(room(disk.freeBytes()))) {
+    if (growth > AnswerLimits.largestCopy(room())) {
       return new Written(
           false, Optional.of(new IOException("the rest of the disk is reserved for logs")));
     }

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One file that is rewritten whole. Saves that are asked for during a write share the next. */
-final class SavedFile {
+public final class SavedFile {
   private static final Logger LOG = LoggerFactory.getLogger(SavedFile.class);
 
   private final Loop loop;
@@ -26,17 +26,16 @@ final class SavedFile {
 
   private boolean failing;
 
-  SavedFile(Loop loop, Disk disk, String name) {
+  public SavedFile(Loop loop, Disk disk, String name) {
     this.loop = loop;
     this.disk = disk;
     this.name = name;
   }
 
   /**
-   * Reads the file, and blocks. A damaged file counts as lost, which is the case that this package
-   * exists to handle.
+   * Reads the file, and blocks. A damaged file counts as lost.
    */
-  <T> Optional<T> load(Parser<T> parser) throws IOException {
+  public <T> Optional<T> load(Parser<T> parser) throws IOException {
     Optional<ByteString> bytes = disk.read(name);
     try {
       return bytes.isEmpty() ? Optional.empty() : Optional.of(parser.parseFrom(bytes.get()));
@@ -47,7 +46,7 @@ final class SavedFile {
   }
 
   /** Saves the content. {@code saved} is told whether it, or a later version of it, is on disk. */
-  void save(Supplier<ByteString> content, Consumer<Boolean> saved) {
+  public void save(Supplier<ByteString> content, Consumer<Boolean> saved) {
     this.content = content;
     writes.join(saved);
   }

@@ -78,10 +78,13 @@ class LargeAnswersTest {
 
   /** Stores answers until that site is no replica of one, and gives its ID. */
   private static String storeWithout(ReplicaPact pact, String site) {
-    while (true) {
+    for (int earlier = 0; ; earlier++) {
       String id = pact.tryToStore(FAST, BYTES).id().orElseThrow();
       pact.world.runFor(10_000);
       if (pact.ranked(Copies.locator(id)).indexOf(site) >= Placement.COPIES) {
+        // It is a replica of the earlier ones, which must not share its link with what is measured.
+        int copies = earlier;
+        assertThat(pact.world.runUntil(200_000, () -> pact.peer(site).copies() == copies)).isTrue();
         return id;
       }
     }

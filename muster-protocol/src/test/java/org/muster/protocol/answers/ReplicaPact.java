@@ -3,6 +3,7 @@ package org.muster.protocol.answers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.muster.core.roster.SiteRecords;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,7 +36,8 @@ final class ReplicaPact {
   record Attempt(Optional<String> id, String failure) {}
 
   final World world = new World(1);
-  final Roster roster;
+  final SeededPact keys;
+  Roster roster;
   private final AnswerLimits limits;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final Map<String, Answers> peers = new HashMap<>();
@@ -54,15 +56,15 @@ final class ReplicaPact {
    */
   ReplicaPact(int sites, AnswerLimits limits, int thinMegabits) {
     this.limits = limits;
-    roster =
+    keys =
         new SeededPact(
                 "replicas",
                 sites,
                 number ->
                     SeededPact.plainDetails(number).toBuilder()
                         .setLinkMegabits(number == 0 ? 20 : FAST_MEGABITS)
-                        .build())
-            .roster();
+                        .build());
+    roster = keys.roster();
     for (Member member : roster.members()) {
       String site = member.site();
       hosts.put(site, world.addHost(site, site.equals(THIN) ? thinMegabits : FAST_MEGABITS));
@@ -90,7 +92,7 @@ final class ReplicaPact {
 
   void restart(String site) {
     Overlay overlay = newOverlay(site);
-    Answers answers = new Answers(overlay, notary(site), disk(site), limits, BUDGET_BYTES);
+    Answers answers = new Answers(overlay, notary(site), disk(site), disk(site).folder("counts"), limits, BUDGET_BYTES);
     peers.put(site, answers);
     overlay.start();
     answers.start();
@@ -101,6 +103,12 @@ final class ReplicaPact {
     disk(site).wipe();
     restart(site);
     assertThat(world.runUntil(120_000, peer(site)::isCaughtUp)).isTrue();
+  }
+
+  /** Makes every member learn of the departures, which cuts those sites off. */
+  void remove(List<SiteRecords> departures) {
+    roster = roster.with(departures);
+    departures.forEach(records -> host(records.getSite()).crash());
   }
 
   HostileReplica corrupt(String site) {

@@ -3,6 +3,8 @@ package org.muster.protocol.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.testkit.SeededPact.siteName;
 
+import org.muster.core.roster.SignedRecord;
+import org.muster.core.roster.Steward;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -301,6 +303,24 @@ class MembershipTest {
     pact.world.runFor(5_000);
     assertThat(pact.all().subList(3, 20))
         .allMatch(replica -> replica.directory.get().members().size() == 18);
+  }
+
+  @Test
+  @ExpectedFailure("former-stewards-keep-their-power")
+  void aMemberCannotSpreadWhatFormerStewardsSignAfterTheirTime() {
+    RosterPeers pact = RosterPeers.founded(8, 5);
+    Steward successor =
+        Steward.newBuilder().setName("dan").setPublicKey(pact.pact.key("dan").publicKey()).build();
+    SignedRecord amendment = pact.pact.roster().stewards().amendment(List.of(successor), 1);
+    publish(pact, 0, pact.pact.approve(amendment));
+    pact.world.runFor(5_000);
+
+    // A modified peer leaves out the check that `pact publish` makes.
+    publish(pact, 4, pact.pact.expel(siteName(1)));
+    publish(pact, 4, pact.pact.admit(SeededPact.plainDetails(5)));
+    pact.world.runFor(5_000);
+
+    assertThat(pact.get(0).directory.get().members()).isEqualTo(pact.pact.roster().members());
   }
 
   @Test

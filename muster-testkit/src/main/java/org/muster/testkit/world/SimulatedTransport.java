@@ -3,6 +3,7 @@ package org.muster.testkit.world;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -38,6 +39,19 @@ public final class SimulatedTransport implements Transport {
   public void restrict(Predicate<String> dials, Predicate<String> accepts) {
     this.dials = dials;
     this.accepts = accepts;
+  }
+
+  /** Closes the links to sites that may no longer be dialled, as a change of the roster does. */
+  public void closeLinksOfDeparted() {
+    loop.execute(
+        () -> {
+          for (String site : List.copyOf(links.keySet())) {
+            if (!dials.test(site)) {
+              disconnect(site);
+              receiver().broken(site);
+            }
+          }
+        });
   }
 
   @Override

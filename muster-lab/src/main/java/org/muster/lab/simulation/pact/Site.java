@@ -195,6 +195,7 @@ public final class Site {
     Directory directory = new Directory(name(), known);
     directory.learn(admission);
     host.transport().restrict(site -> directory.get().find(site).isPresent(), this::greetedBy);
+    directory.onChange(host.transport()::closeLinksOfDeparted);
     model.padBatchesTo(pact.paddedBytes());
     ModelEngine engine = new ModelEngine(model, host.loop());
     Notary notary =

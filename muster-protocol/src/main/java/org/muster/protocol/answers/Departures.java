@@ -1,0 +1,288 @@
+package org.muster.protocol.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import org.muster.core.roster.Records;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.muster.core.roster.InvalidRecordException;
+import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.Scope;
+import org.muster.protocol.answers.wire.HandOverReply;
+import org.muster.protocol.answers.wire.HandOverRequest;
+import org.muster.protocol.answers.wire.Offer;
+import org.muster.protocol.answers.wire.OfferReply;
+import org.muster.protocol.overlay.Calls;
+import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.overlay.ReplyListener;
+import org.muster.protocol.overlay.Responder;
+
+/**
+ * Has sites hand over their copies before their resignations or expulsions are published. Their
+ * links are closed at once after that, which leaves repair no time.
+ *
+ * <p>The peer that is to publish the records asks each leaving site. That site offers its ranges to
+ * its <em>successors</em>: the members that will be their replicas. It has finished when a majority
+ * of each range's successors hold all that it offered them.
+ *
+ * <p>If the sites do not finish in time, the records are held back. But a site must not be able to
+ * put off its own expulsion, so a single expelled site may be unfinished: it has no answer that is
+ * not also somewhere else.
+ */
+final class Departures {
+  private static final long LONGEST_WAIT_MILLIS = 15_000;
+  private static final long RETRY_GAP_MILLIS = 300;
+
+  /** Among many sites that are dialled at once, some fall silent for a moment. */
+  private static final long SILENCE_MILLIS = 3_000;
+
+  /** How long a site that was asked to hand over expects the records to be published. */
+  private static final long NOTICE_MILLIS = 60_000;
+
+  /** This leaves a large archive the time to be handed over in several attempts. */
+  private static final long CLEANUP_PAUSE_MILLIS = 600_000;
+
+  private final Overlay overlay;
+  private final Placement placement;
+  private final ReplicaStore replicaStore;
+
+  /** The sites that this one is leaving with, itself included. */
+  private final Set<String> companions = new HashSet<>();
+
+  private long leavingUntil = Long.MIN_VALUE;
+
+  Departures(
+      Overlay overlay,
+      Placement placement,
+      ReplicaStore replicaStore,
+      RepairFetcher fetcher,
+      HandoffCleanup cleanup) {
+    this.overlay = overlay;
+    this.placement = placement;
+    this.replicaStore = replicaStore;
+    placement.dht().subscribe(AnswerProcedures.HAND_OVER, this::handOver);
+    placement
+        .dht()
+        .subscribe(
+            AnswerProcedures.TAKE_OVER,
+            (offer, responder) -> {
+              cleanup.pause(CLEANUP_PAUSE_MILLIS);
+              if (isLeaving()) {
+                responder.reply(OfferReply.newBuilder().setLeaving(true).build());
+              } else {
+                fetcher.pull(responder.caller(), offer, complete -> {
+                  if (complete) {
+                    responder.reply(
+                        OfferReply.newBuilder()
+                            .setDeclining(fetcher.isDeclining(responder.caller()))
+                            .setLeaving(isLeaving())
+                            .build());
+                  } else {
+                    responder.putOff();
+                  }
+                });
+              }
+            });
+  }
+
+  /** See {@link Answers#prepareFor}. */
+  void prepareFor(List<SiteRecords> records, Consumer<Boolean> done) {
+    Roster after = overlay.roster().with(records);
+    Map<String, SiteRecords> leaving = new TreeMap<>();
+    for (SiteRecords one : records) {
+      if (overlay.roster().find(one.getSite()).isPresent() && after.hasDeparted(one.getSite())) {
+        leaving.put(one.getSite(), one);
+      }
+    }
+    new Preparation(leaving, done).start();
+  }
+
+  /**
+   * Whether this peer is leaving with so many of the range's replicas that a new answer, which comes
+   * too late to be handed over, might be stored on them alone.
+   */
+  boolean isAbandoning(int range) {
+    return isLeaving() && placement.couldHoldAll(companions, range);
+  }
+
+  private boolean isLeaving() {
+    return overlay.loop().now() < leavingUntil;
+  }
+
+  private void handOver(HandOverRequest request, Responder<HandOverReply> responder) {
+    if (!provesOwnDeparture(request)) {
+      responder.reply(HandOverReply.getDefaultInstance());
+      return;
+    }
+    if (!isLeaving()) {
+      companions.clear();
+    }
+    leavingUntil = overlay.loop().now() + NOTICE_MILLIS;
+    request.getLeavingList().stream().filter(overlay.roster()::knows).forEach(companions::add);
+    companions.add(overlay.self());
+    new Round(finished -> responder.reply(HandOverReply.newBuilder().setFinished(finished).build()))
+        .start();
+  }
+
+  private boolean provesOwnDeparture(HandOverRequest request) {
+    try {
+      SiteRecords records = SiteRecords.parseFrom(request.getRecords());
+      return overlay.roster().with(List.of(records)).hasDeparted(overlay.self());
+    } catch (InvalidProtocolBufferException | InvalidRecordException forged) {
+      return false;
+    }
+  }
+
+  /** The publishing peer's wait for the sites that leave. */
+  private final class Preparation {
+    private final Map<String, SiteRecords> leaving;
+    private final Set<String> unfinished;
+    private final Consumer<Boolean> done;
+    private final Scope scope = new Scope();
+
+    Preparation(Map<String, SiteRecords> leaving, Consumer<Boolean> done) {
+      this.leaving = leaving;
+      this.unfinished = new TreeSet<>(leaving.keySet());
+      this.done = done;
+    }
+
+    void start() {
+      if (unfinished.isEmpty()) {
+        done.accept(true);
+        return;
+      }
+      scope.add(overlay.loop().schedule(LONGEST_WAIT_MILLIS, this::end));
+      List.copyOf(unfinished).forEach(this::ask);
+    }
+
+    private void ask(String site) {
+      HandOverRequest request =
+          HandOverRequest.newBuilder()
+              .setRecords(requireNonNull(leaving.get(site)).toByteString())
+              .addAllLeaving(leaving.keySet())
+              .build();
+      var listener =
+          new ReplyListener<HandOverReply>() {
+            @Override
+            public void replied(HandOverReply reply) {
+              if (reply.getFinished()) {
+                settle(site);
+              } else {
+                scope.add(overlay.loop().schedule(RETRY_GAP_MILLIS, () -> ask(site)));
+              }
+            }
+
+            /** Nothing can be had from a site that has vanished. */
+            @Override
+            public void silent() {
+              Runnable check = () -> {
+                if (overlay.detector().suspects(site)) {
+                  settle(site);
+                }
+              };
+              scope.add(overlay.loop().schedule(leaving.size() > 1 ? SILENCE_MILLIS : 0, check));
+            }
+          };
+      scope.add(
+          placement
+              .dht()
+              .call(site, AnswerProcedures.HAND_OVER, request, Calls.BACKGROUND, listener));
+    }
+
+    private void settle(String site) {
+      if (unfinished.remove(site) && unfinished.isEmpty()) {
+        end();
+      }
+    }
+
+    private void end() {
+      if (!scope.isCancelled()) {
+        scope.cancel();
+        done.accept(unfinished.size() <= 1 && unfinished.stream().allMatch(this::isExpelled));
+      }
+    }
+
+    private boolean isExpelled(String site) {
+      return requireNonNull(leaving.get(site)).getRecordsList().stream()
+          .anyMatch(record -> Records.statementOf(record).hasExpulsion());
+    }
+  }
+
+  /** One attempt of a leaving site to have its successors take its copies. */
+  private final class Round {
+    private final Consumer<Boolean> done;
+    private final List<List<String>> successorsOfRanges = new ArrayList<>();
+    private final Set<String> holdingAll = new HashSet<>();
+    private int asked;
+    private int awaited;
+    private int declining;
+    private boolean ended;
+
+    Round(Consumer<Boolean> done) {
+      this.done = done;
+    }
+
+    void start() {
+      Map<String, Offer.Builder> offers = new TreeMap<>();
+      replicaStore
+          .digests()
+          .forEach(
+              (range, digest) -> {
+                List<String> successors =
+                    placement.replicasWithout(
+                        range,
+                        site -> companions.contains(site) || overlay.detector().suspects(site));
+                successorsOfRanges.add(successors);
+                for (String site : successors) {
+                  offers
+                      .computeIfAbsent(site, _ -> Offer.newBuilder())
+                      .putDigestByRange(range, digest);
+                }
+              });
+      asked = offers.size();
+      awaited = asked;
+      review();
+      offers.forEach(this::offer);
+    }
+
+    private void offer(String site, Offer.Builder offer) {
+      new BackgroundCalls(overlay)
+          .call(
+              site,
+              AnswerProcedures.TAKE_OVER,
+              offer.build(),
+              reply -> {
+                if (reply.filter(OfferReply::getLeaving).isPresent()) {
+                  companions.add(site);
+                } else if (reply.filter(OfferReply::getDeclining).isPresent()) {
+                  declining++;
+                } else if (reply.isPresent()) {
+                  holdingAll.add(site);
+                }
+                awaited--;
+                review();
+              });
+    }
+
+    private void review() {
+      // Successors that have no room must not keep a site in the pact if it leaves alone.
+      boolean hasDoneAllItCan = companions.size() == 1 && holdingAll.size() + declining == asked;
+      boolean finished =
+          hasDoneAllItCan || successorsOfRanges.stream()
+              .allMatch(
+                  sites -> sites.stream().filter(holdingAll::contains).count() > sites.size() / 2);
+      if (!ended && (finished || awaited == 0)) {
+        ended = true;
+        done.accept(finished);
+      }
+    }
+  }
+}

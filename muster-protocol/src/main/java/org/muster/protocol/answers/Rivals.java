@@ -1,0 +1,124 @@
+package org.muster.protocol.answers;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.muster.protocol.answers.wire.Arrivals;
+import org.muster.protocol.answers.wire.Arrivals.Arrival;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.overlay.Overlay;
+
+/**
+ * Keeps an answer alive when other bytes are stored under its locator. Whoever knows the ID can
+ * sign such bytes, and a peer that takes them would never fetch the true copy, since repair
+ * compares only names. No replica can tell which of the two is true.
+ *
+ * <p>So a peer announces each copy that it takes to a few of the replicas. One that holds other
+ * bytes stores them a second time, under a <em>rival name</em>: the locator followed by a hash of
+ * the bytes. Nothing else can take that name, and repair spreads it like any other. A fetch that
+ * finds only junk under the locator asks for the rivals.
+ */
+final class Rivals {
+  /**
+   * Junk must reach every replica to displace an answer, and each arrival is announced. One
+   * announcement that reaches a true copy is enough.
+   */
+  private static final int REPLICAS_TOLD = 2;
+
+  private static final long GATHERING_MILLIS = 5_000;
+
+  private final Overlay overlay;
+  private final Placement placement;
+  private final ReplicaStore replicaStore;
+  private final List<Arrival> unannounced = new ArrayList<>();
+
+  Rivals(Overlay overlay, Placement placement, ReplicaStore replicaStore) {
+    this.overlay = overlay;
+    this.placement = placement;
+    this.replicaStore = replicaStore;
+    placement
+        .dht()
+        .subscribe(
+            AnswerProcedures.COMPARE,
+            (request, responder) ->
+                compare(
+                    request.getArrivalsList().stream().limit(Replica.MOST_CONFIRMED).iterator(),
+                    () -> responder.reply(Empty.getDefaultInstance())));
+  }
+
+  void announce(Copy copy, ByteString digest) {
+    if (Copies.isRival(copy.getLocator()) || Copies.isUnsigned(copy.getLocator())) {
+      return;
+    }
+    if (unannounced.isEmpty()) {
+      overlay.loop().schedule(GATHERING_MILLIS, this::tellReplicas);
+    }
+    unannounced.add(
+        Arrival.newBuilder().setCopy(copy.toBuilder().clearCiphertext()).setDigest(digest).build());
+  }
+
+  private void tellReplicas() {
+    Map<String, List<Arrival>> bySite = new TreeMap<>();
+    for (Arrival arrival : unannounced) {
+      int range = Placement.rangeOf(arrival.getCopy().getLocator());
+      List<String> others = new ArrayList<>(placement.inReach(range, _ -> false));
+      others.remove(overlay.self());
+      Collections.shuffle(others, overlay.loop().random());
+      others.stream()
+          .limit(REPLICAS_TOLD)
+          .forEach(site -> bySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(arrival));
+    }
+    unannounced.clear();
+    bySite.forEach(
+        (site, arrivals) ->
+            tell(site, Lists.partition(arrivals, Replica.MOST_CONFIRMED).iterator()));
+  }
+
+  private void tell(String site, Iterator<List<Arrival>> batches) {
+    if (batches.hasNext()) {
+      new BackgroundCalls(overlay)
+          .call(
+              site,
+              AnswerProcedures.COMPARE,
+              Arrivals.newBuilder().addAllArrivals(batches.next()).build(),
+              reply -> reply.ifPresent(_ -> tell(site, batches)));
+    }
+  }
+
+  private void compare(Iterator<Arrival> arrivals, Runnable done) {
+    if (!arrivals.hasNext()) {
+      done.run();
+      return;
+    }
+    Arrival arrival = arrivals.next();
+    Runnable next = () -> compare(arrivals, done);
+    replicaStore.read(
+        arrival.getCopy().getLocator(),
+        held ->
+            overlay
+                .loop()
+                .offload(
+                    () -> held.flatMap(own -> asRivalOf(arrival, own)),
+                    rival ->
+                        rival.ifPresentOrElse(
+                            copy -> replicaStore.write(copy, _ -> next.run()), next)));
+  }
+
+  /** Only a signature by the ID's key proves a conflict, or anyone could double the archive. */
+  private static Optional<Copy> asRivalOf(Arrival arrival, Copy own) {
+    ByteString digest = Copies.digest(own);
+    return !digest.equals(arrival.getDigest())
+            && !Copies.isRival(own.getLocator())
+            && Copies.isAuthentic(arrival.getCopy(), arrival.getDigest())
+        ? Optional.of(
+            own.toBuilder().setLocator(Copies.rivalName(own.getLocator(), digest)).build())
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,112 @@
+package org.muster.protocol.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.protocol.answers.ReplicaPact.THIN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.muster.core.roster.Records;
+import org.muster.core.roster.SiteRecords;
+
+/** Every holder of an answer leaves the pact, faster than repair can follow. */
+class DeparturesTest {
+  private final ReplicaPact pact = new ReplicaPact(40);
+  private final String id = pact.store(THIN);
+  private final List<String> ranked = pact.ranked(Copies.locator(id));
+  private final List<String> leaving = ranked.subList(0, 32);
+  private final List<String> staying = ranked.subList(32, 40);
+  private final String publisher = ranked.getLast();
+
+  @Test
+  void theAnswerOutlastsOneFileThatExpelsAllItsHolders() {
+    assertThat(prepare(expulsions(leaving))).isTrue();
+    // The successors are not replicas yet, and must keep their copies even so.
+    pact.world.runFor(50_000);
+    pact.remove(expulsions(leaving));
+
+    assertThat(pact.holders(Copies.locator(id))).containsAll(staying);
+    assertThat(pact.fetch(publisher, id)).isPresent();
+  }
+
+  @Test
+  void theAnswerOutlastsExpulsionsInQuickSuccession() {
+    for (String site : leaving) {
+      assertThat(prepare(expulsions(List.of(site)))).isTrue();
+      pact.remove(expulsions(List.of(site)));
+    }
+
+    assertThat(pact.fetch(publisher, id)).isPresent();
+  }
+
+  @Test
+  void theAnswerOutlastsResignationsThatKnowNothingOfEachOther() {
+    List<SiteRecords> published = new ArrayList<>();
+    for (String site : leaving) {
+      SiteRecords resignation = resignation(site);
+      pact.peer(site)
+          .prepareFor(
+              List.of(resignation),
+              safe -> {
+                assertThat(safe).isTrue();
+                published.add(resignation);
+              });
+    }
+    assertThat(pact.world.runUntil(20_000, () -> published.size() == leaving.size())).isTrue();
+    pact.remove(published);
+
+    assertThat(pact.fetch(publisher, id)).isPresent();
+  }
+
+  @Test
+  void anAnswerThatComesAfterTheHandoverIsNotLeftWithThoseWhoGo() {
+    assertThat(prepare(expulsions(leaving))).isTrue();
+    List<String> later =
+        IntStream.range(0, 30)
+            .mapToObj(_ -> pact.tryToStore(publisher, 100))
+            .flatMap(attempt -> attempt.id().stream())
+            .toList();
+    pact.remove(expulsions(leaving));
+
+    assertThat(later).allSatisfy(one -> assertThat(pact.fetch(publisher, one)).isPresent());
+  }
+
+  @Test
+  void theFileIsHeldBackWhileThoseWhoStayHaveNoRoom() {
+    staying.forEach(site -> pact.disk(site).setCapacity(0));
+
+    assertThat(prepare(expulsions(leaving))).isFalse();
+  }
+
+  @Test
+  void aSiteCanResignThoughNobodyHasRoom() {
+    ranked.subList(1, 40).forEach(site -> pact.disk(site).setCapacity(0));
+    ranked.subList(1, 40).forEach(site -> pact.disk(site).delete(Copies.locator(id)));
+    ranked.subList(1, 40).forEach(pact::restart);
+
+    assertThat(prepare(List.of(resignation(ranked.getFirst())))).isTrue();
+  }
+
+  @Test
+  void neitherASiteThatStallsNorThoseThatHaveVanishedPreventTheirExpulsion() {
+    pact.corrupt(leaving.getFirst());
+    leaving.subList(1, 32).forEach(site -> pact.host(site).crash());
+
+    assertThat(prepare(expulsions(leaving))).isTrue();
+  }
+
+  private boolean prepare(List<SiteRecords> records) {
+    return pact.world.<Boolean>await(
+        20_000, done -> pact.peer(publisher).prepareFor(records, done));
+  }
+
+  private List<SiteRecords> expulsions(List<String> sites) {
+    return sites.stream().map(pact.keys::expel).toList();
+  }
+
+  private SiteRecords resignation(String site) {
+    return Records.alone(
+        new Records(pact.keys.charter()).resignation(site, 0, pact.keys.key(site)));
+  }
+}

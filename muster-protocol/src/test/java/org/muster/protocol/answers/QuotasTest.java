@@ -1,0 +1,83 @@
+package org.muster.protocol.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.protocol.answers.ReplicaPact.THIN;
+
+import org.muster.testkit.SeededPact;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What keeps one site from taking all the room for answers. */
+class QuotasTest {
+  private static final AnswerLimits SMALL_QUOTA = new AnswerLimits(0, 40_000);
+  private static final AnswerLimits NO_RESERVE = AnswerLimits.DEFAULT.withReserve(0);
+  private static final long SMALL_DISK_BYTES = 8 << 20;
+
+  @Test
+  void aSitesOwnQuotaOutlastsARestartAndStillEndsWithItsDay() {
+    ReplicaPact pact = new ReplicaPact(3, SMALL_QUOTA);
+    IntStream.range(0, 10).forEach(_ -> pact.store(THIN));
+    pact.world.runFor(Duration.ofHours(1).toMillis());
+    pact.restart(THIN);
+
+    assertThat(pact.peer(THIN).quotaObjection().orElse("")).contains("again in 1380 minutes");
+    pact.world.runFor(Duration.ofHours(23).toMillis());
+    assertThat(pact.peer(THIN).quotaObjection()).isEmpty();
+  }
+
+  @Test
+  void aReplicasCountsOutlastARestart() {
+    ReplicaPact pact = new ReplicaPact(2, SMALL_QUOTA);
+    String attacker = pact.sites().getLast();
+    HostileReplica hostile = pact.corrupt(attacker);
+    for (int run = 0; run < 2; run++) {
+      pact.restart(THIN);
+      pact.world.runFor(10_000);
+      for (int number = 0; number < 30; number++) {
+        var _ = hostile.keep(THIN, HostileReplica.madeUp(100 * run + number), attacker);
+      }
+      pact.world.runFor(10_000);
+      hostile.offer(THIN, IntStream.range(0, 30).mapToObj(n -> HostileReplica.madeUp(-1 - n)).toList());
+      pact.world.runFor(10_000);
+
+      assertThat(pact.disk(THIN).names()).as("twenty stored and twenty repaired").hasSize(40);
+    }
+  }
+
+  @Test
+  void aSiteThatAsksWithoutEndLeavesRoomForOthersEvenOnTheNextDay() {
+    ReplicaPact pact = new ReplicaPact(3, NO_RESERVE);
+    pact.sites().forEach(site -> pact.disk(site).setCapacity(SMALL_DISK_BYTES));
+    askUntilRefused(pact);
+    pact.world.runFor(Duration.ofDays(1).toMillis());
+    pact.sites().forEach(pact::restart);
+    pact.world.runFor(10_000);
+    askUntilRefused(pact);
+
+    assertThat(pact.tryToStore(SeededPact.siteName(1), 10_000).id()).isPresent();
+  }
+
+  @Test
+  void repairDoesNotBringInWhatASiteWasRefused() {
+    ReplicaPact pact = new ReplicaPact(3, NO_RESERVE);
+    List<String> small = pact.sites().stream().filter(site -> !site.equals(THIN)).toList();
+    small.forEach(site -> pact.disk(site).setCapacity(SMALL_DISK_BYTES));
+    askUntilRefused(pact);
+    // Each of these is refused, but leaves a copy on the one large disk.
+    IntStream.range(0, 600).forEach(_ -> pact.tryToStore(THIN, 3_000));
+    pact.world.runFor(Duration.ofHours(3).toMillis());
+
+    assertThat(pact.tryToStore(small.getFirst(), 100).id()).isPresent();
+  }
+
+  private static void askUntilRefused(ReplicaPact pact) {
+    int bytes = 30_000;
+    while (bytes > 1_000) {
+      if (pact.tryToStore(THIN, bytes).id().isEmpty()) {
+        bytes /= 2;
+      }
+    }
+  }
+}
