@@ -1,6 +1,5 @@
 package org.muster.protocol;
 
-import org.muster.core.roster.SiteRecords;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
+import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
@@ -82,7 +82,7 @@ public final class ProtocolStack {
             overlay,
             notary,
             storage.answers(),
- storage.recovery(),
+            storage.recovery(),
             storage.answerLimits(),
             storage.rowLimits().heapBytes());
     Engine gated = new GatedEngine(loop, engine, membership::isReady, recovery);

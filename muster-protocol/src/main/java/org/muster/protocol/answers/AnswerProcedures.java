@@ -1,12 +1,12 @@
 package org.muster.protocol.answers;
 
-import org.muster.protocol.answers.wire.HandOverReply;
-import org.muster.protocol.answers.wire.HandOverRequest;
-import org.muster.protocol.answers.wire.Arrivals;
 import com.google.protobuf.Empty;
+import org.muster.protocol.answers.wire.Arrivals;
 import org.muster.protocol.answers.wire.ConfirmRequest;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
+import org.muster.protocol.answers.wire.HandOverReply;
+import org.muster.protocol.answers.wire.HandOverRequest;
 import org.muster.protocol.answers.wire.KeepRequest;
 import org.muster.protocol.answers.wire.Kept;
 import org.muster.protocol.answers.wire.ListRequest;

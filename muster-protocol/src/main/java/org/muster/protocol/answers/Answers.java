@@ -1,6 +1,5 @@
 package org.muster.protocol.answers;
 
-import org.muster.core.roster.SiteRecords;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
@@ -58,7 +58,13 @@ public final class Answers implements Archive {
    * @param counts where the quotas' counts are kept, apart from the copies
    * @param budgetBytes the capacity of each of the budgets for answers in memory
    */
-  public Answers(Overlay overlay, Notary notary, Disk disk, Disk counts, AnswerLimits limits, long budgetBytes) {
+  public Answers(
+      Overlay overlay,
+      Notary notary,
+      Disk disk,
+      Disk counts,
+      AnswerLimits limits,
+      long budgetBytes) {
     Loop loop = overlay.loop();
     this.overlay = overlay;
     this.placement = new Placement(overlay);
@@ -79,8 +85,7 @@ public final class Answers implements Archive {
     this.handoffCleanup = new HandoffCleanup(placement, replicaStore, signatures);
     this.departures = new Departures(overlay, placement, replicaStore, fetcher, handoffCleanup);
     Replica replica =
-        new Replica(
-            placement, replicaStore, transfers, signatures, ofAskers, rivals, departures);
+        new Replica(placement, replicaStore, transfers, signatures, ofAskers, rivals, departures);
     Dht dht = placement.dht();
     dht.subscribe(AnswerProcedures.PLACE, replica::place);
     dht.subscribe(AnswerProcedures.KEEP, replica::keep);

@@ -1,8 +1,8 @@
 package org.muster.protocol.answers;
 
-import java.util.HexFormat;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.HexFormat;
 import org.muster.core.identity.Signatures;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.query.PackedAnswer;

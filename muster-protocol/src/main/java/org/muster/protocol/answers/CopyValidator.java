@@ -40,20 +40,27 @@ final class CopyValidator {
   private final ReplicaStore replicaStore;
   private final Rivals rivals;
 
-  CopyValidator(Placement placement, StorageSignatures signatures, DailyQuota quota, ReplicaStore replicaStore, Rivals rivals) {
+  CopyValidator(
+      Placement placement,
+      StorageSignatures signatures,
+      DailyQuota quota,
+      ReplicaStore replicaStore,
+      Rivals rivals) {
     this.overlay = signatures.overlay();
     this.placement = placement;
     this.signatures = signatures;
     this.quota = quota;
- this.replicaStore = replicaStore;
- this.rivals = rivals;
+    this.replicaStore = replicaStore;
+    this.rivals = rivals;
   }
 
   void vet(Copy copy, String holder, Consumer<Boolean> done) {
     overlay
         .loop()
         .offload(
-            () -> Optional.of(Copies.digest(copy)).filter(hash -> Copies.isPlausible(copy, hash) && hasRoomFor(copy)),
+            () ->
+                Optional.of(Copies.digest(copy))
+                    .filter(hash -> Copies.isPlausible(copy, hash) && hasRoomFor(copy)),
             digest -> {
               if (digest.isEmpty()) {
                 done.accept(false);

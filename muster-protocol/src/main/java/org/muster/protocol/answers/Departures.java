@@ -2,7 +2,6 @@ package org.muster.protocol.answers;
 
 import static java.util.Objects.requireNonNull;
 
-import org.muster.core.roster.Records;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.muster.core.roster.InvalidRecordException;
+import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Scope;
@@ -78,17 +78,20 @@ final class Departures {
               if (isLeaving()) {
                 responder.reply(OfferReply.newBuilder().setLeaving(true).build());
               } else {
-                fetcher.pull(responder.caller(), offer, complete -> {
-                  if (complete) {
-                    responder.reply(
-                        OfferReply.newBuilder()
-                            .setDeclining(fetcher.isDeclining(responder.caller()))
-                            .setLeaving(isLeaving())
-                            .build());
-                  } else {
-                    responder.putOff();
-                  }
-                });
+                fetcher.pull(
+                    responder.caller(),
+                    offer,
+                    complete -> {
+                      if (complete) {
+                        responder.reply(
+                            OfferReply.newBuilder()
+                                .setDeclining(fetcher.isDeclining(responder.caller()))
+                                .setLeaving(isLeaving())
+                                .build());
+                      } else {
+                        responder.putOff();
+                      }
+                    });
               }
             });
   }
@@ -106,8 +109,8 @@ final class Departures {
   }
 
   /**
-   * Whether this peer is leaving with so many of the range's replicas that a new answer, which comes
-   * too late to be handed over, might be stored on them alone.
+   * Whether this peer is leaving with so many of the range's replicas that a new answer, which
+   * comes too late to be handed over, might be stored on them alone.
    */
   boolean isAbandoning(int range) {
     return isLeaving() && placement.couldHoldAll(companions, range);
@@ -180,14 +183,15 @@ final class Departures {
               }
             }
 
-            /** Nothing can be had from a site that has vanished. */
             @Override
             public void silent() {
-              Runnable check = () -> {
-                if (overlay.detector().suspects(site)) {
-                  settle(site);
-                }
-              };
+              // Nothing can be had from a site that has vanished.
+              Runnable check =
+                  () -> {
+                    if (overlay.detector().suspects(site)) {
+                      settle(site);
+                    }
+                  };
               scope.add(overlay.loop().schedule(leaving.size() > 1 ? SILENCE_MILLIS : 0, check));
             }
           };
@@ -276,9 +280,11 @@ final class Departures {
       // Successors that have no room must not keep a site in the pact if it leaves alone.
       boolean hasDoneAllItCan = companions.size() == 1 && holdingAll.size() + declining == asked;
       boolean finished =
-          hasDoneAllItCan || successorsOfRanges.stream()
-              .allMatch(
-                  sites -> sites.stream().filter(holdingAll::contains).count() > sites.size() / 2);
+          hasDoneAllItCan
+              || successorsOfRanges.stream()
+                  .allMatch(
+                      sites ->
+                          sites.stream().filter(holdingAll::contains).count() > sites.size() / 2);
       if (!ended && (finished || awaited == 0)) {
         ended = true;
         done.accept(finished);

@@ -1,10 +1,10 @@
 package org.muster.protocol.answers;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,7 +77,7 @@ final class Fetching {
   }
 
   void search() {
-    nextStep().add(overlay.loop().schedule(SEARCH_MILLIS, () -> finish(Optional.empty())));
+    nextStep().add(overlay.loop().schedule(SEARCH_MILLIS, this::timedOut));
     lookUp();
   }
 
@@ -89,18 +89,37 @@ final class Fetching {
   private void found(Optional<Lookup.Reply<Copy>> reply) {
     if (reply.isPresent() && CopyTransfers.isDescription(reply.get().body())) {
       awaitRoom(reply.get().site(), reply.get().body());
-    } else if (reply.isEmpty() && hasSeenJunk.get() && rivalRounds < ROUNDS_FOR_RIVALS) {
-      rivalRounds++;
-      request = request.toBuilder().setRival(true).build();
-      procedure = AnswerProcedures.GET;
-      sites = new ArrayList<>(replicas);
-      lookUp();
-    } else if (reply.isPresent() || procedure.equals(AnswerProcedures.SEARCH_CELL)) {
+    } else if (reply.isPresent()) {
       finish(reply.map(Lookup.Reply::body));
+    } else if (procedure.equals(AnswerProcedures.SEARCH_CELL) || request.getRival()) {
+      tryRivals();
     } else {
-      request = request.toBuilder().setRival(false).build();
       procedure = AnswerProcedures.SEARCH_CELL;
       sites = new ArrayList<>(delegates.get());
+      lookUp();
+    }
+  }
+
+  private void timedOut() {
+    if (request.getRival()) {
+      finish(Optional.empty());
+    } else {
+      tryRivals();
+    }
+  }
+
+  /** The last resort if junk lies under the locator. See {@link Rivals}. */
+  private void tryRivals() {
+    if (!hasSeenJunk.get() || ++rivalRounds > ROUNDS_FOR_RIVALS) {
+      finish(Optional.empty());
+      return;
+    }
+    request = request.toBuilder().setRival(true).build();
+    procedure = AnswerProcedures.GET;
+    sites = new ArrayList<>(replicas);
+    if (rivalRounds == 1) {
+      search();
+    } else {
       lookUp();
     }
   }

@@ -37,15 +37,17 @@ final class Replica {
       ReplicaStore replicaStore,
       CopyTransfers transfers,
       StorageSignatures signatures,
-      DailyQuota quota, Rivals rivals, Departures departures) {
+      DailyQuota quota,
+      Rivals rivals,
+      Departures departures) {
     this.overlay = signatures.overlay();
     this.placement = placement;
     this.replicaStore = replicaStore;
     this.transfers = transfers;
     this.signatures = signatures;
     this.quota = quota;
- this.rivals = rivals;
- this.departures = departures;
+    this.rivals = rivals;
+    this.departures = departures;
   }
 
   /** A large copy is fetched once there is room for it. A small one is put off until then. */
@@ -132,7 +134,8 @@ final class Replica {
         examined -> {
           if (!isMeantForThisPeer(request, responder.caller())
               || departures.isAbandoning(Placement.rangeOf(copy.getLocator()))
-              || !(examined.isHeld() || tryCharge(request.getAskingSite(), copy, examined.room()))) {
+              || !(examined.isHeld()
+                  || tryCharge(request.getAskingSite(), copy, examined.room()))) {
             reply(responder, List.of());
             return;
           }
@@ -207,7 +210,10 @@ final class Replica {
               ByteString digest = Copies.digest(request.getCopy());
               boolean isValid = signatures.isValid(request, digest, sender);
               return new Examined(
-                  digest, isValid, isValid && replicaStore.hasFile(request.getCopy().getLocator()), replicaStore.room());
+                  digest,
+                  isValid,
+                  isValid && replicaStore.hasFile(request.getCopy().getLocator()),
+                  replicaStore.room());
             },
             examined -> {
               if (!examined.isValid()) {

@@ -169,7 +169,10 @@ final class ReplicaStore {
   /** Lists the rival names under a plain locator. */
   void listRivals(String locator, Consumer<List<String>> done) {
     loop.offload(
-        () -> AnswerCodec.isLocator(locator) ? files.locators(locator).orElse(List.of()) : List.<String>of(),
+        () ->
+            AnswerCodec.isLocator(locator)
+                ? files.locators(locator).orElse(List.of())
+                : List.<String>of(),
         names -> done.accept(withoutDamaged(names.stream().filter(Copies::isRival).toList())));
   }
 

@@ -32,9 +32,7 @@ public final class SavedFile {
     this.name = name;
   }
 
-  /**
-   * Reads the file, and blocks. A damaged file counts as lost.
-   */
+  /** Reads the file, and blocks. A damaged file counts as lost. */
   public <T> Optional<T> load(Parser<T> parser) throws IOException {
     Optional<ByteString> bytes = disk.read(name);
     try {

@@ -3,11 +3,11 @@ package org.muster.protocol.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.protocol.answers.ReplicaPact.THIN;
 
-import org.muster.testkit.SeededPact;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.muster.testkit.SeededPact;
 
 /** What keeps one site from taking all the room for answers. */
 class QuotasTest {
@@ -39,7 +39,8 @@ class QuotasTest {
         var _ = hostile.keep(THIN, HostileReplica.madeUp(100 * run + number), attacker);
       }
       pact.world.runFor(10_000);
-      hostile.offer(THIN, IntStream.range(0, 30).mapToObj(n -> HostileReplica.madeUp(-1 - n)).toList());
+      hostile.offer(
+          THIN, IntStream.range(0, 30).mapToObj(n -> HostileReplica.madeUp(-1 - n)).toList());
       pact.world.runFor(10_000);
 
       assertThat(pact.disk(THIN).names()).as("twenty stored and twenty repaired").hasSize(40);

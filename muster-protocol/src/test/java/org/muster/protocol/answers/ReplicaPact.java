@@ -3,7 +3,6 @@ package org.muster.protocol.answers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.muster.core.roster.SiteRecords;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
+import org.muster.core.roster.SiteRecords;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.SeededPact;
@@ -58,12 +58,12 @@ final class ReplicaPact {
     this.limits = limits;
     keys =
         new SeededPact(
-                "replicas",
-                sites,
-                number ->
-                    SeededPact.plainDetails(number).toBuilder()
-                        .setLinkMegabits(number == 0 ? 20 : FAST_MEGABITS)
-                        .build());
+            "replicas",
+            sites,
+            number ->
+                SeededPact.plainDetails(number).toBuilder()
+                    .setLinkMegabits(number == 0 ? 20 : FAST_MEGABITS)
+                    .build());
     roster = keys.roster();
     for (Member member : roster.members()) {
       String site = member.site();
@@ -92,7 +92,9 @@ final class ReplicaPact {
 
   void restart(String site) {
     Overlay overlay = newOverlay(site);
-    Answers answers = new Answers(overlay, notary(site), disk(site), disk(site).folder("counts"), limits, BUDGET_BYTES);
+    Answers answers =
+        new Answers(
+            overlay, notary(site), disk(site), disk(site).folder("counts"), limits, BUDGET_BYTES);
     peers.put(site, answers);
     overlay.start();
     answers.start();

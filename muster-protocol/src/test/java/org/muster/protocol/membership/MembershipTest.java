@@ -3,8 +3,6 @@ package org.muster.protocol.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.testkit.SeededPact.siteName;
 
-import org.muster.core.roster.SignedRecord;
-import org.muster.core.roster.Steward;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -15,7 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
+import org.muster.core.roster.SignedRecord;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.roster.Steward;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.protocol.membership.RosterPeers.Replica;
