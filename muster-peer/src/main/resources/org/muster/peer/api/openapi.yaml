@@ -175,6 +175,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Publish signed records, such as expulsions, a resignation or an amendment.
+      description: Sites that leave first hand over their stored answers. Until they have, the reply is a 503.
       requestBody:
         required: true
         description: The record's file, as `muster steward` or `muster site` wrote it.

@@ -1,0 +1,15 @@
+# A restart cleared the daily quota of answers
+
+**Fixed.** Security. It was K13 in the review of f9e5d496.
+
+**How it showed.** A site had used 8 MB of its quota, and none after a restart. A peer that restarts every hour never reached a daily limit.
+
+**Cause.** `DailyQuota` kept its counts in memory. So did the replicas, whose counts are the only bound on a modified peer.
+
+**Fix.** The site's own count, and a replica's counts for askers and for repair, are saved two seconds after a change. Each day's end is saved by the wall
+clock, and a clock that was set back cannot leave more than a day to wait.
+
+**Test.** `QuotasTest.aSitesOwnQuotaOutlastsARestartAndStillEndsWithItsDay` and `aReplicasCountsOutlastARestart`, which fail without the fix.
+
+**Cost.** Reasoned: up to three small synced writes every two seconds while answers are stored, in three new files under `recovery/`. A crash forgets the last two
+seconds of the counts, and a lost disk all of them.
