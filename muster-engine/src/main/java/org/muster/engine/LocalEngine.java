@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
@@ -111,6 +112,17 @@ public final class LocalEngine implements Engine {
   public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
     List<Bundle> copy = List.copyOf(blocks);
     return submit(query, computation -> computation.finish(copy), done);
+  }
+
+  /**
+   * Computes the rows of a plan that has no exchanges, and so needs no other peer. It may be called
+   * from any thread, and cancelling the future stops the work.
+   */
+  public CompletableFuture<Computed<ByteString>> computeAlone(Query query) {
+    CompletableFuture<Computed<ByteString>> rows = new CompletableFuture<>();
+    Cancellable work = finish(query, List.of(), rows::complete);
+    var _ = rows.whenComplete((_, _) -> loop.execute(work::cancel));
+    return rows;
   }
 
   @Override

@@ -7,10 +7,28 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class DuckDbSettingsTest {
+  /** The plans of earlier builds are written this way. */
+  @Test
+  void aNullIsUnequalToNothingInACorrelatedExists() throws SQLException {
+    try (Connection database =
+            DriverManager.getConnection("jdbc:duckdb:", DuckDbSettings.of(1, "64MiB"));
+        Statement statement = database.createStatement()) {
+      statement.execute("CREATE TABLE t AS FROM (VALUES (1, 1), (1, 2), (1, NULL)) v(k, x)");
+      try (ResultSet rows =
+          statement.executeQuery(
+              "SELECT sum((EXISTS (FROM t b WHERE b.k = a.k AND b.x <> a.x))::int) FROM t a")) {
+        rows.next();
+
+        assertThat(rows.getInt(1)).isEqualTo(2);
+      }
+    }
+  }
+
   /** Threads add doubles in any order, so a second computation of the sums would give others. */
   @ParameterizedTest
   @ValueSource(

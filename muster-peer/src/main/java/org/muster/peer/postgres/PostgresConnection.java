@@ -154,7 +154,11 @@ final class PostgresConnection {
     String database = parameters.getOrDefault("database", "muster");
     Interpreter session =
         new Interpreter(
-            services.questions(), StartupSettings.of(parameters), caller.name(), database);
+            services.questions(),
+            services.local(),
+            StartupSettings.of(parameters),
+            caller.name(),
+            database);
     interpreter = session;
     output.authenticated(cancelKey);
     for (Map.Entry<String, String> setting : Settings.FIXED.entrySet()) {

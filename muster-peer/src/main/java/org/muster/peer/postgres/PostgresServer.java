@@ -16,6 +16,7 @@ import org.muster.peer.api.Caller;
 import org.muster.peer.api.Questions;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.clients.ConnectionLimit;
+import org.muster.peer.postgres.statement.LocalPlans;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ public final class PostgresServer implements Closeable {
   /** What every connection needs. With TLS, no token is taken without it. */
   public record Services(
       Questions questions,
+      LocalPlans local,
       Caller.Directory callers,
       Optional<SSLContext> tls,
       ClientMemory memory) {}

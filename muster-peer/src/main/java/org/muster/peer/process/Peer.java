@@ -317,7 +317,8 @@ final class Peer implements Closeable {
       closer.register(
           PostgresServer.listen(
               SiteConfiguration.socket(listen),
-              new PostgresServer.Services(logged, callers, tls, resources.clientMemory)));
+              new PostgresServer.Services(
+                  logged, engine::computeAlone, callers, tls, resources.clientMemory)));
     }
   }
 

@@ -36,12 +36,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.engine.LocalPact;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
@@ -50,7 +53,10 @@ import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.configuration.SiteConfiguration;
 
 /** Real clients against the real server, with a scripted pact behind it. */
+@SuppressWarnings("NullAway.Init")
 class PostgresServerTest {
+  private static LocalPact site;
+
   private final ScriptedPact pact = new ScriptedPact();
   private final Map<String, Caller> callers =
       new ConcurrentHashMap<>(
@@ -61,6 +67,16 @@ class PostgresServerTest {
   private PostgresServer server = listen(Optional.empty());
 
   PostgresServerTest() throws IOException {}
+
+  @BeforeAll
+  static void startEngine(@TempDir Path folder) throws IOException {
+    site = new LocalPact(folder, 1);
+  }
+
+  @AfterAll
+  static void stopEngine() {
+    site.close();
+  }
 
   @AfterEach
   void stop() throws IOException {
@@ -298,6 +314,12 @@ class PostgresServerTest {
           SELECT count(*) FROM muster_manifest('answer-1') WHERE reason !~ 'at' | 0
           SELECT count(*) FROM muster_manifest('answer-1') WHERE reason LIKE 'l\\ate' | 1
           SELECT site FROM muster_manifest('answer-1') ORDER BY sequence DESC LIMIT 1 | c
+          SELECT (sum(sequence) / count(*) > 1)::text FROM muster_manifest('answer-1') | true
+          SELECT round((1 / 3.0)::numeric, 5) FROM muster_manifest('answer-1') | 0.33333
+          SELECT 2.5::float8::integer + 1e3 FROM muster_manifest('answer-1') | 1002
+          SELECT count(*) FROM muster_manifest('answer-1') WHERE substring(reason, -1) = 'late' | 1
+          SELECT count(*) FROM muster_manifest('answer-1') WHERE newest_record > '2027-01-04' | 1
+          SELECT array_agg(site ORDER BY site) FROM muster_manifest('answer-1') | {a,b,c}
           """)
   void aManifestIsQueriedByPostgresRules(String sql, String expected) throws SQLException {
     try (var connection = connect("secret", "")) {
@@ -308,7 +330,12 @@ class PostgresServerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"reason ~ '\\blate'", "substring(reason, -1) = 'late'"})
+  @ValueSource(
+      strings = {
+        "reason ~ '\\blate'",
+        "sequence / sequence = 1",
+        "site IN (SELECT site FROM flows)"
+      })
   void whatWouldMeanSomethingElseOfAManifestIsRejected(String condition) throws IOException {
     assertThat(psql("").run("SELECT site FROM muster_manifest('answer-1') WHERE " + condition))
         .startsWith("ERROR");
@@ -549,7 +576,11 @@ class PostgresServerTest {
     return PostgresServer.listen(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         new PostgresServer.Services(
-            pact, token -> Optional.ofNullable(callers.get(token)), tls, memory));
+            pact,
+            site.engine(0)::computeAlone,
+            token -> Optional.ofNullable(callers.get(token)),
+            tls,
+            memory));
   }
 
   private Connection connect(String token, String options) throws SQLException {

@@ -67,6 +67,7 @@ final class AggregateBinder {
   private final Function<Aggregation, Term> collector;
   private final Arguments arguments;
   private final boolean distinct;
+  private final boolean overGroupsByQuotient;
   private final Term filter;
   private final List<Order> order;
 
@@ -75,6 +76,7 @@ final class AggregateBinder {
     String name = FunctionCalls.nameOf(call);
     List<Syntax> children = call.children("children");
     distinct = call.flag("distinct");
+    overGroupsByQuotient = binder.groupsByQuotient();
     boolean countsRows =
         name.equals("count") && children.size() == 1 && ComparisonBinder.isRow(children.getFirst());
     List<Term> tableRow =
@@ -167,9 +169,14 @@ final class AggregateBinder {
     };
   }
 
+  /** A window over groups can read a key, but not the dividend that the key was computed from. */
+  private Optional<Digits.Fraction> asFraction(Term value) {
+    return overGroupsByQuotient ? Optional.empty() : Digits.asFraction(value);
+  }
+
   private Term extreme(Kind kind) {
     Term value = comparand();
-    return Digits.asFraction(value)
+    return asFraction(value)
         .map(fraction -> fraction.withDividend(same(kind, fraction.dividend())))
         .orElseGet(() -> same(kind, value));
   }
@@ -194,7 +201,7 @@ final class AggregateBinder {
           : IntervalParts.sum(value, part -> measure(Kind.SUM, part.type(), List.of(part)));
     }
     // A constant divisor is applied after the sum, which is then exact.
-    Optional<Digits.Fraction> fraction = Digits.asFraction(value);
+    Optional<Digits.Fraction> fraction = asFraction(value);
     if (fraction.isPresent()) {
       return fraction.get().withDividend(sum(fraction.get().dividend()));
     }

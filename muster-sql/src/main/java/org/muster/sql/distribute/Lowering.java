@@ -30,6 +30,7 @@ import org.muster.core.plan.Values;
 import org.muster.core.plan.Window;
 import org.muster.core.plan.WindowCall;
 import org.muster.sql.tree.Aggregation;
+import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Term;
@@ -189,6 +190,24 @@ final class Lowering {
     return LoweredRelation.of(groups.only(values).toBuilder(), node.outputs());
   }
 
+  /**
+   * Earlier builds compute a mark join wrongly if one of its conditions is a {@code <>}. They take
+   * another route, which is right, for the negation of an equality.
+   */
+  private static List<Term> conditionsOf(Node.Join join) {
+    if (join.kind() != Node.Join.Kind.MARK) {
+      return join.conditions();
+    }
+    return join.conditions().stream()
+        .flatMap(condition -> Terms.conjuncts(condition).stream())
+        .map(
+            condition ->
+                condition instanceof Apply test && test.is(Operator.NOT_EQUAL)
+                    ? Terms.not(Terms.test(Operator.EQUAL, test.argument(0), test.argument(1)))
+                    : condition)
+        .toList();
+  }
+
   private LoweredRelation join(Node.Join node) {
     LoweredRelation right = lower(node.right());
     LoweredRelation left =
@@ -205,7 +224,7 @@ final class Lowering {
                     .setKind(Join.Kind.valueOf(node.kind().name()))
                     .setLeft(left.relation())
                     .setRight(right.relation())
-                    .addAllConditions(both.expressions(node.conditions())));
+                    .addAllConditions(both.expressions(conditionsOf(node))));
     Variable mark = node.mark();
     if (mark != null) {
       return left.followedBy(join, 1, ImmutableMap.of(mark, 0));

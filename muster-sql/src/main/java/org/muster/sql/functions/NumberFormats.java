@@ -14,6 +14,7 @@ import org.muster.sql.tree.Terms;
 import org.muster.sql.typing.Arithmetic;
 import org.muster.sql.typing.Comparisons;
 import org.muster.sql.typing.Conversions;
+import org.muster.sql.typing.ExplicitCasts;
 
 /** Functions that write a number for people to read. */
 final class NumberFormats {
@@ -78,6 +79,7 @@ final class NumberFormats {
   }
 
   private static Term labelled(Term number, String unit) {
-    return Terms.compute(Operator.CONCAT, Terms.cast(number, SqlType.TEXT), Constant.text(unit));
+    return Terms.compute(
+        Operator.CONCAT, ExplicitCasts.cast(number, SqlType.TEXT), Constant.text(unit));
   }
 }

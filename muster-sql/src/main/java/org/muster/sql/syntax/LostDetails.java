@@ -41,6 +41,9 @@ final class LostDetails {
    */
   private static final String QUOTED_TYPE = "in quotes";
 
+  /** The parser reads a longer number as a double, as it does one with an exponent. */
+  private static final int MOST_EXACT_DIGITS = 38;
+
   private static final String MODIFIERS = "(?:\\s*+\\([^()]{0,40}+\\))?+";
   private static final String FIELD = "\\s++(?:year|month|day|hour|minute|second)\\b";
   private static final String TYPE =
@@ -78,6 +81,11 @@ final class LostDetails {
 
   /** What the parser made of those that were found in a GROUP BY, by how they were written. */
   private final SetMultimap<String, String> readingsInKeys = HashMultimap.create();
+
+  /** Where the numbers are that were found as doubles, and how those in a GROUP BY were written. */
+  private final Set<Integer> doubles = new HashSet<>();
+
+  private final SetMultimap<Double, String> doublesInKeys = HashMultimap.create();
 
   /** Where each LATERAL subquery starts and ends. */
   private final NavigableMap<Integer, Integer> laterals = new TreeMap<>();
@@ -129,11 +137,27 @@ final class LostDetails {
                   || wholeRows.contains(offset)
                   || !readingsInKeys.isEmpty();
           if (matters && !isUnmistakable(written)) {
-            throw new Rejection(
-                "this cannot be told from a similar key of the GROUP BY, or is in a window that is not used; compute the keys in a subquery",
-                offset);
+            throw mistakable(offset);
           }
         });
+    numbers.forEach(
+        (offset, written) -> {
+          if (!doubles.contains(offset) && isLikeAnotherDouble(written)) {
+            throw mistakable(offset);
+          }
+        });
+  }
+
+  private static Rejection mistakable(int offset) {
+    return new Rejection(
+        "this cannot be told from a similar key of the GROUP BY, or is in a window that is not used; compute the keys in a subquery",
+        offset);
+  }
+
+  /** Whether the parser rounds the number to a double that a key has with another spelling. */
+  private boolean isLikeAnotherDouble(String number) {
+    return (number.contains("e") || number.length() > MOST_EXACT_DIGITS)
+        && doublesInKeys.get(Double.valueOf(number)).stream().anyMatch(key -> !key.equals(number));
   }
 
   /** Whether a key has the same spelling, and no key has another that the parser reads alike. */
@@ -160,7 +184,7 @@ final class LostDetails {
             node.put("whole_row", wholeRows.contains(offset))
                 .put("keyword", keywords.contains(offset));
         case "OPERATOR_CAST" -> restoreType(node);
-        case "VALUE_CONSTANT" -> restoreNumber(node);
+        case "VALUE_CONSTANT" -> restoreNumber(node, inKey);
         case "SUBQUERY" -> node.put("lateral", !node.has("class") && claimLateral(node));
         default -> {}
       }
@@ -211,10 +235,14 @@ final class LostDetails {
   }
 
   /** A negative constant is placed at its sign. */
-  private void restoreNumber(ObjectNode constant) {
+  private void restoreNumber(ObjectNode constant, boolean inKey) {
     Map.Entry<Integer, String> written = numbers.ceilingEntry(offsetOf(constant));
     if (written != null && constant.at("/value/type/id").asText().equals("DOUBLE")) {
       constant.put("written_number", written.getValue());
+      doubles.add(written.getKey());
+      if (inKey) {
+        doublesInKeys.put(Double.valueOf(written.getValue()), written.getValue());
+      }
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.Set;
 final class WindowChains {
   /** The words with which a bracket after AS or OVER can begin, if it does not name a window. */
   private static final Set<String> OPENINGS =
-      Set.of("partition", "order", "rows", "range", "groups", "select", "with", "values", "table");
+      Set.of("partition", "order", "rows", "range", "groups", "select", "with", "table");
 
   private WindowChains() {}
 
@@ -40,6 +40,7 @@ final class WindowChains {
     return Set.of("as", "over").contains(words.get(place - 2))
         && words.get(place - 1).equals("(")
         && !OPENINGS.contains(word)
+        && !(place + 1 < words.size() && words.get(place + 1).equals("("))
         && !word.equals("(")
         && !word.equals(")");
   }

@@ -46,6 +46,12 @@ final class AnswerRows extends AbstractList<List<@Nullable String>> {
         .withWarnings(answer.warnings().stream().map(Answer.Warning::message).toList());
   }
 
+  /** The result of a question about the answer's manifest. */
+  static Result about(PackedRows packed, List<ResultColumn> fields) {
+    return Result.select(fields, new AnswerRows(packed, fields, List.of()))
+        .withNotice(coverage(packed.answer()));
+  }
+
   @Override
   public int size() {
     return packed.count();
@@ -65,7 +71,7 @@ final class AnswerRows extends AbstractList<List<@Nullable String>> {
     return packed.bytes();
   }
 
-  static String coverage(Answer answer) {
+  private static String coverage(Answer answer) {
     Answer.Manifest manifest = answer.manifest();
 
     return String.format(

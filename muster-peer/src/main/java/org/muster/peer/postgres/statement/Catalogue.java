@@ -4,9 +4,7 @@ import static org.muster.peer.postgres.statement.SqlText.quote;
 
 import com.google.common.collect.ImmutableSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
-import org.muster.client.Answer;
 import org.muster.core.schema.Schema;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
@@ -103,13 +101,12 @@ final class Catalogue {
     return statement;
   }
 
-  /** Runs a catalogue query. If an answer is given, the query may also read its manifest. */
-  Result query(SqlText statement, Optional<Answer> answer) throws SqlError {
+  Result query(SqlText statement) throws SqlError {
     if (isSurelyEmpty(statement)) {
       return Result.select(List.of(new ResultColumn("none", ValueType.TEXT)), List.of());
     }
     return CatalogueProcess.query(
-        CatalogueContents.script(database, user, answer), translate(statement).toString());
+        CatalogueContents.script(database, user), translate(statement).toString());
   }
 
   private static boolean isSurelyEmpty(SqlText statement) {

@@ -6,23 +6,20 @@ import static org.muster.peer.postgres.statement.SqlText.quote;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Optional;
 import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
-import org.muster.client.Answer;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 import org.muster.peer.postgres.wire.ValueType;
 
-/** The tables and macros that a catalogue query sees: the schema, the session, and a manifest. */
+/** The tables and macros that a catalogue query sees: the schema and the session. */
 final class CatalogueContents {
   private static final String SCRIPT = readScript();
 
   private CatalogueContents() {}
 
   /** The statements that fill an empty database. */
-  static String script(String database, String user, Optional<Answer> answer) {
+  static String script(String database, String user) {
     return """
         CREATE TABLE session AS SELECT %s AS database_name, %s AS user_name;
         CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length);
@@ -30,9 +27,6 @@ final class CatalogueContents {
         """
             .formatted(quote(database), quote(user), types(), fields())
         + SCRIPT
-        + answer
-            .map(each -> "INSERT INTO muster_manifest VALUES " + manifest(each) + ";")
-            .orElse("")
         + "SET lock_configuration = true";
   }
 
@@ -75,27 +69,7 @@ final class CatalogueContents {
     return rows.toString();
   }
 
-  private static String manifest(Answer answer) {
-    StringJoiner rows = new StringJoiner(", ");
-    for (Answer.Covered site : answer.manifest().covered()) {
-      rows.add(
-          row(
-              site.site(),
-              true,
-              null,
-              site.snapshot(),
-              site.sequence(),
-              site.newestRecord(),
-              site.retainedFrom(),
-              site.masked()));
-    }
-    for (Answer.Missing site : answer.manifest().missing()) {
-      rows.add(row(site.site(), false, site.reason(), null, null, null, null, null));
-    }
-    return rows.toString();
-  }
-
-  private static String row(@Nullable Object... values) {
+  private static String row(Object... values) {
     StringJoiner row = new StringJoiner(", ", "(", ")");
     for (Object value : values) {
       row.add(value instanceof String text ? quote(text) : String.valueOf(value));

@@ -2,7 +2,6 @@ package org.muster.peer.postgres.statement;
 
 import java.util.List;
 import java.util.Optional;
-import org.muster.client.Answer;
 import org.muster.peer.api.Questions;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
@@ -13,30 +12,16 @@ import org.muster.sql.syntax.Lexeme;
 /** Dispatches each statement of one connection to the pact, the catalogue or the session. */
 public final class Interpreter {
   private static final String ANSWER = "muster_answer";
-  private static final String MANIFEST = "muster_manifest";
-
-  private static final AttachedList EMPTY_MANIFEST =
-      AttachedList.of(
-          MANIFEST,
-          List.of(
-              new AttachedList.Column("site", "text"),
-              new AttachedList.Column("covered", "boolean"),
-              new AttachedList.Column("reason", "text"),
-              new AttachedList.Column("snapshot", "text"),
-              new AttachedList.Column("sequence", "bigint"),
-              new AttachedList.Column("newest_record", "timestamp"),
-              new AttachedList.Column("retained_from", "timestamp"),
-              new AttachedList.Column("masked", "boolean")),
-          List.of());
 
   private final SessionCommands session;
   private final PactQuestions pact;
   private final Catalogue catalogue;
 
   /** The analyst is the token's holder; the database is whatever the client called it. */
-  public Interpreter(Questions questions, Settings settings, String analyst, String database) {
+  public Interpreter(
+      Questions questions, LocalPlans local, Settings settings, String analyst, String database) {
     this.session = new SessionCommands(settings);
-    this.pact = new PactQuestions(questions, settings, analyst);
+    this.pact = new PactQuestions(questions, local, settings, analyst);
     this.catalogue = new Catalogue(settings, analyst, database);
   }
 
@@ -48,17 +33,11 @@ public final class Interpreter {
     session.noteQuery();
     if (statement.find(ANSWER, "(") >= 0) {
       return storedAnswer(statement);
-    } else if (statement.find(MANIFEST, "(") >= 0) {
-      Call call = Call.in(statement, MANIFEST);
-      checkDialect(call.asTable());
-      Answer answer = pact.fetch(call.id()).answer();
-      return catalogue
-          .query(call.asTable(), Optional.of(answer))
-          .withNotice(AnswerRows.coverage(answer));
+    } else if (statement.find(ManifestList.NAME, "(") >= 0) {
+      Call call = Call.in(statement, ManifestList.NAME);
+      return pact.askAbout(pact.fetch(call.id()).answer(), call.asTable(), lists);
     }
-    return Catalogue.covers(statement)
-        ? catalogue.query(statement, Optional.empty())
-        : pact.ask(statement, lists);
+    return Catalogue.covers(statement) ? catalogue.query(statement) : pact.ask(statement, lists);
   }
 
   /** Returns the columns that running the statement would give, without asking the pact. */
@@ -68,12 +47,13 @@ public final class Interpreter {
       return session.describe(statement);
     } else if (statement.find(ANSWER, "(") >= 0) {
       return storedAnswer(statement).fields();
-    } else if (statement.find(MANIFEST, "(") >= 0) {
-      return catalogue.query(Call.in(statement, MANIFEST).asTable(), Optional.empty()).fields();
+    } else if (statement.find(ManifestList.NAME, "(") >= 0) {
+      return pact.describe(
+          Call.in(statement, ManifestList.NAME).asTable(), List.of(ManifestList.EMPTY));
     }
     return Catalogue.covers(statement)
-        ? catalogue.query(statement, Optional.empty()).fields()
-        : pact.describe(statement);
+        ? catalogue.query(statement).fields()
+        : pact.describe(statement, List.of());
   }
 
   /** Why the planner would reject the statement, if it would. */
@@ -97,23 +77,6 @@ public final class Interpreter {
   /** Stops the question that is under way, if there is one. It may be called from any thread. */
   public void cancel() {
     pact.cancel();
-  }
-
-  /**
-   * The catalogue's database answers a question about a manifest, so the question may use only what
-   * means the same there as in PostgreSQL.
-   */
-  private void checkDialect(SqlText statement) throws SqlError {
-    Optional<SqlError> objection = pact.objectionTo(statement, List.of(EMPTY_MANIFEST));
-    if (objection.isPresent()) {
-      throw objection.get();
-    }
-    for (String function : List.of("substring", "substr", "array_agg")) {
-      if (statement.find(function, "(") >= 0) {
-        throw new SqlError(State.UNSUPPORTED, function + " cannot be applied to a manifest.")
-            .withHint("Use LIKE, ~ or string_agg.");
-      }
-    }
   }
 
   private Result storedAnswer(SqlText statement) throws SqlError {

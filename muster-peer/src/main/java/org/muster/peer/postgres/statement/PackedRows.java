@@ -35,6 +35,16 @@ record PackedRows(Answer answer, ByteString json, ImmutableIntArray starts) {
     }
   }
 
+  /** Rows that the engine has computed from the answer's manifest, in place of the answer's own. */
+  static PackedRows about(Answer answer, ByteString rows) {
+    try (JsonParser parser = JsonFiles.JSON.createParser(rows.newInput())) {
+      parser.nextToken();
+      return new PackedRows(answer, rows, findRows(parser));
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
   private static ImmutableIntArray findRows(JsonParser parser) throws IOException {
     ImmutableIntArray.Builder starts = ImmutableIntArray.builder();
     JsonToken token;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome.Refusal;
+import org.muster.core.query.Query;
 import org.muster.core.runtime.Interruption;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
@@ -22,6 +23,7 @@ import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
+import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
@@ -38,30 +40,26 @@ final class PactQuestions {
       selection -> AttachedList.of(selection.name(), NetworkDirectory.COLUMNS, List.of());
 
   private final Questions questions;
+  private final LocalPlans local;
   private final Settings settings;
   private final String analyst;
   private volatile CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
   private @Nullable String lastAnswerId;
 
-  PactQuestions(Questions questions, Settings settings, String analyst) {
+  PactQuestions(Questions questions, LocalPlans local, Settings settings, String analyst) {
     this.questions = questions;
+    this.local = local;
     this.settings = settings;
     this.analyst = analyst;
   }
 
   /** Plans the question, and does not ask it. */
-  List<ResultColumn> describe(SqlText statement) throws SqlError {
+  List<ResultColumn> describe(SqlText statement, List<AttachedList> lists) throws SqlError {
     CoverageColumns coverage = new CoverageColumns(unqualified(statement));
     String sql = coverage.question().toString();
     try {
-      List<ResultColumn> fields = new ArrayList<>();
-      plan(sql, List.of())
-          .getColumnsList()
-          .forEach(
-              column ->
-                  fields.add(
-                      new ResultColumn(
-                          column.getName(), ValueType.ofColumn(column.getTypeName()))));
+      List<ResultColumn> fields =
+          new ArrayList<>(fieldsOf(plan(sql, new Attachments(lists, NO_NETWORKS))));
       fields.addAll(coverage.fields());
       return fields;
     } catch (InvalidQueryException problem) {
@@ -73,7 +71,7 @@ final class PactQuestions {
   Optional<SqlError> objectionTo(SqlText statement, List<AttachedList> lists) throws SqlError {
     String sql = new CoverageColumns(unqualified(statement)).question().toString();
     try {
-      plan(sql, lists);
+      plan(sql, new Attachments(lists, NO_NETWORKS));
       return Optional.empty();
     } catch (InvalidQueryException problem) {
       return Optional.of(invalid(problem, sql));
@@ -81,7 +79,7 @@ final class PactQuestions {
   }
 
   /** Plans on this connection's own thread, until it is cancelled or the deadline passes. */
-  private Plan plan(String sql, List<AttachedList> lists) throws InvalidQueryException, SqlError {
+  private Plan plan(String sql, Attachments attachments) throws InvalidQueryException, SqlError {
     Interruption interruption = new Interruption();
     CompletableFuture<Void> planning = new CompletableFuture<>();
     var _ =
@@ -95,7 +93,7 @@ final class PactQuestions {
               new Planner()
                   .firstPass(
                       sql,
-                      new Attachments(lists, NO_NETWORKS),
+                      attachments,
                       Instant.ofEpochMilli(settings.asOfMillis()),
                       CostEstimator.TYPICAL,
                       PassPlanner.NEVER)
@@ -130,6 +128,49 @@ final class PactQuestions {
         };
     lastAnswerId = rows.answer().id();
     return AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
+  }
+
+  /**
+   * Answers a question that reads an answer's manifest. This peer computes it alone, because it is
+   * asked just when sites are missing.
+   */
+  Result askAbout(Answer answer, SqlText statement, List<AttachedList> lists) throws SqlError {
+    List<AttachedList> all = new ArrayList<>(lists);
+    all.add(ManifestList.of(answer.manifest()));
+    Attachments attachments = new Attachments(all, NetworkDirectory.NONE);
+    Plan plan;
+    try {
+      plan = plan(statement.toString(), attachments);
+    } catch (InvalidQueryException problem) {
+      throw invalid(problem, statement.toString());
+    }
+    if (plan.getExchangesCount() > 0) {
+      throw new SqlError(State.UNSUPPORTED, "This question about a manifest would need the pact.")
+          .withHint("Read none of the pact's tables in it.");
+    }
+    Query query =
+        Query.newBuilder()
+            .setPlan(plan)
+            .addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList())
+            .setIssuedAtMillis(System.currentTimeMillis())
+            .setTerms(settings.terms())
+            .build();
+    Computed<ByteString> late = new Computed.PeerFault<>("its deadline has passed");
+    long deadline = query.getTerms().getDeadlineMillis();
+    return switch (await(
+        local.compute(query).completeOnTimeout(late, deadline, TimeUnit.MILLISECONDS))) {
+      case Computed.Value(ByteString rows) ->
+          AnswerRows.about(PackedRows.about(answer, rows), fieldsOf(plan));
+      case Computed.QueryFault(String why) -> throw new SqlError(State.QUERY_FAILED, why);
+      case Computed.PeerFault(String why) ->
+          throw new SqlError(State.OVERLOADED, "This peer could not compute the question: " + why);
+    };
+  }
+
+  private static List<ResultColumn> fieldsOf(Plan plan) {
+    return plan.getColumnsList().stream()
+        .map(column -> new ResultColumn(column.getName(), ValueType.ofColumn(column.getTypeName())))
+        .toList();
   }
 
   /**

@@ -5,10 +5,6 @@ SET integer_division = true;
 SET preserve_identifier_case = false;
 SET default_null_order = 'nulls_last_on_asc_first_on_desc';
 
-CREATE TABLE muster_manifest (
-  site TEXT, covered BOOLEAN, reason TEXT, snapshot TEXT, sequence BIGINT,
-  newest_record TIMESTAMP, retained_from TIMESTAMP, masked BOOLEAN);
-
 CREATE TYPE regclass AS TEXT;
 CREATE TYPE regtype AS TEXT;
 CREATE TYPE regproc AS TEXT;
