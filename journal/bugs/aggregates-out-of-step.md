@@ -14,3 +14,6 @@ it need not, and SQL leaves that open.
 **Test.** The cases from "Aggregates of the same rows line up" on in `aggregates.test`, which `SqlFilesTest` runs, fail without the fix.
 
 **Cost.** Each such aggregate sorts by the others' values too. This is reasoned, not measured.
+
+**Attempt to break it.** About 70 questions were run with ties, `FILTER`, `CUBE`, distinct counts, correlation and windows, and the elements lined up in all. In a window
+without `ORDER BY`, `string_agg` sorts its values, so its first need not be `first_value`. SQL leaves that order open.

@@ -12,3 +12,6 @@ one step of extension are answered as before.
 **Test.** The last cases of `windows.test`, in `SqlFilesTest`, which fail without the fix.
 
 **Cost.** This form is rejected, and not answered.
+
+**Attempt to break it.** A dozen chains were run. One with a window named `values` passed the check and lost its partition. It is
+now rejected, and is a case of `windows.test`.

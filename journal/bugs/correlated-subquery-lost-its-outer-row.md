@@ -19,3 +19,6 @@ DuckDB copied subtrees too: see [its own file](duckdb-computed-a-windows-input-t
 
 **Cost.** Reasoned, not measured. Such a question takes one more stage. Its shared rows leave the sites even if they are grouped by site, and get no hint and no
 work on own hosts. A ranking gets no hint if it reads a window or has a `HAVING` on a sum of doubles, and neither does a comparison with such a sum. The plan's format is unchanged.
+
+**Attempt to break it.** The questions of [the `WITH` queries](with-query-differed-from-itself.md) cover this too, and all agreed. A sum of doubles or an unordered window over an attached
+list is still computed by each site for itself. With a list of 100,000 rows, five sites got the same bits with and without rows in memory, since each computes it on one thread.

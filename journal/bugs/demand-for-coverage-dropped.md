@@ -20,3 +20,6 @@ which fail without the fix.
 
 **Cost.** A client that sets a name which PostgreSQL 15 does not know gets an error, as it would there. A pooled connection keeps
 a stricter demand until it is reset. Only the newest 256 savepoints can be rolled back to. This is reasoned.
+
+**Attempt to break it.** The settings, transactions and start-up options were read for a way to lose a demand, and none was found. Five more
+sequences were run, with savepoints after an error, `DISCARD`, `AND CHAIN` and quoted names. They kept the demand, and are among the test's cases.

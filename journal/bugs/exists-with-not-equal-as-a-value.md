@@ -10,9 +10,14 @@ The fuzzer seldom correlated a subquery by more than one condition, and seldom u
 
 **Fix.** `DuckDbSettings` turns that optimizer off, in the store and in the workers' databases, and the lab's reference does the same.
 The system property `muster.duckdb.disabled_optimizers` turns off more of them, so that a suspect one can be tested.
+`Lowering` also writes the `<>` of a mark join as a negated equality, which a peer of an earlier build computes rightly.
 
-**Test.** The cases "A subquery with <> that is used as a value" in `subqueries.test`, which `SqlFilesTest` runs, fail without the fix.
+**Test.** The cases "A subquery with <> that is used as a value" in `subqueries.test`, which `SqlFilesTest` runs, fail without both parts of the fix.
 So does `DifferentialTest.subqueriesThatAreUsedAsValuesAgree`. That class also runs its statements with all of DuckDB's optimizers off.
+`DuckDbSettingsTest.aNullIsUnequalToNothingInACorrelatedExists` and `MarkJoinsTest` each fail without one part.
 
 **Cost.** A mark join in DuckDB now always finds the distinct outer values first, which is one more hash table. This is reasoned, not measured.
-No release has been made, so the plan version is unchanged. A site that runs an older build is still wrong about such a join until it is upgraded.
+The plan version is unchanged, so no site is left out as `outdated`. Questions get the fix once the peer that asks them has been upgraded.
+
+**Attempt to break it.** 900 generated questions agreed with PostgreSQL. They had `EXISTS`, `IN`, `ANY`, `ALL` and outer joins, nested, over rows, addresses, times, quotients and NULLs.
+But in a pact of both builds, the earlier engine still computed this build's plans wrongly, so the planner's part was added. Of 90 questions, f9e5d496 gets 23 wrong, and its engine with this planner none.

@@ -13,3 +13,5 @@ and that ignores overflows of 64 bits.
 **Test.** The cases "FILTER protects from an overflow too" in `aggregates.test`, which `SqlFilesTest` runs, fail without the fix.
 
 **Cost.** One more `CASE` for each such argument. This is reasoned, not measured.
+
+**Attempt to break it.** Percentiles, `corr`, variances, `DISTINCT`, quotients, intervals, windows and joins were run with an argument that overflows outside the filter. All agreed with PostgreSQL.

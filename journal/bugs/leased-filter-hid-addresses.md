@@ -20,3 +20,6 @@ needs a second pass any more, where 17 to 56% did. The loss falls on thin links.
 
 The plan's format lost two fields. While a pact runs both builds, the upgraded sites are missing as `outdated` from those questions of an older asker that use or request a filter.
 A replay of an answer that used a filter shows the rows that were kept at home too, so its hash is not the one that the site signed.
+
+**Attempt to break it.** This was only read. No code, message or document is left but two reserved field numbers and the note in docs/scaling.md. A plan that has either field is not computed.
+The five deleted test classes tested only the filter, and `checks/plans` lost only its demands for one, so the remaining tests are as strict as before.

@@ -8,13 +8,16 @@
 **Cause.** The catalogue's DuckDB ran the text as it was. It also got any question without a table in which some name began with
 `pg_` or was `version`.
 
-**Fix.** In that database `~` now matches anywhere in a text, `LIKE` has the backslash as its escape, and NULL sorts as in
-PostgreSQL. A question about a manifest must first pass the planner, which rejects DuckDB's own syntax and the patterns that the
-two read differently. `substring` and `array_agg` are rejected there. Only a table or a function of the catalogue sends a question
-to it, and an alias or a function that the planner knows does not. Having the pact compute such a question was not chosen, since
-it is asked just when sites are missing.
+**Fix.** Such a question is planned like any other, with the manifest as an attached list (`ManifestList`), and the peer's own
+engine computes it. Having the pact compute it was not chosen, since it is asked just when sites are missing. Only a table or a
+function of the catalogue sends a question to the catalogue, and an alias or a function that the planner knows does not.
 
 **Test.** `PostgresServerTest.aManifestIsQueriedByPostgresRules`, `whatWouldMeanSomethingElseOfAManifestIsRejected` and
 `aNameLikeTheCataloguesDoesNotKeepAQuestionFromThePlanner`, which fail without the fix.
 
-**Cost.** A question about a manifest is planned once, and can no longer read the catalogue's tables too. This is reasoned.
+**Cost.** A question about a manifest waits its turn at the peer's workers, and can no longer read the catalogue's tables too. This
+is reasoned.
+
+**Attempt to break it.** The first fix left the text to the catalogue's DuckDB, once it had passed the planner. When that was run, a
+division by zero was answered, and `sum(sequence) / count(*)` and a cast to `numeric` lost digits. So the engine now computes these
+questions, and those forms are among the tests' cases.

@@ -13,3 +13,5 @@ says how to capture all the repeats.
 **Test.** The last cases of `expressions.test`, in `SqlFilesTest`, which fail without the fix.
 
 **Cost.** Harmless patterns of this form, such as `(\d)+`, are rejected too.
+
+**Attempt to break it.** About 20 patterns were run, with counted repeats and groups that do not capture. Each was right or rejected.

@@ -12,3 +12,5 @@ on an overflow, so it gave no wrong rows.
 **Test.** The last cases of `series.test`, in `SqlFilesTest`, which fail without the fix.
 
 **Cost.** None.
+
+**Attempt to break it.** Nine series were run: descending, empty, at the ends of both integer types, and with computed bounds. None gave wrong rows.

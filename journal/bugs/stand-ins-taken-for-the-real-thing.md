@@ -15,3 +15,6 @@ alone, and two quoted names that would get the same stand-in are rejected.
 **Test.** The cases from "The parser drops a key" on in `syntax.test`, which `SqlFilesTest` runs, fail without the fix.
 
 **Cost.** Such a pair of keys is rejected, and so is a stand-in within a named window that nothing uses.
+
+**Attempt to break it.** About 25 pairs of keys and stand-ins were run. The parser also dropped a key whose number, with an exponent, rounds to the same double as
+another's. That pair is now rejected too, and is a case of `syntax.test`.

@@ -21,3 +21,7 @@ huge numbers can overflow 38 digits, which fails the question. The time was not 
 **Still open.** A quotient whose divisor is a column keeps only 15 digits once it has passed through an aggregate or a `UNION`, as
 does one by a constant such as 60 that is summed outside its own `SELECT`. A later `ceil`, comparison or difference that hangs on
 the last of them can differ from PostgreSQL's.
+
+**Attempt to break it.** 100 questions were run, with values up to 9e18, and the fix had broken two things, which are mended and are cases of `quotients.test` and
+`formats.test`. A window's `sum` or `max` of a quotient that is the `GROUP BY` key was rejected, and `pg_size_pretty(x / 2)` gave a wrong text. The sum of
+`(bytes / 1e9) * (bytes / 1e9)` overflows near 1e19 bytes, as the cost says. The rejected case of `numbers.test` now divides by 30, and is as strict.

@@ -16,3 +16,6 @@ rows in PostgreSQL too, so it is no bug.
 **Test.** The last cases of `formats.test`, in `SqlFilesTest`, which fail without the fix.
 
 **Cost.** Some casts to text that were answered, often rightly, are now rejected.
+
+**Attempt to break it.** About 80 routes from a `timestamptz` to text were run, through subqueries, arrays, series, windows and joins, and each was
+right or rejected. So were about 35 for numerics, except `pg_size_pretty`, which wrote `1.0 bytes` for `1 bytes`. It now follows the rules of a cast.

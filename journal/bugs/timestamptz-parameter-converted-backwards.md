@@ -16,3 +16,6 @@ that a question means the same on both ports.
 
 **Cost.** The statement is planned in part once more for each untyped parameter with an offset. With more than 64 of them, or
 inside a short array without the type `timestamptz[]`, an offset is still rejected. This is reasoned.
+
+**Attempt to break it.** The code was read. In `($1)::timestamp` the brackets hid the cast, so the offset counted, though
+PostgreSQL ignores it. That is mended, and is a case of the test.

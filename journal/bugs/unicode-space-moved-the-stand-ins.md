@@ -16,3 +16,6 @@ A backslash in the continuation of an `E'...'` string is rejected too. If a stan
 **Test.** `PastedTextTest` and `DifferentialTest.otherSpellingsOfTheSameTextAgree`, which fail without the fix.
 
 **Cost.** A statement with a quoted Unicode space is parsed twice. Those two spellings are no longer accepted.
+
+**Attempt to break it.** About 40 spellings were run against PostgreSQL: 14 odd characters in nested comments, `E''` and dollar strings and quoted names, names
+with `$`, `U&''` and `N''` strings, and comments inside operators. None gave other rows. Two strings with a block comment of several lines between them are now joined, where PostgreSQL reports an error.

@@ -13,3 +13,5 @@ rejected, with the advice to say which type is meant.
 **Test.** The last cases of `calendar.test`, in `SqlFilesTest`, which fail without the fix.
 
 **Cost.** After such a join, `flows.ts AT TIME ZONE` needs the cast too.
+
+**Attempt to break it.** Right joins, chains of `USING`, series and `date_trunc` of a date were run. Each was right or rejected.

@@ -12,3 +12,5 @@ afterwards.
 **Test.** The last case of `numbers.test`, in `SqlFilesTest`, which fails without the fix.
 
 **Cost.** None.
+
+**Attempt to break it.** Doubles, quotients and integers were run on the boundaries of rising and falling ranges. All agreed with PostgreSQL.

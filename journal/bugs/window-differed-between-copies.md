@@ -15,3 +15,5 @@ to look for NULLs, and whose windows now break their ties.
 **Test.** `SharedSubtreesTest.aWindowAgreesWithItself`, which fails without the fix.
 
 **Cost.** The window's rows pass through one more exchange. If it is partitioned by site, they now leave the site, which a site's policy may refuse. This is reasoned, not measured.
+
+**Attempt to break it.** About a quarter of the questions of [the `WITH` queries](with-query-differed-from-itself.md) have a window, with ties, `ROWS` and `RANGE` frames, `ntile`, `lag` and `string_agg`. All agreed.

@@ -15,3 +15,6 @@ different tables or conditions are separate values, and may differ in their last
 **Test.** `SharedSubtreesTest.aWithQueryAgreesWithItself` and the three after it, which fail without the fix.
 
 **Cost.** One more stage for such a question. A condition that only some readers apply no longer runs at the sites. This is reasoned, not measured.
+
+**Attempt to break it.** 220 generated questions, each of which compares a `WITH` query with itself, were run over 7,500 flows. They had grouping sets, `LATERAL`, doubly correlated subqueries,
+`DISTINCT ON`, `LIMIT` and windows of every frame. f9e5d496 gets 47 of them wrong, and this build none.

@@ -1,5 +1,7 @@
 package org.muster.sql;
 
+import org.assertj.core.api.SoftAssertions;
+import org.muster.sql.reference.ResultRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -88,19 +90,22 @@ final class SqlFilesTest {
         each -> each.expecting(oneSiteReference.ask(each.sql())).check(oneSite.ask(each.sql(), 1)));
   }
 
-  /** These logs have NULLs and extreme values. CookbookTest has the attacks for recipes to find. */
-  @TestFactory
-  Stream<DynamicTest> theCookbookFindsWhatPostgresFinds() throws IOException {
+  /** These logs have NULLs and extreme values, and something for every recipe to find. */
+  @Test
+  void theCookbookFindsWhatPostgresFinds() throws IOException, SQLException {
     assertThat(Cookbook.questions()).hasSizeGreaterThanOrEqualTo(20);
-    return Cookbook.questions().stream()
-        .map(
-            sql ->
-                DynamicTest.dynamicTest(
-                    sql,
-                    () ->
-                        assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), true))
-                            .as(sql)
-                            .isEmpty()));
+    SampleLogs logs = AttackedLogs.of(LOGS);
+    SoftAssertions all = new SoftAssertions();
+    try (LoadedPact attacked = new LoadedPact(logs);
+        Postgres.Session attackedReference = postgres.load(logs)) {
+      for (String sql : Cookbook.questions()) {
+        ResultRows expected = attackedReference.ask(sql);
+        all.assertThat(expected.rows()).as(sql).isNotEmpty();
+        all.assertThat(attacked.ask(sql, 3).differenceFrom(expected, true)).as(sql).isEmpty();
+        all.assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), true)).as(sql).isEmpty();
+      }
+    }
+    all.assertAll();
   }
 
   /** Testing the networks in turn would outlast a deadline, so the list must be joined with. */

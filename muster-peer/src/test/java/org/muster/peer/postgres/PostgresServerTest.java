@@ -234,6 +234,11 @@ class PostgresServerTest {
         "SET % = 1|BEGIN|SET % = 0.5|SHOW nothing|COMMIT",
         "SET % = 1|BEGIN|COMMIT AND CHAIN|SET % = 0.5|ROLLBACK",
         "BEGIN|SET % = 1|ROLLBACK",
+        "BEGIN|SAVEPOINT s|SET LOCAL % = 1|SHOW nothing|ROLLBACK WORK TO SAVEPOINT s",
+        "SET % = 1|BEGIN|DISCARD ALL|ROLLBACK AND CHAIN",
+        "SET % = 1|SET % = 0.5; BEGIN|ROLLBACK",
+        "SET % = 1|SET LOCAL % = 0.5",
+        "SET SESSION \"Muster\".MIN_COVERAGE TO /* all */ $$1$$|DISCARD PLANS",
         "SET % = 1; SHOW nothing"
       })
   void noRollbackLowersTheCoverage(String requests) throws IOException {
@@ -366,6 +371,7 @@ class PostgresServerTest {
           0    | ts::date = $1                     | = '2027-01-04 14:00:00+01'
           0    | site = $1                         | = '2027-01-04 14:00:00+01'
           0    | ts > CAST($1 AS timestamp)        | '2027-01-04 14:00:00' AS timestamp)
+          0    | ts > ($1)::timestamp              | ( '2027-01-04 14:00:00' )::timestamp
           1114 | ts > $1                           | CAST('2027-01-04 14:00:00' AS timestamp)
           """)
   void anOffsetCountsWhereAParameterIsATimestamptz(int type, String condition, String expected)

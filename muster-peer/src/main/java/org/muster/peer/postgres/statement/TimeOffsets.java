@@ -41,9 +41,14 @@ final class TimeOffsets {
     for (int index = 0; index < statement.size(); index++) {
       if (statement.kind(index) == Lexeme.Kind.PARAMETER
           && statement.value(index).equals(Integer.toString(number))) {
-        int type = index + (statement.has(index + 1, ":", ":") ? 3 : 2);
-        boolean isCast =
-            statement.has(index + 1, ":", ":") || statement.has(index - 2, "cast", "(");
+        int first = index;
+        int last = index;
+        while (statement.has(first - 1, "(") && statement.has(last + 1, ")")) {
+          first--;
+          last++;
+        }
+        int type = last + (statement.has(last + 1, ":", ":") ? 3 : 2);
+        boolean isCast = statement.has(last + 1, ":", ":") || statement.has(first - 2, "cast", "(");
         return isCast && statement.has(type, "timestamp") && !statement.has(type + 1, "with");
       }
     }
