@@ -22,7 +22,7 @@ choices. Only the third was built.
 2. Teach the planner the catalogue. Every `\dt` would be a question to the pact, and a stored answer.
 3. Run the query in a throwaway DuckDB that holds a few small tables under PostgreSQL's names.
 
-It takes about 27 ms for a query, and gives `muster_manifest()` its `WHERE` and `GROUP BY` for nothing.
+It takes about 27 ms for a query. It served `muster_manifest()` too, until that [gave wrong rows](bugs/manifest-queried-in-another-dialect.md).
 We hoped for no special cases, and there are four: Grafana's search path, one expression in psql's
 `\d+`, some spellings of operators, and catalogues of things that Muster lacks, which are answered as
 empty without being run. The list of functions grew by running real clients until they stopped asking

@@ -16,7 +16,9 @@ The system property `muster.duckdb.disabled_optimizers` turns off more of them, 
 So does `DifferentialTest.subqueriesThatAreUsedAsValuesAgree`. That class also runs its statements with all of DuckDB's optimizers off.
 `DuckDbSettingsTest.aNullIsUnequalToNothingInACorrelatedExists` and `MarkJoinsTest` each fail without one part.
 
-**Cost.** A mark join in DuckDB now always finds the distinct outer values first, which is one more hash table. This is reasoned, not measured.
+**Cost.** A mark join in DuckDB now always finds the distinct outer values first, which is one more hash table.
+With 150,000 flows, three in ten from one source, turning the optimizer off cost nothing that one run could show. The negated equality took the
+time from 15 s to 29 s with a `<>` and a `<`, and from 11 s to 18 s with a `<>` on times.
 The plan version is unchanged, so no site is left out as `outdated`. Questions get the fix once the peer that asks them has been upgraded.
 
 **Attempt to break it.** 900 generated questions agreed with PostgreSQL. They had `EXISTS`, `IN`, `ANY`, `ALL` and outer joins, nested, over rows, addresses, times, quotients and NULLs.

@@ -1,7 +1,5 @@
 package org.muster.sql;
 
-import org.assertj.core.api.SoftAssertions;
-import org.muster.sql.reference.ResultRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
@@ -21,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
+import org.muster.sql.reference.ResultRows;
 import org.muster.sql.reference.SampleLogs;
 
 /**
