@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.reference.LoadedPact;
 import org.muster.sql.reference.Postgres;
+import org.muster.sql.reference.ResultRows;
 import org.muster.sql.reference.SampleLogs;
 
 /**
@@ -88,19 +90,22 @@ final class SqlFilesTest {
         each -> each.expecting(oneSiteReference.ask(each.sql())).check(oneSite.ask(each.sql(), 1)));
   }
 
-  /** These logs have NULLs and extreme values. CookbookTest has the attacks for recipes to find. */
-  @TestFactory
-  Stream<DynamicTest> theCookbookFindsWhatPostgresFinds() throws IOException {
+  /** These logs have NULLs and extreme values, and something for every recipe to find. */
+  @Test
+  void theCookbookFindsWhatPostgresFinds() throws IOException, SQLException {
     assertThat(Cookbook.questions()).hasSizeGreaterThanOrEqualTo(20);
-    return Cookbook.questions().stream()
-        .map(
-            sql ->
-                DynamicTest.dynamicTest(
-                    sql,
-                    () ->
-                        assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), true))
-                            .as(sql)
-                            .isEmpty()));
+    SampleLogs logs = AttackedLogs.of(LOGS);
+    SoftAssertions all = new SoftAssertions();
+    try (LoadedPact attacked = new LoadedPact(logs);
+        Postgres.Session attackedReference = postgres.load(logs)) {
+      for (String sql : Cookbook.questions()) {
+        ResultRows expected = attackedReference.ask(sql);
+        all.assertThat(expected.rows()).as(sql).isNotEmpty();
+        all.assertThat(attacked.ask(sql, 3).differenceFrom(expected, true)).as(sql).isEmpty();
+        all.assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), true)).as(sql).isEmpty();
+      }
+    }
+    all.assertAll();
   }
 
   /** Testing the networks in turn would outlast a deadline, so the list must be joined with. */
