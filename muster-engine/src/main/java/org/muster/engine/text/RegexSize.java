@@ -1,7 +1,6 @@
 package org.muster.engine.text;
 
-import static org.muster.engine.rows.QueryException.checkPlan;
-
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.regex.Matcher;
@@ -22,21 +21,36 @@ final class RegexSize {
 
   private static final String FLAGS = "(?s)";
 
-  /** A bracket that is never closed takes the rest, so that no character is read twice. */
+  /** An escape by any other letter, or by a digit, may take in the characters that follow it. */
+  private static final String ESCAPE = "\\\\[nrt\\W_]";
+
+  /**
+   * In brackets. The end of a range is one character, even if it looks like the start of a name.
+   */
+  private static final String MEMBER =
+      "(?:\\[:\\^?+\\w{1,9}+:\\]|\\\\[dDsSwW]|(?:%1$s|[^\\\\])(?:-(?:%1$s|[^\\]\\\\]))?+)"
+          .formatted(ESCAPE);
+
+  /**
+   * It must end each class where RE2/J does, or repeats could hide in one. A bracket that is never
+   * closed is a token by itself, and is rejected.
+   */
   private static final Pattern TOKEN =
       Pattern.compile(
           """
-          \\[\\^?+\\]?+(?:\\[:\\^?+\\w{1,9}+:\\]|\\\\[^pP]|[^\\]\\\\])*+\\]?+
-          |\\\\.
-          |\\(\\?:?+
+          \\[\\^?+%1$s(?:(?!\\])%1$s)*+\\]
+          |%2$s|\\\\[dDsSwW]
+          |\\((?:\\?:?+)?+
           |\\{(?<least>\\d{1,4}+)(?:,(?<most>\\d{1,4}+)?+)?+\\}
-          |.""",
+          |."""
+              .formatted(MEMBER, ESCAPE),
           Pattern.COMMENTS | Pattern.DOTALL);
 
   /**
-   * Flags, Unicode's classes and quoting. The planner writes none, and some are slow to compile.
+   * What begins flags, another escape or an open class. The planner writes none of the first two,
+   * and some are slow to compile.
    */
-  private static final Pattern UNSUPPORTED = Pattern.compile("\\(\\?|\\\\[pPQ]");
+  private static final ImmutableSet<String> UNSUPPORTED = ImmutableSet.of("(?", "\\", "[");
 
   private RegexSize() {}
 
@@ -51,7 +65,9 @@ final class RegexSize {
     token.region(pattern.startsWith(FLAGS) ? FLAGS.length() : 0, pattern.length());
     while (token.find()) {
       String text = token.group();
-      checkPlan(!UNSUPPORTED.matcher(text).matches(), "an unsupported regular expression");
+      if (UNSUPPORTED.contains(text)) {
+        throw new QueryException("invalid regular expression: unsupported or unfinished " + text);
+      }
       if (text.startsWith("(")) {
         groups += text.length() == 1 ? 1 : 0;
         sizesBeforeGroups.push(size++);

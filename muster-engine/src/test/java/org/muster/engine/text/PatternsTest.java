@@ -73,6 +73,21 @@ final class PatternsTest {
     assertThatThrownBy(() -> new Regex(pattern)).isInstanceOf(QueryException.class);
   }
 
+  /** In each, RE2/J ends the class before the repeats. */
+  @ParameterizedTest
+  @ValueSource(strings = {"[!-[:alpha:]", "[]-a!-[:alpha:]", "[\\d--[:alpha:]", "[\\x21-[:alpha:]"})
+  void repeatsCannotHideInAClass(String start) {
+    assertThatThrownBy(() -> new Regex(start + "(a{1000}){1000}"))
+        .isInstanceOf(QueryException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"[-[:alpha:]]", "[a-z-[:digit:]]", "[]-]", "[^]a]", "[\\w-]", "[[-]", "[+-\\.]"})
+  void aHyphenHasManyPlacesInAClass(String pattern) {
+    assertThat(new Regex(pattern).isFoundIn("-")).isTrue();
+  }
+
   @Test
   void anEmptyMatchIsReplacedUnlessItFollowsAnother() {
     assertThat(new Regex("b*").replace("ab😀", "-", true)).isEqualTo("-a-😀-");

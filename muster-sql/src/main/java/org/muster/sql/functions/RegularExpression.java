@@ -31,6 +31,7 @@ record RegularExpression(List<String> tokens) {
   private static final Pattern SPECIAL = Pattern.compile("\\\\.|\\(\\?.|\\[\\[[.=]|[*+?}]\\+");
   private static final Pattern COMMON = Pattern.compile("\\\\[dDsSwWnrt\\p{Punct} ]|\\(\\?:");
   private static final Pattern REPEAT = Pattern.compile("[*+?]|\\{\\d.*");
+  private static final Pattern LEADING_ZEROS = Pattern.compile("(?<!\\d)0+(?=\\d)");
   private static final Pattern OPTIONAL = Pattern.compile("[*?]|\\{0+[,}].*");
   private static final Pattern NO_CHARACTER = Pattern.compile("[()^$]|\\(\\?:");
 
@@ -103,10 +104,20 @@ record RegularExpression(List<String> tokens) {
   }
 
   String inRe2(boolean anyCase) {
-    return tokens.stream()
+    return IntStream.range(0, tokens.size())
+        .mapToObj(this::withPlainBraces)
         .map(RegularExpression::withVerticalTab)
         .map(token -> anyCase ? inEitherCase(token) : token)
         .collect(Collectors.joining("", "(?s)", ""));
+  }
+
+  /** RE2 takes a bound with a leading zero for text, and RE2/J cannot repeat a bare brace. */
+  private String withPlainBraces(int position) {
+    String token = tokens.get(position);
+    if (token.equals("{") && isRepeat(after(position))) {
+      return "\\{";
+    }
+    return isRepeat(token) ? LEADING_ZEROS.matcher(token).replaceAll("") : token;
   }
 
   /**
@@ -141,7 +152,9 @@ record RegularExpression(List<String> tokens) {
             .filter(Character::isLetter)
             .mapToObj(letter -> otherCase((char) letter))
             .collect(Collectors.joining());
-    return others + "$0";
+    // These two stand for themselves only at the start of a class.
+    boolean needsEscape = !others.isEmpty() && member.group("low").matches("[\\]-]");
+    return others + (needsEscape ? "\\\\$0" : "$0");
   }
 
   private static int characterOf(String written) {
