@@ -12,15 +12,8 @@ import org.muster.core.plan.Expression;
 
 /** A join's conditions, and which of its sides each of them looks at. */
 record JoinConditions(List<Expression> all, int leftWidth) {
-  private static final Set<Call.Operator> COMPARISONS =
-      EnumSet.of(
-          Call.Operator.EQUAL,
-          Call.Operator.NOT_EQUAL,
-          Call.Operator.LESS,
-          Call.Operator.LESS_OR_EQUAL,
-          Call.Operator.GREATER,
-          Call.Operator.GREATER_OR_EQUAL,
-          Call.Operator.IS_NOT_DISTINCT_FROM);
+  private static final Set<Call.Operator> EQUALITIES =
+      EnumSet.of(Call.Operator.EQUAL, Call.Operator.IS_NOT_DISTINCT_FROM);
 
   static JoinConditions of(List<Expression> conditions, int leftWidth) {
     List<Expression> conjuncts = new ArrayList<>();
@@ -28,10 +21,12 @@ record JoinConditions(List<Expression> all, int leftWidth) {
     return new JoinConditions(conjuncts, leftWidth);
   }
 
-  /** DuckDB runs a join that is not inner as a nested loop, unless this holds. */
-  boolean onlyCompareSides() {
-    return all.stream()
-        .allMatch(each -> COMPARISONS.contains(each.getCall().getOperator()) && spansSides(each));
+  boolean onlyEquateSides() {
+    return all.stream().allMatch(this::equatesSides);
+  }
+
+  boolean equatesSides(Expression condition) {
+    return EQUALITIES.contains(condition.getCall().getOperator()) && spansSides(condition);
   }
 
   /** An IP_IN with the address on one side and the network on the other. */

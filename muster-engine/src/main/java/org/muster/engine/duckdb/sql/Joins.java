@@ -13,10 +13,14 @@ import org.muster.engine.rows.QueryException;
 /**
  * Renders one join so that DuckDB hashes it whenever it has an equality or an IP_IN.
  *
- * <p>DuckDB hashes any such inner join, but the other kinds only if every condition is a plain
- * comparison. Otherwise an inner join first finds the matches of each distinct value that the
- * conditions read from the preserved side. That side is then joined to the matches by equality, so
- * a row counts once however many networks hold its address.
+ * <p>DuckDB is shown no other condition than an equality. It would test an inequality within the
+ * join, where it cannot be interrupted until a pair passes. A hidden one becomes a filter of the
+ * pairs.
+ *
+ * <p>That serves only an inner join. So if one of another kind has such a condition, an inner join
+ * first finds the matches of each distinct value that the conditions read from the preserved side.
+ * That side is then joined to the matches by equality, so a row counts once however many networks
+ * hold its address.
  */
 final class Joins {
   private static final Type BOOLEAN = Value.typeOf(Type.Kind.BOOLEAN);
@@ -35,7 +39,7 @@ final class Joins {
     if (kind == Join.Kind.INNER) {
       return inner(left, right);
     }
-    if (conditions.onlyCompareSides()) {
+    if (conditions.onlyEquateSides()) {
       Select first = names.close(left);
       Select second = searched(kind, right);
       return join(kind, first, second, on(conditions.all(), first, second));
@@ -122,7 +126,8 @@ final class Joins {
         kind == Join.Kind.LEFT
             ? pairs.columns().subList(inPlace.size(), pairs.columns().size())
             : List.of();
-    Select matches = searched(kind, pairs.with(concat(pairs.columns(read), otherColumns)));
+    Select found = pairs.with(concat(pairs.columns(read), otherColumns));
+    Select matches = searched(kind, kind == Join.Kind.LEFT ? found : names.distinct(found));
 
     Select rows = preserved.get();
     List<String> same = new ArrayList<>(List.of("true"));
@@ -159,9 +164,14 @@ final class Joins {
   }
 
   private String on(List<Expression> expressions, Select left, Select right) {
-    List<Value> rendered =
-        Operators.render(expressions, concat(left.columns(), right.columns()), leaves);
-    return StatementSize.allOf(rendered.stream().map(Value::sql).toList());
+    List<Value> columns = concat(left.columns(), right.columns());
+    List<String> equalities = new ArrayList<>();
+    List<String> others = new ArrayList<>();
+    for (Expression condition : expressions) {
+      String sql = Operators.render(condition, columns, leaves).sql();
+      (conditions.equatesSides(condition) ? equalities : others).add(sql);
+    }
+    return StatementSize.allOf(equalities, others);
   }
 
   private static Select append(Select select, Value column) {

@@ -56,7 +56,10 @@ final class Relations {
       case VALUES -> values(relation.getValues());
       case FILTER -> {
         Expression condition = relation.getFilter().getCondition();
-        Select input = names.plain(render(relation.getFilter().getInput(), below));
+        Relation source = relation.getFilter().getInput();
+        Select rows = render(source, below);
+        // DuckDB would move a comparison into the join, and could then not be interrupted there.
+        Select input = readsJoin(source) ? names.fenced(rows) : names.plain(rows);
         yield input.where(Operators.render(condition, input.columns(), leaves).sql());
       }
       case PROJECT -> {
@@ -74,6 +77,18 @@ final class Relations {
       case WINDOW -> window(relation.getWindow());
       case LIST -> throw invalidPlan("a list that has not become an input");
       case KIND_NOT_SET -> throw invalidPlan("a relation that this peer does not know");
+    };
+  }
+
+  /** Whether a condition on these rows could be moved into a join. */
+  private static boolean readsJoin(Relation relation) {
+    return switch (relation.getKindCase()) {
+      case JOIN -> true;
+      case PROJECT -> readsJoin(relation.getProject().getInput());
+      case AGGREGATE -> readsJoin(relation.getAggregate().getInput());
+      case SORT -> readsJoin(relation.getSort().getInput());
+      case WINDOW -> readsJoin(relation.getWindow().getInput());
+      default -> false;
     };
   }
 

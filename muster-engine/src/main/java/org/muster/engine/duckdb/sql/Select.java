@@ -46,7 +46,8 @@ record Select(String from, List<String> conditions, List<Value> columns) {
   }
 
   String text(String selectList) {
-    String where = conditions.isEmpty() ? "" : " WHERE " + StatementSize.allOf(conditions);
+    String where =
+        conditions.isEmpty() ? "" : " WHERE " + StatementSize.allOf(conditions, List.of());
     String text = "SELECT " + selectList + " FROM " + from + where;
     if (text.length() > Value.MAX_TEXT) {
       throw new QueryException("the query is too complex");

@@ -41,9 +41,9 @@ final class StatementSize {
    * Joins the conditions of a filter or a join. DuckDB compares conditions in pairs, so those
    * beyond a modest length are hidden from its optimizer.
    */
-  static String allOf(List<String> conditions) {
+  static String allOf(List<String> conditions, List<String> alwaysHidden) {
     List<String> shown = new ArrayList<>();
-    List<String> hidden = new ArrayList<>();
+    List<String> hidden = new ArrayList<>(alwaysHidden);
     long room = LONGEST_OPTIMIZED_CONDITIONS;
     for (String condition : conditions) {
       boolean fits = condition.length() <= room;
