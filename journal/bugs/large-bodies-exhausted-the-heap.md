@@ -16,3 +16,7 @@ allocated, and fail without the fix.
 
 **Cost.** A question's body is scanned twice. A manifest can name about 50,000 sites. A file of over 400,000 lines or 2.4 million
 words cannot be attached in the console. This is reasoned.
+
+**Attempt to break it.** Nine kinds of largest file were sent to `POST /v1/lists` of a real peer with a heap of 682 MB, three at a time. A file of
+control characters killed it, since each takes six characters in the reply. They are now counted with the words
+(`QuestionReaderTest.soIsAFileOfControlCharacters`), the reply is written as bytes, and files of over 1 MB are read one at a time.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import org.muster.client.lists.IndicatorFile;
 import org.muster.core.plan.ListEncoding;
@@ -17,7 +18,14 @@ public final class ListCalls {
 
   private static final int MOST_SEPARATORS = ListEncoding.MOST_VALUES + MOST_LINES;
 
-  private static final CharMatcher SEPARATOR = CharMatcher.whitespace().or(CharMatcher.anyOf(",;"));
+  /** Control characters are counted with these, since each takes six in the reply. */
+  private static final CharMatcher SEPARATOR =
+      CharMatcher.whitespace().or(CharMatcher.anyOf(",;")).or(CharMatcher.javaIsoControl());
+
+  /** A file takes about ten times its size while it is read, so longer ones take turns. */
+  private static final int SHORT_FILE_BYTES = 1 << 20;
+
+  private static final Object TURN_OF_A_LONG_FILE = new Object();
 
   private ListCalls() {}
 
@@ -26,7 +34,17 @@ public final class ListCalls {
         "POST /v1/lists",
         Right.ASK,
         LargeRequests.MAX_BYTES,
-        call -> large.serve(call, ListCalls::parse));
+        call -> large.serve(call, ListCalls::parseInTurn));
+  }
+
+  private static void parseInTurn(Routes.Call call) throws HttpException, IOException {
+    if (call.exchange().bodyLength() <= SHORT_FILE_BYTES) {
+      parse(call);
+      return;
+    }
+    synchronized (TURN_OF_A_LONG_FILE) {
+      parse(call);
+    }
   }
 
   private static void parse(Routes.Call call) throws HttpException, IOException {
@@ -39,7 +57,10 @@ public final class ListCalls {
     ObjectNode reply = Replies.JSON.createObjectNode();
     reply.putPOJO("columns", file.table().columns()).putPOJO("rows", file.table().rows());
     file.notes().forEach(reply.put("skipped", file.skipped()).putArray("notes")::add);
-    call.exchange().reply(reply);
+    // As a String, the reply would take several times as much.
+    ByteString.Output json = ByteString.newOutput();
+    Replies.JSON.writeValue(json, reply);
+    call.exchange().replyJson(json.toByteString());
   }
 
   /** The pieces are counted first, since each takes a hundred bytes once it is cut out. */

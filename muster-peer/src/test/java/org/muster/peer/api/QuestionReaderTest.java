@@ -58,6 +58,13 @@ class QuestionReaderTest {
     assertRefusedCheaply(() -> ListCalls.read(file));
   }
 
+  /** Each would take six characters in the reply. */
+  @Test
+  void soIsAFileOfControlCharacters() {
+    String file = "ip,note\n::1,a" + "\1".repeat(3_000_000) + "z";
+    assertRefusedCheaply(() -> ListCalls.read(file));
+  }
+
   @Test
   void soIsAFileThatIsBothWideAndLong() {
     String file = "ip" + ",a".repeat(5_000) + "\n::1".repeat(5_000);
