@@ -16,3 +16,7 @@ too. The catalogue's parser [runs in a child process](catalogue-query-harmed-the
 
 **Cost.** One more pass over a statement's lexemes (reasoned). The count knows the copies that DuckDB 1.5 makes, so a new version of
 DuckDB needs its parser read again.
+
+**Attempt to break it.** Some thirty spellings with comments, quotes, numbers, parameters and Unicode spaces were run against a real peer. In
+`CASE $0. when + ...` the parser takes `when` for a field's name, which hid the operand, and the peer passed 3.5 GB. A number after a bare `$`
+or `?` is now rejected (`PlanningLimitsTest.anOperandCannotHideBehindAParameter`).

@@ -33,6 +33,7 @@ public final class Planner {
       "an expression is nested too deeply; compute part of it in a WITH query";
 
   private final EngineChoice engines;
+  private final PlanningMemory memory;
 
   /** A planner whose EXPLAIN names no engines. */
   public Planner() {
@@ -40,7 +41,12 @@ public final class Planner {
   }
 
   public Planner(EngineChoice engines) {
+    this(engines, PlanningMemory.OF_THIS_PROCESS);
+  }
+
+  Planner(EngineChoice engines, PlanningMemory memory) {
     this.engines = engines;
+    this.memory = memory;
   }
 
   /** Plans a statement in one pass, for a typical pact of full size. */
@@ -57,6 +63,7 @@ public final class Planner {
    * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
+   * @throws PlannerBusyException if other statements leave no room for it just now
    */
   public Pass firstPass(
       String sql,
@@ -64,10 +71,11 @@ public final class Planner {
       Instant asOf,
       CostEstimator estimator,
       PassPlanner passes) {
-    try {
+    try (PlanningMemory.Share share = memory.share()) {
       Request request = Request.of(sql);
       QueryTree query =
-          Optimizer.prepare(QueryBinder.bind(Parser.parse(request.query()), asOf, attachments));
+          Optimizer.prepare(
+              QueryBinder.bind(Parser.parse(request.query(), share::add), asOf, attachments));
       Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
       var question = new PassPlanner.Question(query, plan, estimator, asOf);
       Function<Plan, List<String>> explain =

@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Plan;
+import org.muster.sql.explain.EngineChoice;
 
 /** Statements that would occupy or swell the asked peer before there is a plan. */
 final class PlanningLimitsTest {
@@ -37,6 +39,42 @@ final class PlanningLimitsTest {
   @MethodSource
   void whatTheParserWouldMultiplyIsRejected(String sql) {
     assertThatThrownBy(() -> plan(sql)).hasMessageContaining("is repeated too often");
+  }
+
+  /** The parser takes this WHEN for the name of a field. */
+  @ParameterizedTest
+  @ValueSource(strings = {"$0.", "$12345.", "?1."})
+  void anOperandCannotHideBehindAParameter(String parameter) {
+    String sql = "SELECT " + ("CASE " + parameter + " when + ").repeat(6) + 1 + BRANCHES.repeat(6);
+    assertThatThrownBy(() -> plan(sql)).hasMessageContaining("parameters are written");
+  }
+
+  static Stream<String> aTreeMustFitThePlannersMemory() {
+    return Stream.of(
+        "SELECT 1 IN (" + "1, ".repeat(10_000) + "1)",
+        "SELECT " + "CASE ".repeat(6) + 1 + BRANCHES.repeat(6));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource
+  void aTreeMustFitThePlannersMemory(String sql) {
+    Planner planner = new Planner(EngineChoice.UNKNOWN, new PlanningMemory(8 << 20));
+    assertThatThrownBy(() -> planner.plan(sql, Instant.EPOCH))
+        .hasMessageContaining("too long for this peer's memory");
+  }
+
+  @Test
+  void longStatementsShareThePlannersMemoryAndLeaveRoomForShortOnes() {
+    PlanningMemory memory = new PlanningMemory(8 << 20);
+    Planner planner = new Planner(EngineChoice.UNKNOWN, memory);
+    String sql = "SELECT 1 IN (" + "1, ".repeat(4_000) + "1)";
+    try (PlanningMemory.Share other = memory.share()) {
+      other.add(8 << 20);
+      assertThatThrownBy(() -> planner.plan(sql, Instant.EPOCH))
+          .isInstanceOf(PlannerBusyException.class);
+      assertThat(planner.plan("SELECT 1", Instant.EPOCH).getColumnsList()).hasSize(1);
+    }
+    assertThat(planner.plan(sql, Instant.EPOCH)).isEqualTo(planner.plan(sql, Instant.EPOCH));
   }
 
   @Test

@@ -19,7 +19,8 @@ public final class GroupedColumns {
   /** Returns the columns' names in lower case. A text that is not a SELECT has none. */
   public static Set<String> of(String sql) {
     try {
-      Syntax query = Parser.parse(sql);
+      // The statement has been planned here, so its tree is known to fit.
+      Syntax query = Parser.parse(sql, _ -> {});
       Set<String> nested = new HashSet<>();
       query.findAll("select_list").forEach(select -> nested.addAll(groupedBy(select)));
       while (query.has("left")) {

@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.LongConsumer;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.runtime.Interruption;
 
@@ -17,6 +18,11 @@ import org.muster.core.runtime.Interruption;
 public final class Parser {
   /** Room for a list of 10,000 IPv6 indicators with a label each. */
   private static final int MAX_CHARACTERS = 1 << 20;
+
+  /** Measured: between 750 and 1,600, depending on the kind of node. */
+  private static final long BYTES_OF_A_NODE = 1200;
+
+  private static final long BYTES_OF_A_LEXEME = 100;
 
   private static final String SERIALIZE =
       "SELECT json_serialize_sql(?::VARCHAR, skip_null := true)";
@@ -27,17 +33,23 @@ public final class Parser {
 
   private Parser() {}
 
-  /** The statement's query node. */
-  public static Syntax parse(String sql) {
+  /**
+   * The statement's query node.
+   *
+   * @param reserve is given about how many bytes of heap the tree will take, before it is built,
+   *     and throws if they cannot be had
+   */
+  public static Syntax parse(String sql, LongConsumer reserve) {
     if (sql.length() > MAX_CHARACTERS) {
       throw new Rejection("the statement is longer than " + MAX_CHARACTERS + " characters");
     }
     if (sql.indexOf('\0') >= 0) {
       throw new Rejection("the statement holds a NUL character");
     }
+    reserve.accept(Lexeme.split(sql).stream().mapToLong(each -> bytesFor(each, sql)).sum());
     String plain = PlainSpelling.of(sql);
     SourceText source = SourceText.of(plain);
-    ParserCopies.check(source.text());
+    reserve.accept(BYTES_OF_A_NODE * ParserCopies.count(source.text()));
     JsonNode reply = Keywords.parseAllowingNames(source.text(), Parser::serializeUnchanged);
     if (reply.path("error").asBoolean()) {
       throw rejection(plain, reply, source.restore(reply.path("error_message").asText()));
@@ -47,6 +59,12 @@ public final class Parser {
       throw new Rejection("send exactly one SELECT statement");
     }
     return statements.getFirst().child("node");
+  }
+
+  private static long bytesFor(Lexeme lexeme, String sql) {
+    boolean makesNoNode =
+        lexeme.kind() == Lexeme.Kind.BLANK || ",)]".indexOf(sql.charAt(lexeme.start())) >= 0;
+    return makesNoNode ? BYTES_OF_A_LEXEME : BYTES_OF_A_NODE;
   }
 
   private static Rejection rejection(String sql, JsonNode reply, String message) {
@@ -61,17 +79,21 @@ public final class Parser {
    * replace. That shortens the text, so it shows in the position of a further statement.
    */
   private static JsonNode serializeUnchanged(String sql) {
+    // In this order, the two trees are not held at once.
+    boolean changed = PlainSpelling.hasUnicodeSpace(sql) && movesAFurtherStatement(sql);
     JsonNode reply = serialize(sql);
-    if (PlainSpelling.hasUnicodeSpace(sql) && !reply.path("error").asBoolean()) {
-      String longer = sql + " ;select 0";
-      JsonNode statements = serialize(longer).path("statements");
-      JsonNode zero = statements.path(statements.size() - 1).at("/node/select_list/0");
-      if (LostDetails.offsetOf(zero) != SourceText.offset(longer, longer.length() - 1)) {
-        throw new Rejection(
-            "a Unicode space in quotes cannot be read after this use of $; write the space as chr(n)");
-      }
+    if (changed && !reply.path("error").asBoolean()) {
+      throw new Rejection(
+          "a Unicode space in quotes cannot be read after this use of $; write the space as chr(n)");
     }
     return reply;
+  }
+
+  private static boolean movesAFurtherStatement(String sql) {
+    String longer = sql + " ;select 0";
+    JsonNode statements = serialize(longer).path("statements");
+    JsonNode zero = statements.path(statements.size() - 1).at("/node/select_list/0");
+    return LostDetails.offsetOf(zero) != SourceText.offset(longer, longer.length() - 1);
   }
 
   private static JsonNode serialize(String sql) {

@@ -29,6 +29,7 @@ final class ParserCopies {
   private static final ImmutableSet<String> COPY_FOR_EACH_COLUMN =
       ImmutableSet.of("pivot", "pivot_wider", "update");
   private static final ImmutableSet<String> BEFORE_ANY_NAME = ImmutableSet.of(".", "$", "as");
+  private static final ImmutableSet<String> BEGIN_A_PARAMETER = ImmutableSet.of("$", "?");
 
   /** The parser takes this for the end of a number, and what follows it for the next word. */
   private static final Pattern EXPONENT = Pattern.compile("^e\\d[\\d_]*+");
@@ -64,8 +65,11 @@ final class ParserCopies {
     usesOfWindows = IntStream.range(0, words.size()).filter(this::namesWindow).count();
   }
 
-  static void check(String sql) {
-    new ParserCopies(wordsOf(sql)).check();
+  /** How many lexemes the parser will copy. */
+  static long count(String sql) {
+    ParserCopies copies = new ParserCopies(wordsOf(sql));
+    copies.check();
+    return (long) copies.copied;
   }
 
   /** In lower case. A name that only looks like a keyword is put in quotes. */
@@ -74,6 +78,13 @@ final class ParserCopies {
     boolean afterNumber = false;
     for (Lexeme lexeme : Lexeme.split(sql)) {
       String word = Ascii.toLowerCase(lexeme.in(sql));
+      if (lexeme.kind() == Lexeme.Kind.NUMBER
+          && !words.isEmpty()
+          && BEGIN_A_PARAMETER.contains(words.getLast())) {
+        // The parser reads "$0. when" as a field of a parameter, and not as a number and a keyword.
+        throw new Rejection(
+            "parameters are written $1 to $9999", SourceText.offset(sql, lexeme.start()));
+      }
       if (lexeme.kind() != Lexeme.Kind.WORD) {
         if (lexeme.kind() != Lexeme.Kind.BLANK) {
           words.add(word);

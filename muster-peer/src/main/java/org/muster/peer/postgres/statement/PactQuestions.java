@@ -24,6 +24,7 @@ import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
+import org.muster.sql.PlannerBusyException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.lists.AttachedList;
@@ -100,6 +101,8 @@ final class PactQuestions {
                       CostEstimator.TYPICAL,
                       PassPlanner.NEVER)
                   .plan());
+    } catch (PlannerBusyException busy) {
+      throw new SqlError(State.OVERLOADED, String.valueOf(busy.getMessage()));
     } catch (CancellationException stopped) {
       throw planning.isCancelled()
           ? new SqlError(State.CANCELLED, "The question was cancelled.")

@@ -1,0 +1,49 @@
+package org.muster.sql;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.muster.sql.syntax.Rejection;
+
+/**
+ * The heap that the statements which are being planned may take between them. A statement's tree
+ * can be a thousand times as large as its text. Thread-safe.
+ */
+final class PlanningMemory {
+  static final PlanningMemory OF_THIS_PROCESS =
+      new PlanningMemory(Runtime.getRuntime().maxMemory() / 4);
+
+  /** Statements of up to this size have half as much room again, which long ones cannot take. */
+  private static final long SMALL_BYTES = 2 << 20;
+
+  private final long mostBytes;
+  private final AtomicLong taken = new AtomicLong();
+
+  PlanningMemory(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
+
+  /** What one statement has taken, until it is closed. */
+  final class Share implements AutoCloseable {
+    private long bytes;
+
+    /** Throws a {@link Rejection} if the statement would not fit even by itself. */
+    void add(long more) {
+      if (bytes + more > mostBytes) {
+        throw new Rejection(
+            "the statement is too long for this peer's memory; attach its values as a list");
+      }
+      bytes += more;
+      if (taken.addAndGet(more) > (bytes > SMALL_BYTES ? mostBytes : mostBytes * 3 / 2)) {
+        throw new PlannerBusyException();
+      }
+    }
+
+    @Override
+    public void close() {
+      taken.addAndGet(-bytes);
+    }
+  }
+
+  Share share() {
+    return new Share();
+  }
+}
