@@ -15,3 +15,6 @@ and the next query starts a new child. The child ends when its standard input do
 
 **Cost.** The first catalogue query after an idle minute takes about a second, and the child holds about 130 MB while it lives (both
 measured). Its memory is watched only on Linux.
+
+**Attempt to break it.** An endless recursion, a product of ten catalogue tables and a regular expression of a billion steps were run against a
+real peer, three clients at a time. Each client got an error, and the peer went on storing and answering.

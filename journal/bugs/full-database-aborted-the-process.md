@@ -16,3 +16,6 @@ own structure. It checks the layout each time, so another version of DuckDB fail
 **Test.** `RuinousQuestionsTest.aStatementThatFillsItsMemoryOnlyFails`. Its question killed a real peer in two of two tries without the fix.
 
 **Cost.** A dependence on the layout of DuckDB's class `Vector`, which was tried only on Linux for x86-64.
+
+**Attempt to break it.** `string_agg`, `array_agg` and `DISTINCT` over computed texts and lists, sized to pass DuckDB's limit, were run against a
+real peer, up to twelve at once. None aborted it.

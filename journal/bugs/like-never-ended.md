@@ -20,3 +20,7 @@ cover code that is new.
 
 **Cost.** A new library, RE2/J, which is slower than RE2; [long-texts-took-gigabytes.md](long-texts-took-gigabytes.md) has the
 figures. A regular expression may have 100,000 characters, and as many steps.
+
+**Attempt to break it.** About 150 ruinous questions were run against a real peer with a heap of 682 MB, with a batch sent during each, and every
+batch was stored. `LIKE` and the searches held. [A regular expression](repeats-hid-in-a-character-class.md) killed the peer, and
+[joins on inequalities](fruitless-join-could-not-be-stopped.md) ran on after their deadlines; both are fixed.

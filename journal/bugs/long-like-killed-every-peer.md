@@ -16,3 +16,7 @@ signed plan, and for a pattern from a column or a list. The catalogue's `LIKE` c
 
 **Cost.** Each row that DuckDB matches now costs a call to Java; [long-texts-took-gigabytes.md](long-texts-took-gigabytes.md) has the
 figures. Between two `%`, a piece that holds `_` may have at most 4,096 characters.
+
+**Attempt to break it.** Patterns and texts of up to 7 MB from attached lists, alone and eight at once, were run against a real peer, and
+none crashed it. About 1,700 random calls of `LIKE`, `ILIKE`, regular expressions and the other functions of text, with 99 rows of Unicode,
+escapes and extreme numbers each, were compared with PostgreSQL 15. Only [two rare regular expressions](regular-expressions-misread.md) differed.

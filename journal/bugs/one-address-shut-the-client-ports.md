@@ -16,3 +16,6 @@ address.
 
 **Cost.** When a port is full, the address that holds most of it can lose a connection that is in use, as a proxy in front of the
 peer might. This is reasoned.
+
+**Attempt to break it.** A real peer was flooded with 2,000 idle connections from as many addresses, and with 1,200 unfinished bodies from one.
+A batch, and a question on each port, were served during both.

@@ -17,3 +17,6 @@ that loop can be interrupted too.
 
 **Cost.** Those three limits. A statement of 1 MB can still keep a thread in the parser for a second or two past its deadline (measured,
 on busy cores).
+
+**Attempt to break it.** Fifteen shapes of statement of 1 MB were run against a real peer, on both ports. On very busy cores each kept a thread
+for at most about 6 s past its deadline. With a longer deadline [their trees filled the heap](long-statements-filled-the-heap.md), which is fixed.

@@ -15,3 +15,6 @@ characters of a filter's conditions. Unions, shared rows and blocks with long co
 
 **Cost.** A question with more than 12 joins in one stage is joined in the order of its plan, and DuckDB no longer narrows the scans
 within a union by a join above it (reasoned). A stage with more than about 600 joins and windows fails with 422.
+
+**Attempt to break it.** Filters of 3,000 regular expressions, 1,000 `CASE` columns, and joins with 30 inequalities were run against a real
+peer, and no thread stayed in DuckDB's planner. Stacked filters in a signed plan were only read.

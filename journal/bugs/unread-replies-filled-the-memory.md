@@ -21,3 +21,7 @@ without the fix.
 **Cost.** With a heap of 682 MB, a third answer of 48 MB gets a 429 while two are still being read, although it has been computed
 and stored. An idle cursor can lose its connection when others need its room. A long reply takes a write for each 32 kB. This is
 reasoned, not measured.
+
+**Attempt to break it.** A real peer with a heap of 682 MB was sent 300 pipelined requests on each of 1,200 connections that read nothing, and
+then twelve questions whose answers of 40 MB were not read. It went on storing batches and answering on both ports. By reading, an analyst who
+takes 32 kB every few seconds keeps the room for large replies, while small replies and batches still pass. The changes to existing tests only add arguments.

@@ -15,3 +15,6 @@ leave DuckDB were limited for each column, and now are for all columns together.
 **Test.** `RuinousQuestionsTest.anAnswerIsMeasuredWhileItIsWritten`, which runs out of heap without the fix.
 
 **Cost.** A text of over 65,536 characters is encoded twice (reasoned). A replay shows at most 48 MB of rows in all.
+
+**Attempt to break it.** Up to 1,600 columns that repeat a list's cell of 7 MB, long arrays and aggregates, and sixteen oversized answers at
+once were run against a real peer with a heap of 682 MB. Each question ended with an error, and the peer lived.

@@ -3,9 +3,12 @@ package org.muster.engine.duckdb;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.common.io.Closer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.testing.ExpectedFailure;
 
 /** DuckDB gives back what statements leave behind only when they, or their database, are closed. */
 class WorkspaceTest {
@@ -48,6 +52,29 @@ class WorkspaceTest {
       workspace.tidy();
     }
     assertThat(databases).map(Connection::isClosed).containsExactly(true, true, false);
+  }
+
+  /** Half of a peer's memory is its heap, so all else may take as much as the heap does. */
+  @Test
+  @ExpectedFailure("long-texts-took-gigabytes")
+  void theJobsOfAPeerTogetherStayWithinItsMemory(@TempDir Path spill)
+      throws SQLException, IOException {
+    int jobsOnTwoCores = 6;
+    Semaphore allowance = new Semaphore(0);
+    long allowedBytes = 0;
+    try (Closer closer = Closer.create()) {
+      for (int job = 0; job < jobsOnTwoCores; job++) {
+        Workspace each = new Workspace(spill.resolve("job-" + job), allowance);
+        closer.register(each::close);
+        try (ResultSet limit =
+            each.prepared("SELECT parse_formatted_bytes(current_setting('memory_limit'))")
+                .executeQuery()) {
+          limit.next();
+          allowedBytes += limit.getLong(1);
+        }
+      }
+    }
+    assertThat(allowedBytes).isLessThanOrEqualTo(Runtime.getRuntime().maxMemory());
   }
 
   @Test

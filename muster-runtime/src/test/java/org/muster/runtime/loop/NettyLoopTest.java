@@ -7,6 +7,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.muster.core.testing.ExpectedFailure;
 
 class NettyLoopTest {
   private final EventLoops loops = new EventLoops(1);
@@ -43,6 +44,17 @@ class NettyLoopTest {
     loop.schedule(5, () -> events.add("timer"));
     assertThat(events.poll(60, SECONDS)).isEqualTo("timer");
     assertThat(loops.inDoubtFor()).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure("failed-task-left-the-loop-in-doubt")
+  void aMessageThatWasHalfHandledIsUndoneOrLeadsToARestart() {
+    loop.run(
+        () -> {
+          events.add("half of a change");
+          throw new IllegalStateException("expected by the test");
+        });
+    assertThat(events.isEmpty() || loops.inDoubtFor().isPositive()).isTrue();
   }
 
   @Test
