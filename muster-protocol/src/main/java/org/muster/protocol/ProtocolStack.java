@@ -11,6 +11,7 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
+import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Loop;
@@ -81,6 +82,7 @@ public final class ProtocolStack {
             overlay,
             notary,
             storage.answers(),
+            storage.recovery(),
             storage.answerLimits(),
             storage.rowLimits().heapBytes());
     Engine gated = new GatedEngine(loop, engine, membership::isReady, recovery);
@@ -178,6 +180,11 @@ public final class ProtocolStack {
   /** See {@link Dataflow#keepReceiptsWith}. */
   public void keepReceiptsWith(ReceiptLog log) {
     dataflow.keepReceiptsWith(log);
+  }
+
+  /** See {@link Answers#prepareFor}. */
+  public void handOverAnswers(List<SiteRecords> records, Consumer<Boolean> done) {
+    answers.prepareFor(records, done);
   }
 
   /** See {@link Answers#usage}. */
