@@ -11,3 +11,6 @@
 **Test.** `ScenariosTest.aLyingReducerCostsNoHonestSite`, whose three seeds failed at f9e5d496.
 
 **Cost.** An aggregator that does lie costs a query two rounds and two honest reducers, where it cost one of each.
+
+**Attempt to break it.** `./muster simulate hostile-member` passed 140 runs at 8 to 40 sites, of which 60 had eight sites. At four sites, which is below the scenario's range,
+38 of 60 seeds fail, and the same ones fail at f9e5d496. Its checks assume a pact that reaches its coverage without the liar, and that is large enough to keep rows from the asker.
