@@ -15,3 +15,6 @@ restart.
 
 **Cost.** A new column in the ledger, in format 4. An upgraded store that has such a record is stale until its next timely one. A site whose
 records are all dated ahead, or whose own clock is over ten minutes slow, is stale.
+
+**Attempt to break it.** Only the change to `HealthReportTest` was checked. Its record from the future is given in the new form,
+and its assertion is the same.

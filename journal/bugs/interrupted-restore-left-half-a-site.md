@@ -17,4 +17,5 @@ added to since.
 
 **Cost.** None.
 
-**Attempt to break it.** Only read: a kill after each step, and a second restore from another archive. Nothing was found.
+**Attempt to break it.** A kill after each step, and a second restore from another archive, were only read. An empty key that
+f9e5d496 had left was run, and was kept. It is now replaced (`BackupTest.anEmptyKeyIsReplaced`, which fails without that).

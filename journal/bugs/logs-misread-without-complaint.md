@@ -22,3 +22,8 @@ that has sent none still uses its address's latest, since ports change when expo
 
 **Cost.** A whole last line that ends in a port or a count, and has no newline, is now reported and not stored. The file
 of templates has a new field.
+
+**Attempt to break it.** In a log without tags, a rule's prefix such as `blocked: wan` was taken for another program's tag, and
+its lines were skipped silently. A word that names a verdict or a chain now begins a prefix, and any other such line without a
+process ID is reported as `ambiguous` (three cases of `LineParsersTest.parses`, which fail without that). So the case of `nginx:`
+still gives no row, but is now reported.

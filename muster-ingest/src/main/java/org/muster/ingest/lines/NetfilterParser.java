@@ -45,6 +45,11 @@ public final class NetfilterParser extends LineParser {
       sink.skipped();
       return;
     }
+    if (SyslogTag.mayBeQuoted(preamble)) {
+      throw new MalformedException(
+          DropReason.AMBIGUOUS,
+          "another program may have quoted this; begin the rule's prefix with its verdict");
+    }
     sink.row(
         event(
             times.millis(line),

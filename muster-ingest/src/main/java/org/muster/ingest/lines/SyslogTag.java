@@ -33,6 +33,9 @@ final class SyslogTag {
           "firewall",
           "ufw");
 
+  private static final ImmutableSet<String> CHAINS =
+      ImmutableSet.of("input", "forward", "output", "prerouting", "postrouting");
+
   private SyslogTag() {}
 
   /**
@@ -44,14 +47,20 @@ final class SyslogTag {
     return isQuoted(start, true);
   }
 
-  /**
-   * Likewise, for a format whose own tag is known. So a tag needs no process ID to be another's.
-   */
+  /** Likewise, for a format whose own tag is known, so that RFC 5424's header tells too. */
   static boolean isQuotedByAProgram(String start) {
     Matcher header = RFC_5424.matcher(start);
     return header.lookingAt()
         ? isAnothers(header.group(1), start.substring(header.end()))
-        : isQuoted(start, false);
+        : isQuoted(start, true);
+  }
+
+  /**
+   * Returns whether the line has what is either the tag of a program that gives no process ID, or
+   * the first word of a rule's prefix in a log without tags.
+   */
+  static boolean mayBeQuoted(String start) {
+    return !RFC_5424.matcher(start).lookingAt() && isQuoted(start, false);
   }
 
   private static boolean isQuoted(String start, boolean needsProcessId) {
@@ -65,11 +74,15 @@ final class SyslogTag {
       // A word in capitals, such as DROP: or UTC:, is a rule's prefix or a zone.
       if (tag.matches()
           && (tag.group(2) != null || Character.isLowerCase(tag.group(1).charAt(0)))) {
-        return (tag.group(2) != null || !needsProcessId)
+        return (tag.group(2) != null || (!needsProcessId && !beginsAPrefix(tag.group(1))))
             && isAnothers(tag.group(1), start.substring(end));
       }
     }
     return false;
+  }
+
+  private static boolean beginsAPrefix(String word) {
+    return CHAINS.contains(word) || new NetfilterPrefix(word).verdict().isPresent();
   }
 
   private static boolean isAnothers(String program, String words) {

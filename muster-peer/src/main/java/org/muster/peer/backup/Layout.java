@@ -16,6 +16,7 @@ import org.muster.peer.enrolment.SiteFolder;
 final class Layout {
   static final String CONFIGURATION = "site/muster.toml";
   static final String CHARTER = "site/charter";
+  static final String KEY = "site/key";
   static final String STATE = "state/";
   static final String LOGS = "logs";
 
@@ -35,7 +36,7 @@ final class Layout {
     Map<String, Path> files = new TreeMap<>();
     files.put(CONFIGURATION, configurationFile);
     files.put(CHARTER, site.identity().charter());
-    files.put("site/key", site.identity().key());
+    files.put(KEY, site.identity().key());
     files.put("site/details", SiteFolder.detailsBeside(configurationFile, site.site()));
     files.put("site/token", configurationFile.resolveSibling("token"));
     files.put("site/tokens", TokenFile.of(site).path());

@@ -88,6 +88,11 @@ public final class Restoration {
     missing
         .entrySet()
         .removeIf(file -> zip.getEntry(file.getKey()) == null || Files.exists(file.getValue()));
+    // An earlier release's restore left an empty key if the disk was full.
+    Path key = site.identity().key();
+    if (zip.getEntry(Layout.KEY) != null && Files.exists(key) && Files.size(key) == 0) {
+      missing.put(Layout.KEY, key);
+    }
     if (!configured && !trustPaths) {
       checkPlaces(configurationFile, state, missing.values());
     }

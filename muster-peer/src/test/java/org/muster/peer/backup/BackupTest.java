@@ -192,6 +192,17 @@ class BackupTest {
     assertThat(root.resolve("new/site.key")).hasSameBinaryContentAs(root.resolve("old/site.key"));
   }
 
+  /** An earlier release left such a key if the disk was full. */
+  @Test
+  void anEmptyKeyIsReplaced() throws IOException {
+    Path configuration = create("clinic", root.resolve("new"));
+    Files.write(root.resolve("new/site.key"), new byte[0]);
+
+    Restoration.run(archive, configuration, false);
+
+    assertThat(root.resolve("new/site.key")).hasSameBinaryContentAs(root.resolve("old/site.key"));
+  }
+
   @Test
   void anArchiveCannotChooseWhereFilesAreWritten() throws IOException {
     String honest = Files.readString(root.resolve("old/muster.toml"));
