@@ -17,3 +17,7 @@ contribute can nearly always aggregate too. [security.md](../../docs/security.md
 
 **Cost.** Each seal waits for one sync. An aggregator resigns only after it has collected, so its sites then
 send their rows again, and charge the asker for that copy. Both are reasoned.
+
+**Attempt to break it.** The fix had made a new bug: an aggregator whose disk hung never showed its seal, and with no other cell ahead of it the question was refused.
+It now resigns if its log has not answered in a fifth of the deadline, or in 1.5 s if that is more (`RoleScriptsTest.aggregatorsWhoseLogsHangAreReplaced`). Used-up budgets were only read: an asker that has spent
+its `audit_bytes` at every aggregator of a cell loses that cell, whose sites would by then decline it too.

@@ -122,6 +122,16 @@ class RoleScriptsTest {
     }
   }
 
+  /** Neither of the two is behind the other, so neither would be given a backup. */
+  @Test
+  void aggregatorsWhoseLogsHangAreReplaced() {
+    play("hold-log", List.of("a", "d"));
+    ask(KEY, "c", "h", 0.5);
+    world.runFor(DEADLINE_MILLIS);
+
+    assertThat(transcript).anyMatch(line -> line.contains("covers bcefgh"));
+  }
+
   @Test
   void aSiteWhoseClockHasGoneBackDatesItsQuestionByTheTimeThatItIsGiven() {
     Peer asker = requireNonNull(peers.get("c"));
