@@ -115,7 +115,7 @@ public final class Recovery {
 
   /** Whether the disk may lack what this peer had stored for others, until {@link #refilled}. */
   public boolean mayLackCopies() {
-    return incarnation.getRefilling() || witness.isUnchecked();
+    return incarnation.getRefilling() || standing == Standing.CHECKING || witness.isUnchecked();
   }
 
   /** Records that the peer has fetched again what it had stored for others. */
@@ -240,10 +240,12 @@ public final class Recovery {
       return;
     }
     inquiry.askNewcomers();
-    if (caughtUp && inquiry.hasHeardAllInReach()) {
+    boolean upToDate = caughtUp && comparisonsUnderWay == 0;
+    if (upToDate && inquiry.hasHeardAllInReach()) {
+      // A quorum cannot be awaited for this, since its members may be waiting for this witness.
       witness.ownDiskWasCompared();
     }
-    if (caughtUp && comparisonsUnderWay == 0 && inquiry.hasHeardEnough()) {
+    if (upToDate && inquiry.hasHeardEnough()) {
       endCheck();
     } else {
       noteProvisionally();
@@ -320,7 +322,6 @@ public final class Recovery {
     }
     if (reply.hasEarlier()) {
       compare(reply.getEarlier());
-      witness.ownDiskWasCompared();
     }
   }
 

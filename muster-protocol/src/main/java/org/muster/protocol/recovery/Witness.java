@@ -101,7 +101,7 @@ final class Witness {
     return unchecked;
   }
 
-  /** This peer has compared its disk with a note of its own, or has found none to compare. */
+  /** This peer has compared its disk with what all the members in reach remember of it. */
   void ownDiskWasCompared() {
     if (unchecked && beganWithoutNotebook) {
       changes++;
@@ -173,24 +173,29 @@ final class Witness {
   }
 
   /**
-   * Passes the notes of absent sites to members that have joined nearer to them. Such a site will
-   * ask those when it returns, and the note leads it to its witnesses.
+   * Passes the notes of absent sites to the members that are now nearest to them. Those may have
+   * joined since, taken the place of witnesses that departed, or missed the note. Such a site will
+   * ask them when it returns, and the note leads it to its witnesses.
    */
   private void handOver() {
     overlay.loop().schedule(HAND_OVER_EVERY_MILLIS, this::handOver);
-    long ownId = Member.idOf(overlay.self());
-    notes.forEach(
-        (site, note) -> {
-          if (note.getWitnessesList().contains(ownId) && !overlay.detector().isReachable(site)) {
-            List<String> candidates = Witnesses.candidatesOf(site, overlay);
-            if (!candidates.contains(overlay.self())) {
-              candidates.stream()
-                  .filter(other -> !overlay.detector().suspects(other))
-                  .limit(Witnesses.COUNT)
-                  .forEach(other -> pass(site, other));
-            }
-          }
-        });
+    if (!unchecked) {
+      notes.keySet().stream()
+          .filter(site -> !overlay.detector().isReachable(site))
+          .forEach(this::handOver);
+    }
+  }
+
+  private void handOver(String site) {
+    List<String> candidates = Witnesses.candidatesOf(site, overlay);
+    List<Long> named = notes.getOrDefault(site, Note.getDefaultInstance()).getWitnessesList();
+    if (candidates.contains(overlay.self()) || named.contains(Member.idOf(overlay.self()))) {
+      candidates.stream()
+          .filter(other -> !overlay.detector().suspects(other))
+          .limit(Witnesses.COUNT)
+          .filter(other -> !other.equals(overlay.self()))
+          .forEach(other -> pass(site, other));
+    }
   }
 
   private void pass(String site, String other) {

@@ -110,7 +110,7 @@ final class WitnessInquiry {
   private void replied(String site, NoteReply reply) {
     heard.add(site);
     if (reply.getDoubtful()) {
-      asked.put(site, overlay.loop().schedule(ASK_AGAIN_MILLIS, () -> askAgain(site)));
+      askAgainSoon(site);
     } else {
       vouching.add(site);
     }
@@ -122,8 +122,15 @@ final class WitnessInquiry {
   }
 
   /** A witness that has just started is doubtful only until it has checked its own disk. */
+  private void askAgainSoon(String site) {
+    asked.put(site, overlay.loop().schedule(ASK_AGAIN_MILLIS, () -> askAgain(site)));
+  }
+
+  /** What is enough now may not be once the roster has caught up, or a newer note has come. */
   private void askAgain(String site) {
-    if (!hasHeardEnough()) {
+    if (hasHeardEnough()) {
+      askAgainSoon(site);
+    } else {
       ask(site, NoteRequest.getDefaultInstance());
     }
   }

@@ -396,6 +396,54 @@ class RecoveryTest {
   }
 
   @Test
+  void aNoteOutlastsWitnessesThatDepartInItsSitesAbsence() {
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.ingest();
+    site.restore(old);
+    SeededPact pact = SeededPact.of(sites.size());
+    List<Site> candidates =
+        Witnesses.candidatesOf(site.name, site.overlay).stream().map(sites::get).toList();
+    for (Site leaver : candidates) {
+      roster = roster.with(List.of(pact.expel(leaver.name)));
+      leaver.host.crash();
+      world.runFor(10_000);
+    }
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  /** They hear each other before they hear the members that know of their losses. */
+  @Test
+  void witnessesThatWentBackTogetherDoNotClearEachOther() {
+    Site site = startPact();
+    List<Site> together = rollBackWithMostWitnesses(site, true);
+    Cancellable cut = world.network().partition(names(together));
+    together.forEach(Site::boot);
+    world.runFor(1_000);
+    cut.cancel();
+    world.runFor(60_000);
+    assertThat(site.standing()).isEqualTo(CHECKING);
+  }
+
+  @Test
+  @ExpectedFailure("older-disk-counted-without-its-batches")
+  void idleWitnessesThatWentBackWithTheSiteAreNotBelieved() {
+    Site site = startPact();
+    rollBackWithMostWitnesses(site, false).forEach(Site::boot);
+    world.runFor(60_000);
+    assertThat(site.standing()).isNotEqualTo(INTACT);
+  }
+
+  @Test
+  void aDiskThatIsStillBeingCheckedMayLackCopies() {
+    Site site = startPact();
+    site.host.crash();
+    site.witnesses().subList(0, Witnesses.COUNT / 2).forEach(witness -> witness.host.crash());
+    assertThat(site.restart()).isEqualTo(CHECKING);
+    assertThat(site.recovery.mayLackCopies()).isTrue();
+  }
+
+  @Test
   void theMarkBesideTheKeyShowsTheLossOfABatchThatNobodyNoted() {
     Site site = startPact();
     Backup old = site.backUp();
@@ -550,6 +598,24 @@ class RecoveryTest {
     Site first = Objects.requireNonNull(sites.get(SeededPact.siteName(0)));
     assertThat(first.standing()).isEqualTo(INTACT);
     return first;
+  }
+
+  /**
+   * Takes the site and five of its witnesses back to before a batch, and crashes the other three.
+   *
+   * @param allIngest whether those witnesses lose a batch of their own too
+   */
+  private List<Site> rollBackWithMostWitnesses(Site site, boolean allIngest) {
+    List<Site> witnesses = site.witnesses();
+    List<Site> together = new ArrayList<>(witnesses.subList(0, 5));
+    together.add(site);
+    List<Backup> backups = together.stream().map(Site::backUp).toList();
+    (allIngest ? together : List.of(site)).forEach(Site::ingest);
+    witnesses.subList(5, Witnesses.COUNT).forEach(witness -> witness.host.crash());
+    for (int index = 0; index < together.size(); index++) {
+      together.get(index).restore(backups.get(index));
+    }
+    return together;
   }
 
   private static List<String> names(List<Site> some) {

@@ -30,6 +30,7 @@ import org.muster.testkit.world.SimulatedDisk;
 
 /** One member: its machine, its logs, and the process that runs there now. */
 public final class Site {
+  private static final int POSSIBLE_WITNESSES = 16;
   private static final long READY_POLL_MILLIS = 100;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -121,6 +122,14 @@ public final class Site {
   public boolean awaitsDestroyedWitnesses() {
     List<String> awaited = stack().recovery().awaitedWitnesses();
     return !awaited.isEmpty() && awaited.stream().map(pact::site).allMatch(Site::isDestroyed);
+  }
+
+  /** Returns the members that are near enough to be the site's witnesses. */
+  public List<Site> possibleWitnesses() {
+    return stack().overlay().nearest(Member.idOf(name()), 1 + POSSIBLE_WITNESSES).stream()
+        .map(member -> pact.site(member.site()))
+        .filter(other -> !other.equals(this))
+        .toList();
   }
 
   /** Does what an operator does with {@code muster site accept-loss}. */

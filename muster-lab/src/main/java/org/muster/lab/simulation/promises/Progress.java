@@ -3,6 +3,7 @@ package org.muster.lab.simulation.promises;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Pact;
@@ -61,7 +62,12 @@ public final class Progress {
   private boolean cannotEverTell(Site site) {
     return site.host().isUp()
         && site.awaitsDestroyedWitnesses()
-        && pact.sites().stream().filter(other -> other.diskWasHarmedSince(0)).count()
+        && Stream.concat(
+                    site.possibleWitnesses().stream(),
+                    pact.sites().stream().filter(Site::isExpelled))
+                .filter(other -> other.diskWasHarmedSince(0))
+                .distinct()
+                .count()
             >= WITNESS_QUORUM;
   }
 
