@@ -19,3 +19,5 @@ off again before it is repeated. Deletions that were not synced are in [confirme
 
 **Cost.** Closing an hour takes one sync for each asking site, on a thread for which no question waits
 (reasoned). Open files and closed folders have a random part in their names. The earlier names are still read.
+
+**Attempt to break it.** A real peer lost power twice, once while it wrote to the reserve and once after the reserve had been compressed, and no release was missing. The order of the syncs when an hour is closed was read, and is sound.

@@ -22,3 +22,6 @@ a reserve that was written beforehand. When that is used up, the site declines a
 relay (reasoned). A site whose disk stalls is now missing from answers. The reserve takes 4 MiB by default.
 A file system that copies on write may refuse to overwrite it when full, and the site then declines at once.
 The open hour has two lines for each question. An earlier release skips the line `started` as damaged.
+
+**Attempt to break it.** A real peer on a full ext4 volume was asked until a shortened reserve was used up, with a loss of power before and a restart after. It then declined, resumed when there was room, and had all 16 releases in its log.
+The replaced test demanded 10,000 releases without a log, which was the bug; its successor allows none, and is stricter.

@@ -18,3 +18,5 @@ is signed with a former key now passes `verify`, with the note, unless `--all-me
 
 **Still open.** A site that is not a founder can leave an earlier key out of the roster: by having replaced it before this release, or by
 losing its folder. Answers that it signed with that key still need keys that were saved at the time.
+
+**Attempt to break it.** It was only read. A former key lets its holder forge what a present member could forge already, and `verify` names that signer, so the fix is not worse than the bug.

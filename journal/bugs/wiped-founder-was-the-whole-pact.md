@@ -11,7 +11,13 @@ or for its operator. That holds for several founders too. A founder that does st
 A mark that `site init` leaves in the state folder was tried first, and dropped: a volume that is mounted there afterwards hides it, and the pact then never starts.
 
 **Test.** `MembershipTest.foundersThatLostTheirRostersAreNotThePactHoweverLongTheyAreCutOff` and `RecoveryTest.aFounderWithADiskFromWhenItWasAloneAsksTheFirstMembersThatItLearnsOf`.
+`MembershipTest.aSoleFounderThatLostItsMarksTooIsNotThePact` shows what is still open.
 
 **Cost.** There is a new folder, `site.key.marks`, which the systemd unit makes writable. A pact whose sites have all lost their disks needs `muster site accept-loss` at one founder.
+A founder that has lost its disk and all its members starts again only once its marks are deleted.
 
-**Still open.** A sole founder without contacts that loses the marks beside its key as well as its disk answers as a pact of one until a member dials it. No fix is possible, since its files are then those of its first start. Give founders contacts.
+**Still open.** A sole founder without contacts that loses its disk, and has lost the marks beside its key or could never write them, answers as a pact of one until a member dials it. No fix is possible, since its files are then those of its first start. Give founders contacts.
+
+**Attempt to break it.** `muster site accept-loss`, which an operator runs after any lost disk, made a founder that was cut off the whole pact again. It no longer does so if the mark shows that members had joined, and none of them has been heard
+(`MembershipTest.acceptingTheLossOfLogsDoesNotMakeAFounderTheWholePact`). A pact that loses every roster still starts again, and real peers wrote their marks at the upgrade; the systemd unit was only read.
+`JoiningIT` and `BootstrapTest` now delete the marks with the disk, so they face the same expelled founders as before, with the same assertions.

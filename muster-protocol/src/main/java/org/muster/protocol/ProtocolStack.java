@@ -134,13 +134,16 @@ public final class ProtocolStack {
 
   /**
    * Records that the operator accepts whatever this site's disk has lost, and that the site is to
-   * stop waiting for others to say what that was.
+   * stop waiting for others to say what that was. The first acceptance is about the site's own
+   * logs. Only one that finds those settled gives up on the holders of its answers.
    *
    * @param done hears false if that could not be saved
    */
   public void acceptLoss(Consumer<Boolean> done) {
     membership.acceptLoss();
-    answers.acceptLoss();
+    if (readiness() == Readiness.AWAITING_ANSWERS && recovery.standing() == Standing.INTACT) {
+      answers.acceptLoss();
+    }
     recovery.accept(done);
   }
 

@@ -190,8 +190,9 @@ record HealthReport(
                   + " for good, name other members in links.contacts.";
           case AWAITING_FORMER_MEMBERS ->
               "This founder's state folder was empty, so it waits to hear from the members that"
-                  + " have joined since. Name one in links.contacts. Only if nobody has ever"
-                  + " joined, run `muster site accept-loss`.";
+                  + " have joined since. Name one in links.contacts. If every member has lost its"
+                  + " disk, run `muster site accept-loss`. If all that had joined are gone for good,"
+                  + " delete the folder of marks beside the site's key, and restart.";
           case AWAITING_MAJORITY -> "This site waits for more than half of the members to answer.";
           case AWAITING_NEIGHBOURS -> "This site is still linking to its neighbours.";
           case AWAITING_WITNESSES ->
@@ -199,7 +200,8 @@ record HealthReport(
                   + silentWitnesses();
           case AWAITING_ANSWERS ->
               "This site is fetching its share of the stored answers. After a lost disk it waits for"
-                  + " their other holders; if those are gone for good, run `muster site accept-loss`.";
+                  + " their other holders; if those are gone for good, have them expelled, or run"
+                  + " `muster site accept-loss` once more.";
           case READY -> null;
         });
   }

@@ -84,8 +84,9 @@ final class CatchUp {
     return !done && mayLackCopies.getAsBoolean();
   }
 
+  /** It has no effect in the first half minute, when nobody can say that a replica is gone. */
   void acceptLoss() {
-    lossAccepted = true;
+    lossAccepted |= isOutOfPatience();
   }
 
   private void begin() {

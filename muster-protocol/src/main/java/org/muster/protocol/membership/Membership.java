@@ -129,10 +129,13 @@ public final class Membership {
         && overlay.loop().now() - startedAt >= SOLITUDE_MILLIS;
   }
 
-  /** Takes the operator's word that the members for which the site waits do not exist. */
+  /**
+   * Takes the operator's word that the members for which the site waits do not exist, unless its
+   * mark shows that they did. An operator also accepts the loss of logs at a site that is cut off.
+   */
   public void acceptLoss() {
-    if (isBootstrapped() && awaitsFormerMembers()) {
-      files.keep(Standing.newBuilder().setAlone(true).build());
+    if (isBootstrapped() && awaitsFormerMembers() && !files.lacksMarkedRecords()) {
+      files.keep(Standing.getDefaultInstance());
     }
   }
 
@@ -234,7 +237,6 @@ public final class Membership {
             files.keep(
                 standing.toBuilder()
                     .addAllContacts(requireNonNull(bootstrap).accountedFor())
-                    .setAlone(files.standing().getAlone() && directory.get().digest() == 0)
                     .build());
             becomeReady();
           } else {

@@ -95,10 +95,18 @@ final class RosterFiles {
       mark = RosterMark.parseFrom(marked.get());
       boolean hasRecords =
           !storedRecent.isEmpty() || names.stream().anyMatch(name -> name.matches(BUCKET + "\\d+"));
-      if (!hasStandingFile || (mark.getHadRecords() && !hasRecords && !standing.getAlone())) {
+      if (!hasStandingFile || (mark.getHadRecords() && !hasRecords)) {
         standing = Standing.newBuilder().setGeneration(LOST).build();
       }
+    } else if (wasLost()) {
+      // The operator has deleted the mark, so that the site starts afresh.
+      standing = Standing.getDefaultInstance();
     }
+  }
+
+  /** Whether the mark shows that the roster had records, and the site has found none again. */
+  boolean lacksMarkedRecords() {
+    return mark != null && mark.getHadRecords() && directory.get().digest() == 0;
   }
 
   /** Whether the disk has lost the roster, and the site has not caught up since. */

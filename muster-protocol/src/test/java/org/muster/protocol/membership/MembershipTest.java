@@ -200,7 +200,46 @@ class MembershipTest {
   }
 
   @Test
-  void theOperatorCanSayThatAFounderIsAloneAgain() {
+  @ExpectedFailure("wiped-founder-was-the-whole-pact")
+  void aSoleFounderThatLostItsMarksTooIsNotThePact() {
+    RosterPeers pact = RosterPeers.founded(11, 1);
+    Replica founder = growAndCutOffFounder(pact);
+    founder.host.keyDisk().wipe();
+    founder.restartWithEmptyDisk();
+
+    assertThat(pact.world.runUntil(20_000, founder::isReady)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "1, 2"})
+  void aPactThatHasLostEveryRosterStartsAgainAtTheWordOfOneFounder(int founders, int admitted) {
+    RosterPeers pact = RosterPeers.founded(11, founders);
+    pact.useHellos();
+    for (int joined = 0; joined < admitted; joined++) {
+      pact.join();
+    }
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    pact.world.runFor(10_000);
+    pact.all().forEach(Replica::restartWithEmptyDisk);
+    assertThat(pact.world.runUntil(20_000, pact.get(0)::isReady)).isFalse();
+
+    pact.get(0).membership.acceptLoss();
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+  }
+
+  @Test
+  void acceptingTheLossOfLogsDoesNotMakeAFounderTheWholePact() {
+    RosterPeers pact = RosterPeers.founded(11, 1);
+    Replica founder = growAndCutOffFounder(pact);
+    founder.restartWithEmptyDisk();
+    pact.world.runFor(20_000);
+
+    founder.membership.acceptLoss();
+    assertThat(pact.world.runUntil(20_000, founder::isReady)).isFalse();
+  }
+
+  @Test
+  void aFounderIsAloneAgainOnceItsOperatorDeletesItsMarks() {
     RosterPeers pact = RosterPeers.founded(11, 1);
     pact.useHellos();
     Replica other = pact.join();
@@ -210,7 +249,9 @@ class MembershipTest {
     founder.restartWithEmptyDisk();
     assertThat(pact.world.runUntil(20_000, founder::isReady)).isFalse();
 
-    founder.membership.acceptLoss();
+    founder.host.crash();
+    founder.host.keyDisk().wipe();
+    founder.restart();
     assertThat(pact.world.runUntil(20_000, founder::isReady)).isTrue();
     pact.world.runFor(1_000);
     founder.host.crash();
@@ -392,5 +433,13 @@ class MembershipTest {
   private static boolean publish(RosterPeers pact, int through, SiteRecords records) {
     return pact.world.<Boolean>await(
         30_000, done -> pact.get(through).membership.publish(records, done));
+  }
+
+  private static Replica growAndCutOffFounder(RosterPeers pact) {
+    pact.useHellos();
+    pact.join();
+    assertThat(pact.eventually(30_000, Replica::isReady)).isTrue();
+    pact.world.network().partition(pact.names(0, 1));
+    return pact.get(0);
   }
 }

@@ -3,8 +3,14 @@ package org.muster.lab.simulation.pact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.testkit.world.SimulatedDisk;
 
@@ -65,8 +71,37 @@ class CatchingUpOnAnswersTest {
     }
   }
 
-  @Test
-  void replicasThatAreGoneForGoodAreAwaitedUntilTheOperatorAcceptsTheLoss() {
+  /** The operator accepts soon after the start, or later while the witnesses are away too. */
+  @ParameterizedTest
+  @CsvSource({"15000, 0", "45000, 8"})
+  void acceptingTheLossOfLogsDoesNotGiveUpOnAnswers(int afterMillis, int witnessesAway) {
+    AnswerPact trial = new AnswerPact(48);
+    String id = trial.store(trial.pact.sites().getFirst(), 1).getFirst();
+    trial.world.runFor(10_000);
+    List<Site> holders = trial.holdersOf(id);
+    Site wiped = holders.getFirst();
+    Stream<Site> witnesses =
+        wiped.stack().overlay().nearest(Member.idOf(wiped.name()), 1 + witnessesAway).stream()
+            .map(member -> trial.pact.site(member.site()));
+    List<Cancellable> outages =
+        Stream.concat(holders.stream(), witnesses)
+            .distinct()
+            .skip(1)
+            .map(site -> trial.faults.strike(site, Outage.CRASH))
+            .toList();
+    wipe(trial, wiped);
+    trial.world.runFor(afterMillis);
+    wiped.acceptLoss();
+
+    assertThat(trial.world.runUntil(60_000, wiped.stack()::isReady)).isFalse();
+    outages.forEach(Cancellable::cancel);
+    assertThat(trial.world.runUntil(60_000, wiped.stack()::isReady)).isTrue();
+    assertThat(trial.holdersOf(id)).contains(wiped);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasThatAreGoneForGoodAreAwaitedUntilTheyAreExpelledOrGivenUp(boolean expelled) {
     AnswerPact trial = new AnswerPact(48);
     String id = trial.store(trial.pact.sites().getFirst(), 1).getFirst();
     trial.world.runFor(10_000);
@@ -76,9 +111,38 @@ class CatchingUpOnAnswersTest {
     wipe(trial, wiped);
 
     assertThat(trial.world.runUntil(60_000, wiped.stack()::isReady)).isFalse();
-    wiped.stack().acceptLoss(_ -> {});
+    if (expelled) {
+      holders.stream().skip(2).forEach(gone -> trial.faults.expel(gone, holders.get(1)));
+    } else {
+      // The first acceptance is for the site's own logs, and the second for the answers.
+      wiped.acceptLoss();
+      trial.world.runFor(2_000);
+      wiped.acceptLoss();
+    }
     assertThat(trial.world.runUntil(60_000, wiped.stack()::isReady)).isTrue();
     assertThat(trial.holdersOf(id)).contains(wiped);
+  }
+
+  @Test
+  @ExpectedFailure("wiped-replicas-vouched-for-each-other")
+  void replicasThatNeverTookAnAnswerDoNotVouchForIt() {
+    AnswerPact trial = new AnswerPact(24);
+    List<Site> sites = trial.pact.sites();
+    sites.subList(12, 24).forEach(trial.faults::fillDisk);
+    Site wiped = sites.getFirst();
+    trial.store(wiped, 10);
+    sites.subList(1, 12).forEach(site -> trial.faults.strike(site, Outage.CRASH));
+    wipe(trial, wiped);
+    trial.world.runFor(5_000);
+    wiped.acceptLoss();
+
+    boolean wasReady = trial.world.runUntil(20_000, wiped.stack()::isReady);
+    List<String> heldThen = wiped.answersDisk().names();
+    trial.faults.repairAll();
+    trial.world.runFor(90_000);
+    assertThat(wasReady && !heldThen.containsAll(wiped.answersDisk().names()))
+        .as("It was ready without answers that it was later given")
+        .isFalse();
   }
 
   private static void wipe(AnswerPact trial, Site site) {
