@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.MemoryBudget;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.CopyRequest;
@@ -26,6 +28,7 @@ final class Fetching {
   static final long ORDER = Calls.BACKGROUND - 1;
 
   private static final long SEARCH_MILLIS = 8_000;
+  private static final long SECOND_OPINION_MILLIS = 3_000;
   private static final long LONGEST_WAIT_FOR_ROOM_MILLIS = 120_000;
 
   /**
@@ -33,16 +36,24 @@ final class Fetching {
    */
   private static final int MOST_HURRIED_TRIES = 4;
 
+  /** Each replica gives one of its rivals at random, so they are all asked several times. */
+  private static final int ROUNDS_FOR_RIVALS = 8;
+
   private final Overlay overlay;
   private final CopyTransfers transfers;
   private final String id;
-  private final CopyRequest request;
+  private final List<String> replicas;
   private final Supplier<List<String>> delegates;
   private final Consumer<Optional<PackedAnswer>> done;
 
   /** The length of the text. Any sound copy gives the same, so any thread may set it. */
   private final AtomicInteger textBytes = new AtomicInteger();
 
+  /** Whether a site has sent other bytes than the answer's. Any thread may set it. */
+  private final AtomicBoolean hasSeenJunk = new AtomicBoolean();
+
+  private CopyRequest request;
+  private int rivalRounds;
   private Procedure<CopyRequest, Copy> procedure = AnswerProcedures.GET;
   private List<String> sites;
   private Scope step = new Scope();
@@ -61,13 +72,14 @@ final class Fetching {
     this.transfers = transfers;
     this.id = id;
     this.request = request;
+    this.replicas = replicas;
     this.sites = new ArrayList<>(replicas);
     this.delegates = delegates;
     this.done = done;
   }
 
   void search() {
-    nextStep().add(overlay.loop().schedule(SEARCH_MILLIS, () -> finish(Optional.empty())));
+    nextStep().add(overlay.loop().schedule(SEARCH_MILLIS, this::timedOut));
     lookUp();
   }
 
@@ -79,11 +91,37 @@ final class Fetching {
   private void found(Optional<Lookup.Reply<Copy>> reply) {
     if (reply.isPresent() && CopyTransfers.isDescription(reply.get().body())) {
       awaitRoom(reply.get().site(), reply.get().body());
-    } else if (reply.isPresent() || procedure.equals(AnswerProcedures.SEARCH_CELL)) {
+    } else if (reply.isPresent()) {
       finish(reply.map(Lookup.Reply::body));
+    } else if (procedure.equals(AnswerProcedures.SEARCH_CELL) || request.getRival()) {
+      tryRivals();
     } else {
       procedure = AnswerProcedures.SEARCH_CELL;
       sites = new ArrayList<>(delegates.get());
+      lookUp();
+    }
+  }
+
+  private void timedOut() {
+    if (request.getRival()) {
+      finish(Optional.empty());
+    } else {
+      tryRivals();
+    }
+  }
+
+  /** The last resort if junk lies under the locator. See {@link Rivals}. */
+  private void tryRivals() {
+    if (!hasSeenJunk.get() || ++rivalRounds > ROUNDS_FOR_RIVALS) {
+      finish(Optional.empty());
+      return;
+    }
+    request = request.toBuilder().setRival(true).build();
+    procedure = AnswerProcedures.GET;
+    sites = new ArrayList<>(replicas);
+    if (rivalRounds == 1) {
+      search();
+    } else {
       lookUp();
     }
   }
@@ -93,6 +131,9 @@ final class Fetching {
     Cancellable timer =
         overlay.loop().schedule(LONGEST_WAIT_FOR_ROOM_MILLIS, () -> finish(Optional.empty()));
     scope.add(timer);
+    if (procedure.equals(AnswerProcedures.GET)) {
+      scope.add(overlay.loop().schedule(SECOND_OPINION_MILLIS, this::lookForWholeCopy));
+    }
     // Checking the copy takes as much again.
     scope.add(
         transfers
@@ -106,14 +147,24 @@ final class Fetching {
                 }));
   }
 
+  /** A holder may describe a small copy as large, so as to send it slowly. The others have it. */
+  private void lookForWholeCopy() {
+    Consumer<Optional<Lookup.Reply<Copy>>> take =
+        reply -> reply.ifPresent(whole -> finish(Optional.of(whole.body())));
+    step.add(new Lookup<>(overlay, procedure, request, this::isSound, take).start(sites));
+  }
+
   private Cancellable download(String informant, Copy description) {
     boolean isHurried = ++tries <= MOST_HURRIED_TRIES;
     String holder = procedure.equals(AnswerProcedures.GET) ? informant : description.getHolder();
+    MemoryBudget room = transfers.forAnswers();
+    Scope downloading = step;
     return transfers.fetch(
         holder,
         description,
         ORDER,
-        () -> isHurried,
+        room,
+        () -> isHurried || room.isAwaitedBefore(Calls.BACKGROUND),
         file -> {
           // A holder that may only have been slow is asked again, after all the others.
           sites.remove(informant);
@@ -126,6 +177,9 @@ final class Fetching {
                 .offload(
                     () -> isSound(copy),
                     sound -> {
+                      if (downloading.isCancelled()) {
+                        return;
+                      }
                       if (sound) {
                         finish(Optional.of(copy));
                       } else {
@@ -147,6 +201,7 @@ final class Fetching {
   private boolean isSound(Copy copy) {
     OptionalInt length = AnswerCodec.provenLength(id, copy.getCiphertext());
     length.ifPresent(textBytes::set);
+    hasSeenJunk.compareAndSet(false, length.isEmpty());
     return length.isPresent();
   }
 

@@ -1,8 +1,10 @@
 package org.muster.protocol.answers;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.MemoryBudget;
@@ -21,40 +23,60 @@ final class Replica {
   /** The most copies that one call can have confirmed, since each is read from the disk. */
   static final int MOST_CONFIRMED = 32;
 
-  private record Examined(ByteString digest, boolean isValid, boolean isHeld) {}
+  private record Examined(ByteString digest, boolean isValid, boolean isHeld, long room) {}
 
   private final Overlay overlay;
   private final Placement placement;
   private final ReplicaStore replicaStore;
   private final CopyTransfers transfers;
   private final StorageSignatures signatures;
+  private final Set<String> sitesInLine = new HashSet<>();
   private final DailyQuota quota;
+  private final Rivals rivals;
+  private final Departures departures;
 
   Replica(
       Placement placement,
       ReplicaStore replicaStore,
       CopyTransfers transfers,
       StorageSignatures signatures,
-      DailyQuota quota) {
+      DailyQuota quota,
+      Rivals rivals,
+      Departures departures) {
     this.overlay = signatures.overlay();
     this.placement = placement;
     this.replicaStore = replicaStore;
     this.transfers = transfers;
     this.signatures = signatures;
     this.quota = quota;
+    this.rivals = rivals;
+    this.departures = departures;
   }
 
-  /** A large copy is fetched once there is room for it. A small one is put off until then. */
+  /**
+   * A large copy is fetched once there is room for it. A small one is put off until then. Offers
+   * wait in the order of their arrival, one for each site, so no site can keep the others out.
+   */
   void keep(KeepRequest request, Responder<Kept> responder) {
     MemoryBudget room = transfers.forReplica();
     Scope scope = new Scope();
     responder.onEnded(scope::cancel);
     Runnable fetch =
         () -> fetch(request, room, responder, scope, whole -> write(whole, responder, scope));
-    if (request.hasOffered() && request.getSerializedSize() <= Calls.CONTROL_BYTES) {
-      scope.add(room.reserve(bytesOf(request), request.getOrder(), fetch));
-    } else if (takeRoom(room, request, scope)) {
+    if (!request.hasOffered() && takeRoom(transfers.forPushed(), request, scope)) {
       fetch.run();
+    } else if (request.hasOffered()
+        && request.getSerializedSize() <= Calls.CONTROL_BYTES
+        && sitesInLine.add(responder.caller())) {
+      Scope inLine = new Scope();
+      inLine.add(() -> sitesInLine.remove(responder.caller()));
+      scope.add(inLine);
+      Runnable granted =
+          () -> {
+            inLine.cancel();
+            fetch.run();
+          };
+      scope.add(room.reserve(bytesOf(request), 0, granted));
     } else {
       responder.putOff();
     }
@@ -111,7 +133,7 @@ final class Replica {
       next.accept(request);
     } else if (CopyTransfers.isPossibleSize(request.getOffered().getSize())) {
       scope.add(
-          transfers.fetch(
+          transfers.fetchOffered(
               responder.caller(), request.getOffered(), request.getOrder(), room, fetched));
     } else {
       reply(responder, List.of());
@@ -127,19 +149,32 @@ final class Replica {
         scope,
         examined -> {
           if (!isMeantForThisPeer(request, responder.caller())
-              || !(examined.isHeld() || quota.tryCharge(request.getAskingSite(), copy))) {
+              || departures.isAbandoning(Placement.rangeOf(copy.getLocator()))
+              || !(examined.isHeld()
+                  || tryCharge(request.getAskingSite(), copy, examined.room()))) {
             reply(responder, List.of());
             return;
           }
           Consumer<Boolean> written =
-              stored ->
-                  reply(
-                      responder,
-                      stored
-                          ? List.of(signatures.receipt(copy.getLocator(), examined.digest()))
-                          : List.of());
+              stored -> {
+                if (stored && !examined.isHeld()) {
+                  quota.noteStored(request.getAskingSite(), copy);
+                }
+                reply(
+                    responder,
+                    stored
+                        ? List.of(signatures.receipt(copy.getLocator(), examined.digest()))
+                        : List.of());
+              };
+          rivals.announce(copy, examined.digest());
           scope.add(replicaStore.write(copy, written));
         });
+  }
+
+  private boolean tryCharge(String site, Copy copy, long room) {
+    // Copies that were handed on and deleted have stayed in the site's count.
+    long siteBytes = Math.min(quota.stored(site), replicaStore.bytes());
+    return AnswerLimits.isWithinShare(siteBytes, room) && quota.tryCharge(site, copy);
   }
 
   private void coordinate(
@@ -191,7 +226,10 @@ final class Replica {
               ByteString digest = Copies.digest(request.getCopy());
               boolean isValid = signatures.isValid(request, digest, sender);
               return new Examined(
-                  digest, isValid, isValid && replicaStore.hasFile(request.getCopy().getLocator()));
+                  digest,
+                  isValid,
+                  isValid && replicaStore.hasFile(request.getCopy().getLocator()),
+                  replicaStore.room());
             },
             examined -> {
               if (!examined.isValid()) {
