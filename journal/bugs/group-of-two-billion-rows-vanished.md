@@ -16,3 +16,6 @@ one page or of an array on the heap, or a `LIMIT` that has been checked to be sm
 
 **Cost.** Four more bytes for each group, and four more for each of its measures that meets a NULL. This is reasoned; the time was
 not measured.
+
+**Attempt to break it.** This was only read. `Totals`, the count of a join's pairs, the sketch's weights and the narrowing casts of the
+in-memory engine hold no other count that a join can take past 32 bits.
