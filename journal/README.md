@@ -107,6 +107,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
+- [checks-of-the-promises.md](checks-of-the-promises.md): an independent check of 86 promises on 34 real processes, with every run
 - [packages.md](packages.md): folders that follow a query, what they cost, and what was public without need
 - [modules.md](modules.md): twelve Maven modules, and a release without test machinery
 - [metrics.md](metrics.md): the Prometheus client, the query log, and what they cost

@@ -1,0 +1,99 @@
+# An independent check of 86 promises
+
+Someone who wrote none of the code listed what the specification and the documents of f9e5d496 promise, and wrote a check for 55 of
+those 86 promises. It shares no code with Muster, and is not part of this repository. It runs 34 real processes, each with a file system of
+its own, so that a kill can be a loss of power. It records what clients send and get back while sites are killed, paused, starved, cut off,
+expelled, and given full, empty or older disks and wrong clocks. Then it compares every answer with PostgreSQL's over the same snapshots.
+Last, it forges 31 breaches in the record, and fails unless it catches each. It caught all 31 in every run below.
+
+These are its runs during and after the fixes for the review of f9e5d496. [outside-check.md](outside-check.md) has the runs of the project's own check.
+
+## Every run
+
+Odd seeds emulate a wide-area network, and have two sites on the previous plan version. Even seeds run the released program.
+The pact had eight cores of 32, and other work used them too. *Load* is the machine's load average during the run.
+
+| commit | seed | load | answers, all exact | refusals | batches | starts, losses of power, lost disks | promises that held | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3726505b, before the witnesses' quorum | 101 | not recorded; out of memory from 290 s on | 913 | 182 | 4,994 | 140, 55, 13 | 53 | **two**: [an older disk was counted](#an-older-disk-was-counted), and [12 replies were late](#late-replies) |
+| 8ecad0dd | 4177 | 26 to 96 | 890 | 372 | 6,015 | 116, 15, 14 | 54 | **one**: [a burst left out 5.7% of the sites](#a-burst-leaves-out-too-many-sites) |
+| d09c2389 | 862 | 39 to 98 | 1,005 | 267 | 6,841 | 132, 53, 14 | 53 | **one**: the same, with 5.9% |
+
+An even seed cannot exercise the promise about adjacent releases. Most refusals are due, because the faults leave too few sites for the question's terms.
+
+### Further episodes
+
+The check lacks some kinds of request and fault that were behind known bugs. These runs have the same pact and judge, and these episodes instead:
+
+- two sites' file systems are frozen for 15 s;
+- founders lose their disks behind a cut;
+- eight sites restart while ten are down, and a disk goes back in time while up to fourteen other sites lose power;
+- a site restarts with a clock that is 400 days slow;
+- strangers hold 400 connections and pipeline requests, beside bodies of 30 MB;
+- six ruinous questions come at once, and so do three large answers of up to 59,000 rows;
+- analysts also ask a correlated `EXISTS` as a value, a measure that is read twice, `LIKE`, and a question with a no-break space.
+
+| commit | seed | load | answers, all exact | refusals | batches | starts, losses of power, lost disks | promises that held | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4570101b | 5320 | 55 to 161 | 581 | 193 | 4,746 | 110, 27, 3 | 48 | none |
+| ff0ff7ea | 6091 | 95 to 136 | 478 | 271 | 3,698 | 109, 59, 2 | 48 | **one**: [2 of 124 owed questions were refused](#refusals-beside-a-frozen-disk) |
+
+The rows of the ruinous questions were not compared. Each got its reply in time, and no peer ended.
+
+### Followed files
+
+Six sites followed logs of numbered lines, which were renamed, compressed and replaced by copies, while their peers were killed, paused, and
+given full disks and losses of power. Every answer had to count each site's first lines once each, and the last answer all of them.
+
+| commit | seed | load | lines | changes of file | faults | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8ecad0dd | 31 | 66 to 86 | 93,248 | 190 | 24 | held |
+| ff0ff7ea | 32 | 100 to 136 | 74,567 | 138 | 25 | held |
+
+### A second check
+
+Another independent check knows Muster only by its API. It runs 60 processes and eight analysts for two minutes of faults.
+
+| commit | seed | load | answers | compared with PostgreSQL | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 317e61d2 | 733 | 80 to 185 | 734 of 735 questions | 204 | all seven of its checks held |
+
+## What broke
+
+### An older disk was counted
+
+In seed 101, two sites that had lost acknowledged batches were covered 28 times before the loss was accepted. They had started while their
+witnesses were cut off. That is [a known bug](bugs/older-disk-counted-without-its-batches.md), which that commit had no fix for. It has not shown in any run with the fix.
+
+### Late replies
+
+In seed 101, twelve replies came 74 to 306 s after their deadlines. Another program had taken all of the machine's memory from 290 s on. All twelve
+questions were sent at 296 s or later, and the check itself stood still four times in that spell, for 41 to 63 s. So the run says nothing about that promise after 290 s.
+No reply was late before then, or in any other run.
+
+### A burst leaves out too many sites
+
+Two hundred questions come at once to an idle pact, with deadlines of 20 s. None got a 429, and nearly all were answered. But the answers
+that came after 14 s or more left out healthy sites as `late`, and over the burst that was more than the 5% that [promises.md](../docs/promises.md) allows.
+The busy machine made the burst too large for the pact. The fault is still Muster's, which should have turned the excess away. It is another form of
+[the burst that gets no 429](bugs/burst-on-an-idle-pact-got-no-429.md), which is open.
+
+### Refusals beside a frozen disk
+
+In seed 6091, two healthy sites had a question refused at its deadline, with all 29 sound sites reached, while two other sites' disks were frozen.
+Nearly a third of the cores was idle. Those are the signs of [a root whose disk has stalled](bugs/stalled-disk-failed-its-cells-questions.md), which that commit had no fix for.
+The cause is inferred, since a refusal does not name its root.
+
+## What held, at a cost
+
+- With ten of 31 sites down, 3 of 16 restarted sites were not ready within 30 s, although their disks were whole. They named the members whose word they awaited.
+- In the first three runs, 8 to 10% of the small batches took 0.9 s or more to be acknowledged, before the witnesses' quorum as after it.
+  The check does not insist that the loss of such a batch is noticed.
+- A peer whose own disk was frozen refused most questions that ended before it thawed. The rule for owed answers excuses that.
+
+## What these runs do not show
+
+- **Little about slowness.** The pact's cores were idle for only 9 to 13% of the time, and the check excuses slowness while less than a quarter is idle. So
+  the promises that a question is answered, and that it covers the healthy sites, were held mainly against sites that were wrongly called unreachable. They need a run on a quiet machine.
+- No run of the first check counted spilled rows or a split cell. None had a hostile member, a damaged store, retention by size, or more than 61 sites.
+- The other 31 promises were not exercised, apart from followed files and ruinous questions.
