@@ -4,6 +4,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 guesses. Figures are those of the commit at the time, mostly from a shared machine. Older entries use
 words and paths that have since changed, and [a table](#old-words) translates them. The present figures are in [bench/README.md](../bench/README.md).
 
+The bugs have [a journal of their own](bugs/README.md), with one file for each.
+
 ## Start here
 
 | decision | against | what decided it |
@@ -14,7 +16,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 | [Push sealed rows in chunks, to reducers of their own](pushed-dataflow.md) | pulling whole cells | no limit on size, at the same speed |
 | [DuckDB's parser and our own binder](sql-front-end.md) | Calcite | of 30 queries it parsed 29, and Calcite 12 or 19 |
 | [A snapshot is a condition on rows](site-store.md) | a transaction for each | it costs 0.2 µs; as first built it [gave wrong answers](snapshot-race.md) |
-| [Two witnesses write before they reply](witnesses.md) | none, or all eight | 16 kB written for a batch against 42, and it outlasts a blackout |
+| [Two witnesses write before they reply](witnesses.md) | none, or all eight | 16 kB written for a batch against 42, and it outlasts a blackout; it [lost notes](bugs/older-disk-counted-without-its-batches.md), and is now a quorum |
 
 [attack-runs.md](attack-runs.md) then follows the bottleneck on real machines, and
 [admission.md](admission.md) has every run of a drill that kept failing.

@@ -19,7 +19,7 @@ so the site still knows what an earlier release sent.
 **Cost.** The API has a new call and a new header, so the new `muster import` needs an upgraded peer. Reasoned: one more
 request and one lasting line of the ledger for each file. An older, shorter copy of a stored file is refused.
 
-**Still open.** An earlier release kept no record of its imports beyond their keys. If a file that it imported has grown
+**Still open.** Builds up to f9e5d496 kept no record of their imports beyond the keys. If a file that one of them imported has grown
 since, or now gives other rows, importing it again stores up to 4 MB of its rows twice, or all from the changed row on.
 
 **Attempt to break it.** Importing a followed file that had lost its first lines was run, and stored rows twice, which is [now

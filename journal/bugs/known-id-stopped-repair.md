@@ -18,4 +18,4 @@ A replica still signs a receipt for junk under a name that it holds. That harms 
 search for 16 s instead of 8. There is a new call, `compare`, and file names of 80 digits, both of which earlier builds ignore.
 
 **Still open.** A member that knows an answer's ID can store thousands of junk copies beside it. Once all its first replicas have lost their disks, the answer is still
-stored, but a fetch seldom finds it. Junk that was planted before this fix is noticed only when a copy of that answer next moves.
+stored, but a fetch seldom finds it. Junk that was planted under an earlier build is noticed only when a copy of that answer next moves.

@@ -23,7 +23,7 @@ join were no slower. Reasoned: the `min` or `max` of texts for several million g
 a window function cannot give a text of over about 60 kB. The plans were recorded again, because `lpad`, `rpad`, `substring`, `split_part`
 and `regexp_replace` give other results for a few arguments. The planner writes none of those, but for one overflow that is now answered.
 
-**Still open.** The bounds are for each job, and do not follow `MUSTER_MEMORY`. A ruinous question can add up to about 0.8 GB, and several
+**Still open.** The bounds on a question's memory are for each job, and do not follow `MUSTER_MEMORY`. A ruinous question can add up to about 0.8 GB, and several
 at once can take a peer to twice the memory that was set aside for it.
 
 **Attempt to break it.** About fifty questions that join, group, sort, edit or window long texts were run against a real peer with 1,364 MB set

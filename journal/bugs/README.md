@@ -1,0 +1,139 @@
+# Bugs
+
+A review of commit f9e5d496 found 97 bugs that the tests had missed, and more came to light while those were being fixed. Each file here
+says how one showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Bugs with one cause share a file.
+If someone other than its author has tried to break a fix, the file ends with what came of that.
+
+A bug that is open, or only partly fixed, is among the [known issues](../../README.md#known-issues). It has a test that is marked
+`@ExpectedFailure`, which fails the build as soon as the bug is gone.
+
+## Lost data
+
+- **Partly fixed:** [A member that knew an answer's ID could stop its repair](known-id-stopped-repair.md)
+- **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
+- **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
+- [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
+- [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
+- [A batch was committed without its rows while questions filled the store's memory](batch-committed-without-rows.md)
+- [One broken archive stopped a followed source for good](broken-archive-stopped-its-source.md)
+- [The charter, a site's keys and its configuration were not on the disk when their commands succeeded](confirmed-files-not-synced.md)
+- [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
+- [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
+- [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
+- [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
+- [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
+- [A followed ASA or FortiGate log stopped at the first batch with both a connection and a refusal](followed-firewall-log-stopped.md)
+- [An interrupted restore left half a site, or an empty key](interrupted-restore-left-half-a-site.md)
+- [An idempotency key that was taken under a slow clock was forgotten within a minute](key-forgotten-after-slow-clock.md)
+- [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
+- [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
+- [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
+- [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
+- [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
+- [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
+
+## Wrong answers
+
+- **Partly fixed:** [An import stored its rows twice when it was run again on a grown file, or with another option](import-run-again-stored-twice.md)
+- **Partly fixed:** [A restart counted every long NetFlow or IPFIX flow again in full](running-totals-counted-again.md)
+- **Partly fixed:** [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
+- **Partly fixed:** [A sound answer failed `muster verify` once one of its signers had left or changed its key](verify-failed-after-a-signer-left.md)
+- **Partly fixed:** [A founder that had lost its disk answered as the whole pact](wiped-founder-was-the-whole-pact.md)
+- [Two `array_agg` or `string_agg` of the same rows did not line up](aggregates-out-of-step.md)
+- [Without a UTF-8 locale, `muster query` asked another question than it was given](argument-misread-without-a-locale.md)
+- [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
+- [The console sorted intervals as text](console-sorted-intervals-as-text.md)
+- [A correlated subquery counted 0, or its outer row vanished, if it read an inexact measure](correlated-subquery-lost-its-outer-row.md)
+- [A demand for coverage was dropped without a word](demand-for-coverage-dropped.md)
+- [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
+- [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
+- [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
+- [After one record from the future, a site was never stale again](future-record-hid-a-dead-feed.md)
+- [A group of 2^31 rows or more vanished from the answer](group-of-two-billion-rows-vanished.md)
+- [Members with no role in a question could hide an address under a leased filter](leased-filter-hid-addresses.md)
+- [A file of indicators lost addresses without a note](list-lost-indicators-without-a-note.md)
+- [Five kinds of input became wrong rows without a complaint](logs-misread-without-complaint.md)
+- [Questions about the manifest were answered in DuckDB's dialect](manifest-queried-in-another-dialect.md)
+- [An answer left out a site that had resigned and was admitted again](readmitted-site-was-not-named.md)
+- [Two rare forms of regular expression matched other rows than in PostgreSQL](regular-expressions-misread.md)
+- [A captured group that was repeated with `+` gave another text](repeated-group-captured-other-text.md)
+- [A member whose clock was set right while it ran stored a repeated batch twice](repeated-key-stored-twice-after-clock-was-set.md)
+- [A replay showed other rows than the site had sent, and did not say so](replay-showed-other-rows.md)
+- [`generate_series` overflowed over a span of more than 2^63](series-overflowed.md)
+- [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
+- [Sources took each other's files and bookmarks](sources-took-each-others-files.md)
+- [Spilled rows were never checked, so a failing disk gave a wrong answer, a 422, or a crash](spilled-rows-were-not-checked.md)
+- [The parser's stand-ins were taken for the real thing](stand-ins-taken-for-the-real-thing.md)
+- [A standing question missed a new port from a list, and a key that differed after its ninth digit](standing-question-missed-new-keys.md)
+- [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
+- [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
+- [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
+- [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)
+- [`width_bucket` of a double could give the bucket below](width-bucket-below-its-boundary.md)
+- [A window that was computed twice gave other values the second time](window-differed-between-copies.md)
+- [A WITH query that was read twice had other values at each reading](with-query-differed-from-itself.md)
+
+## Crashes and hangs
+
+- **Partly fixed:** [After an exception on the event loop, timers and callbacks stopped for good](failed-task-left-the-loop-in-doubt.md)
+- **Partly fixed:** [One question took gigabytes of native memory at every site](long-texts-took-gigabytes.md)
+- **Open:** [One site whose disk stalled made its cell-mates' questions fail](stalled-disk-failed-its-cells-questions.md)
+- [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
+- [A running majority could not restart](bare-majority-could-not-restart.md)
+- [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
+- [A query of the PostgreSQL catalogue could take any time and memory](catalogue-query-harmed-the-peer.md)
+- [A join in which no pair matched ran on after its deadline](fruitless-join-could-not-be-stopped.md)
+- [A statement that met DuckDB's limit on memory could abort the process](full-database-aborted-the-process.md)
+- [Once logs had filled the disk, dropping them did not let batches in again](full-disk-stayed-full.md)
+- [Storing an answer that was within the limits ended the asking peer, or other sites' peers](large-answers-filled-the-heap.md)
+- [A few large request bodies exhausted the heap](large-bodies-exhausted-the-heap.md)
+- [A short LIKE never ended, and a few of them stopped the pact](like-never-ended.md)
+- [A valid question that joined a list to `sites` got a 500](list-joined-to-sites-got-a-500.md)
+- [One question with a long LIKE pattern killed every peer](long-like-killed-every-peer.md)
+- [The trees of long statements filled the asked peer's memory](long-statements-filled-the-heap.md)
+- [A nested CASE of under 1 kB took the asked peer's memory](nested-case-took-the-askers-memory.md)
+- [One address without a token shut the HTTP and PostgreSQL ports](one-address-shut-the-client-ports.md)
+- [A surge of ordinary questions ended a busy site, because the rows that waited for its link had no bound](outgoing-rows-filled-the-heap.md)
+- [Planning went on long after the deadline](planning-outlived-its-deadline.md)
+- [Rows that went through a relay were sent again and again, which filled its heap and its link](relay-multiplied-rows.md)
+- [A batch that failed during a compaction could end the peer with SIGSEGV](reopening-crashed-beside-compaction.md)
+- [A short regular expression exhausted the heap of every site](repeats-hid-in-a-character-class.md)
+- [Host names that did not resolve stalled healthy peers](silent-name-servers-stalled-peers.md)
+- [After a stop, the limit on size spared the records of as long a time](size-limit-waited-after-a-stop.md)
+- [A large statement kept DuckDB planning long after the deadline](statement-took-minutes-to-prepare.md)
+- [If a power cut tore the batch that was being written, the peer never started again](torn-log-stopped-the-peer.md)
+- [One connection without a token killed a peer, or stopped its HTTP server](unread-replies-filled-the-memory.md)
+- [An answer that was too large killed its root, and then each successor](wide-answer-killed-root-after-root.md)
+
+## Security
+
+- **Partly fixed:** [Expelled sites can capture a newcomer whose contacts are all silent](expelled-sites-capture-a-newcomer.md)
+- **Open:** [Former stewards, with any one member, can admit and expel for ever](former-stewards-keep-their-power.md)
+- **Open:** [One member can make a peer ready too soon](one-member-makes-a-peer-ready.md)
+- **Partly fixed:** [One member could stop the whole pact from storing answers, by offering copies that it never sent](slow-sender-held-the-room-for-answers.md)
+- [An honest aggregator could lose the signatures that would clear it](aggregator-lost-its-receipts.md)
+- [One lying reducer got an honest site left out, or the question refused](lying-reducer-cost-an-honest-site.md)
+- [One note from a stolen key blinded a site's witnesses for good](old-key-blinded-the-witnesses.md)
+- [One asker could count as ten sites, and list rare addresses at the price of statistics](one-asker-counted-as-ten-sites.md)
+- [One member filled the room for answers, and then nobody could ask](one-member-filled-the-room-for-answers.md)
+- [A restart cleared the daily quota of answers](restart-cleared-the-daily-quota.md)
+- [Restoring a tampered backup created any file that the archive named](restore-wrote-anywhere.md)
+- [A revoked token could still run the questions that it had bound](revoked-token-ran-bound-questions.md)
+- [Rows left a site before they were logged, and went on leaving while the log could not be written](rows-left-before-they-were-logged.md)
+- [Outside the Debian service, every user of the machine could read the unmasked logs](state-readable-by-every-user.md)
+- [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
+
+## Answers that were owed
+
+- **Open:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- **Open:** [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
+- **Open:** [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)
+- [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
+- [The scenario `fan-in-collapse` gave up on a third of its seeds, with no promise broken](fan-in-scenario-gave-up.md)
+- [FILTER did not protect an aggregate's argument from overflow](filter-did-not-protect-from-overflow.md)
+- [One huge frame made a relay drop the frames of every site](huge-frame-stopped-a-relay.md)
+- [The ID of a large answer could not be fetched over a thin link, though every replica was up](large-answer-could-not-be-fetched.md)
+- [After a site's clock was set back by over an hour, every member declined its questions as replays](questions-declined-after-clock-went-back.md)
+- [For 20 s after a pause or a restart, a site had 0.6 s to reply](returning-site-left-out.md)
+- [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
+- [A site that was still starting never got credit for rows of over 1 MB](starting-site-got-no-credit.md)

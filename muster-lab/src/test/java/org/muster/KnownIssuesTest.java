@@ -1,0 +1,71 @@
+package org.muster;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.muster.core.testing.ExpectedFailure;
+
+/** The journal, the README and the tests agree on which bugs are open. */
+class KnownIssuesTest {
+  private static final Path BUGS = Path.of("journal/bugs");
+  private static final Pattern ANY_STATUS = status("Fixed|Partly fixed|Open");
+  private static final Pattern OPEN = status("Partly fixed|Open");
+
+  @Test
+  void theIndexListsEveryBug() throws IOException {
+    assertThat(linked(Files.readString(BUGS.resolve("README.md")), "")).isEqualTo(bugs(ANY_STATUS));
+  }
+
+  @Test
+  void theReadmeListsJustTheOpenBugs() throws IOException {
+    String readme = Files.readString(Path.of("README.md"));
+    int start = readme.indexOf("## Known issues");
+    String section = readme.substring(start, readme.indexOf("\n## ", start));
+
+    assertThat(linked(section, BUGS + "/")).isEqualTo(bugs(OPEN));
+  }
+
+  @Test
+  void justTheOpenBugsHaveTestsThatAreExpectedToFail() throws IOException {
+    Set<String> shown =
+        new ClassFileImporter()
+            .importPackages("org.muster").stream()
+                .flatMap(type -> type.getMethods().stream())
+                .flatMap(method -> method.tryGetAnnotationOfType(ExpectedFailure.class).stream())
+                .map(ExpectedFailure::value)
+                .collect(toSet());
+
+    assertThat(shown).isEqualTo(bugs(OPEN));
+  }
+
+  private static Pattern status(String words) {
+    return Pattern.compile("(?m)^\\*\\*(" + words + ")\\.\\*\\*");
+  }
+
+  private static Set<String> bugs(Pattern status) throws IOException {
+    Set<String> names = new TreeSet<>();
+    for (Path file : MoreFiles.listFiles(BUGS)) {
+      if (status.matcher(Files.readString(file)).find()) {
+        names.add(MoreFiles.getNameWithoutExtension(file));
+      }
+    }
+    return names;
+  }
+
+  private static Set<String> linked(String text, String folder) {
+    return Pattern.compile("\\]\\(" + folder + "([a-z0-9-]+)\\.md\\)")
+        .matcher(text)
+        .results()
+        .map(link -> link.group(1))
+        .collect(toSet());
+  }
+}
