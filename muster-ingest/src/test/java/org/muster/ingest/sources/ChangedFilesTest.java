@@ -33,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
@@ -146,6 +147,20 @@ class ChangedFilesTest {
     assertEachLineOnce();
     importFile(live);
     compress(rotate("fw.log.1"));
+    write(5);
+    assertEachLineOnce();
+  }
+
+  @Test
+  @ExpectedFailure("shortened-file-stored-again")
+  void aFileIsShortenedToLinesThatAllHaveOneTime() throws Exception {
+    String time = Instant.ofEpochSecond(1_799_000_060).toString();
+    String burst = lines(60, 100).replaceAll("(?m)^\\S+", time);
+    Files.writeString(live, lines(0, 60) + burst);
+    written = 100;
+    assertEachLineOnce();
+    Files.delete(live);
+    Files.writeString(live, burst);
     write(5);
     assertEachLineOnce();
   }
