@@ -4,7 +4,7 @@ Someone who wrote none of the code listed what the specification and the documen
 those 86 promises. It shares no code with Muster, and is not part of this repository. It runs 34 real processes, each with a file system of
 its own, so that a kill can be a loss of power. It records what clients send and get back while sites are killed, paused, starved, cut off,
 expelled, and given full, empty or older disks and wrong clocks. Then it compares every answer with PostgreSQL's over the same snapshots.
-Last, it forges 31 breaches in the record, and fails unless it catches each. It caught all 31 in every run below.
+Last, it forges 31 breaches in the record, and fails unless it catches each. It caught every forgery in every run below.
 
 These are its runs during and after the fixes for the review of f9e5d496. [outside-check.md](outside-check.md) has the runs of the project's own check.
 
@@ -18,8 +18,9 @@ The pact had eight cores of 32, and other work used them too. *Load* is the mach
 | 3726505b, before the witnesses' quorum | 101 | not recorded; out of memory from 290 s on | 913 | 182 | 4,994 | 140, 55, 13 | 53 | **two**: [an older disk was counted](#an-older-disk-was-counted), and [12 replies were late](#late-replies) |
 | 8ecad0dd | 4177 | 26 to 96 | 890 | 372 | 6,015 | 116, 15, 14 | 54 | **one**: [a burst left out 5.7% of the sites](#a-burst-leaves-out-too-many-sites) |
 | d09c2389 | 862 | 39 to 98 | 1,005 | 267 | 6,841 | 132, 53, 14 | 53 | **one**: the same, with 5.9% |
+| 8938341f | 2959 | 77 to 125 | 963 | 359 | 5,749 | 127, 56, 12 | 55 | none. The pact could carry its burst, which is no sign of a fix |
 
-An even seed cannot exercise the promise about adjacent releases. Most refusals are due, because the faults leave too few sites for the question's terms.
+An even seed cannot exercise the promise about adjacent releases. Most refusals say that too few sites were reached for the question's terms.
 
 ### Further episodes
 
@@ -37,6 +38,7 @@ The check lacks some kinds of request and fault that were behind known bugs. The
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 4570101b | 5320 | 55 to 161 | 581 | 193 | 4,746 | 110, 27, 3 | 48 | none |
 | ff0ff7ea | 6091 | 95 to 136 | 478 | 271 | 3,698 | 109, 59, 2 | 48 | **one**: [2 of 124 owed questions were refused](#refusals-beside-a-frozen-disk) |
+| 66f5d37d, with the fix for stalled disks | 6091, only frozen disks and large answers | 64 to 93 | 457 | 29 | 2,608 | 35, 4, 0 | 43 | **one**, [by the episode's own mistake](#a-question-that-was-too-large) |
 
 The rows of the ruinous questions were not compared. Each got its reply in time, and no peer ended.
 
@@ -82,7 +84,12 @@ The busy machine made the burst too large for the pact. The fault is still Muste
 
 In seed 6091, two healthy sites had a question refused at its deadline, with all 29 sound sites reached, while two other sites' disks were frozen.
 Nearly a third of the cores was idle. Those are the signs of [a root whose disk has stalled](bugs/stalled-disk-failed-its-cells-questions.md), which that commit had no fix for.
-The cause is inferred, since a refusal does not name its root.
+The cause is inferred, since a refusal does not name its root. With the fix, and six more freezes, no owed question was refused without an excuse. Four were excused as slow, on busy cores.
+
+### A question that was too large
+
+In the last run, three questions got a 422 for having over 100,000 rows, and the judge took them for sound ones. They were asked at a site whose clock was two hours slow,
+so their window reached back to older logs. The recorded batches have 155,406 rows in that window, against 60,246 by the right clock. So the 422 was right, and the episode was wrong to ask there.
 
 ## What held, at a cost
 
@@ -93,7 +100,7 @@ The cause is inferred, since a refusal does not name its root.
 
 ## What these runs do not show
 
-- **Little about slowness.** The pact's cores were idle for only 9 to 13% of the time, and the check excuses slowness while less than a quarter is idle. So
+- **Little about slowness.** The pact's cores were idle for only 9 to 14% of the time, and the check excuses slowness while less than a quarter is idle. So
   the promises that a question is answered, and that it covers the healthy sites, were held mainly against sites that were wrongly called unreachable. They need a run on a quiet machine.
 - No run of the first check counted spilled rows or a split cell. None had a hostile member, a damaged store, retention by size, or more than 61 sites.
 - The other 31 promises were not exercised, apart from followed files and ruinous questions.
