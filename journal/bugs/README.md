@@ -129,6 +129,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Open:** [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - **Open:** [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
+- [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
 - [The scenario `fan-in-collapse` gave up on a third of its seeds, with no promise broken](fan-in-scenario-gave-up.md)
 - [FILTER did not protect an aggregate's argument from overflow](filter-did-not-protect-from-overflow.md)
 - [One huge frame made a relay drop the frames of every site](huge-frame-stopped-a-relay.md)

@@ -89,13 +89,27 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   /** The aggregator whose seals would make the widest manifest, if there is any. */
   Optional<AggregatorAttempt> best() {
     return attempts.values().stream()
-        .filter(attempt -> attempt.isUsable(assignment))
+        .filter(attempt -> attempt.isUsable(assignment) && !isSuperseded(attempt))
         .max(
             Comparator.<AggregatorAttempt, Boolean>comparing(
                     attempt -> !attempt.isStuck(assignment))
                 .thenComparingInt(AggregatorAttempt::covered)
                 .thenComparing(attempt -> attempt.report.getComplete())
                 .thenComparingInt(attempt -> attempt.progress(assignment)));
+  }
+
+  /**
+   * Whether the aggregator fell silent while it still awaited sites, and a successor has finished.
+   * Its seals may cover more sites, but those have failed since, and the ones that it awaited are
+   * healthy. A successor with less than half as many is more likely to be cut off itself.
+   */
+  private boolean isSuperseded(AggregatorAttempt attempt) {
+    return !attempt.holder.isLive()
+        && !attempt.report.getComplete()
+        && attempts.values().stream()
+            .filter(other -> other.holder.isLive() && other.report.getComplete())
+            .filter(other -> !other.isStuck(assignment) && !isAsker(other))
+            .anyMatch(other -> 2 * other.covered() >= attempt.covered());
   }
 
   /** Whether an aggregator may yet give more than the best has. */

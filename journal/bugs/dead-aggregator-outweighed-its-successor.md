@@ -1,0 +1,15 @@
+# A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out
+
+**Fixed.** Owed answer. It was found when `SurgeTest` failed, after an unrelated change had shifted the simulator's random draws.
+
+**How it showed.** An answer named a healthy site as `late`, with 12 s of its deadline left. Two of its cell's sites had just crashed.
+
+**Cause.** For each cell the root chose the aggregator whose seals covered the most sites. One that had died while it still awaited a site
+could cover more than its successor, by counting sites that had failed since. The successor had finished, so the root waited for nothing more.
+
+**Fix.** The seals of an aggregator that fell silent before it had finished are passed over once a live successor has finished. They are
+still used if the successor has less than half as many sites, since that one is then more likely to be cut off from its cell.
+
+**Test.** The script `superseded-aggregator.txt` of `RoleScriptsTest`, and `SurgeTest.norWhenAggregatorsCrash`, which fail without the fix.
+
+**Cost.** Such an answer lacks the rows of the sites that have just failed, which it could have had. This is reasoned.
