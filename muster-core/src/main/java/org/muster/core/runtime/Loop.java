@@ -33,6 +33,14 @@ public interface Loop {
 
   Cancellable schedule(long delayMillis, Runnable task);
 
-  /** Runs slow or blocking work off the loop, then {@code done} on it. Work must not throw. */
+  /**
+   * Runs work that may wait for a disk off the loop, then {@code done} on it. Work must not throw.
+   */
   <T> void offload(Supplier<T> work, Consumer<T> done);
+
+  /**
+   * Like {@link #offload}, for slow work that needs only a processor. It has threads of its own, so
+   * a disk that has stalled does not hold it up.
+   */
+  <T> void compute(Supplier<T> work, Consumer<T> done);
 }

@@ -143,13 +143,14 @@ final class Examination implements Cancellable {
 
   private void hashAndRelease(Contribution contribution) {
     Bundle bundle = contribution.getRows().getBundle();
-    if (bundle.getSerializedSize() <= MOST_BYTES_HASHED_AT_ONCE
-        && bundle.getBatchesList().stream().noneMatch(Batch::getSpilled)) {
-      release(contribution, Claim.digestOf(bundle));
-    } else {
+    if (bundle.getBatchesList().stream().anyMatch(Batch::getSpilled)) {
       loop.offload(
           () -> digestOf(bundle),
           digest -> digest.ifPresentOrElse(hash -> release(contribution, hash), this::lostRows));
+    } else if (bundle.getSerializedSize() > MOST_BYTES_HASHED_AT_ONCE) {
+      loop.compute(() -> Claim.digestOf(bundle), hash -> release(contribution, hash));
+    } else {
+      release(contribution, Claim.digestOf(bundle));
     }
   }
 

@@ -102,7 +102,7 @@ public final class GuardedEngine extends ContributionFilter {
     Consumer<Computed<ByteString>> counting =
         computed -> {
           if (announced > 0 && computed instanceof Computed.Value(ByteString rows)) {
-            loop.offload(
+            loop.compute(
                 () -> AnnouncedRows.excess(rows, announced),
                 excess -> {
                   if (!scope.isCancelled()) {

@@ -153,7 +153,7 @@ public final class Answers implements Archive {
   public Cancellable pack(
       Query query, Manifest manifest, ByteString rows, Consumer<PackedAnswer> packed) {
     Scope scope = new Scope();
-    offload(() -> AnswerCodec.draft(query, manifest, rows), scope, packed);
+    compute(() -> AnswerCodec.draft(query, manifest, rows), scope, packed);
     return scope;
   }
 
@@ -228,7 +228,7 @@ public final class Answers implements Archive {
         };
     Supplier<Optional<Prepared>> repack =
         () -> AnswerCodec.repack(answer, saltHigh, saltLow).map(Prepared::of);
-    opening.add(makeRoomToOpen(answer, () -> offload(repack, scope, repacked)));
+    opening.add(makeRoomToOpen(answer, () -> compute(repack, scope, repacked)));
     return scope;
   }
 
@@ -239,7 +239,7 @@ public final class Answers implements Archive {
   public void fetch(String id, Consumer<Optional<PackedAnswer>> done) {
     overlay
         .loop()
-        .offload(
+        .compute(
             () ->
                 CopyTransfers.requestFor(Copies.locator(id))
                     .setUnsignedLocator(Copies.unsignedLocator(id))
@@ -334,10 +334,10 @@ public final class Answers implements Archive {
     return overlay.roster().members().size();
   }
 
-  private <T> void offload(Supplier<T> work, Scope scope, Consumer<T> done) {
+  private <T> void compute(Supplier<T> work, Scope scope, Consumer<T> done) {
     overlay
         .loop()
-        .offload(
+        .compute(
             work,
             result -> {
               if (!scope.isCancelled()) {

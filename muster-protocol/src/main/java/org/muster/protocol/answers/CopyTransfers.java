@@ -135,7 +135,7 @@ final class CopyTransfers {
         file ->
             overlay
                 .loop()
-                .offload(
+                .compute(
                     () -> file.map(bytes -> CopyFiles.parse(locator, bytes)),
                     found -> {
                       if (!scope.isCancelled()) {

@@ -48,7 +48,7 @@ final class CopyValidator {
   void vet(Copy copy, String holder, Consumer<Boolean> done) {
     overlay
         .loop()
-        .offload(
+        .compute(
             () -> Optional.of(Copies.digest(copy)).filter(hash -> Copies.isPlausible(copy, hash)),
             digest -> {
               if (digest.isEmpty()) {

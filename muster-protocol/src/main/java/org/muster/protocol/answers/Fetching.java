@@ -123,7 +123,7 @@ final class Fetching {
           if (file.orElse(null) instanceof CopyFiles.Found.Sound(Copy copy)) {
             overlay
                 .loop()
-                .offload(
+                .compute(
                     () -> isSound(copy),
                     sound -> {
                       if (sound) {

@@ -102,7 +102,7 @@ final class Lookup<Q extends MessageLite, R extends MessageLite> implements Canc
       }
       overlay
           .loop()
-          .offload(
+          .compute(
               () -> isSound.test(reply),
               sound -> {
                 if (sound) {

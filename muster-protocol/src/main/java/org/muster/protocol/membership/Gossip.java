@@ -123,7 +123,7 @@ final class Gossip {
     }
     overlay
         .loop()
-        .offload(
+        .compute(
             () -> {
               try {
                 directory.learn(records);

@@ -42,13 +42,13 @@ public final class AnswerInspector {
     Supplier<List<String>> inspection = () -> problems(query, asked, root, answer);
     overlay
         .loop()
-        .offload(
+        .compute(
             inspection,
             problems -> {
               if (problems.isEmpty()) {
                 done.accept(problems);
               } else {
-                rosterSync.learnFrom(root, _ -> overlay.loop().offload(inspection, done));
+                rosterSync.learnFrom(root, _ -> overlay.loop().compute(inspection, done));
               }
             });
   }

@@ -189,5 +189,10 @@ class OverlayTest {
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
       loop.offload(work, done);
     }
+
+    @Override
+    public <T> void compute(Supplier<T> work, Consumer<T> done) {
+      loop.compute(work, done);
+    }
   }
 }

@@ -28,7 +28,8 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_OFFLOAD_THREADS = 16;
 
   private final EventLoopGroup group;
-  private final ThreadPoolExecutor offload;
+  private final ThreadPoolExecutor forDisks;
+  private final ThreadPoolExecutor forComputing;
 
   private final AtomicReference<@Nullable Long> firstLostTaskNanos = new AtomicReference<>();
 
@@ -42,18 +43,23 @@ public final class EventLoops implements AutoCloseable {
             Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS)),
             new DefaultThreadFactory("loop", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    // Offloaded work mostly waits for a disk, so the number of cores does not limit it.
     int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
-    offload =
+    forDisks = newPool("offload", threads);
+    forComputing = newPool("compute", threads);
+  }
+
+  private static ThreadPoolExecutor newPool(String name, int threads) {
+    var pool =
         new ThreadPoolExecutor(
             threads,
             threads,
             60,
             SECONDS,
             new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("offload", true),
+            new DefaultThreadFactory(name, true),
             new ThreadPoolExecutor.DiscardPolicy());
-    offload.allowCoreThreadTimeOut(true);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /** The kind of listening channel that these loops can serve. */
@@ -74,7 +80,8 @@ public final class EventLoops implements AutoCloseable {
   NettyLoop newLoop(Clock wallClock) {
     return new NettyLoop(
         group.next(),
-        offload,
+        forDisks,
+        forComputing,
         wallClock,
         () -> firstLostTaskNanos.compareAndSet(null, System.nanoTime()));
   }
@@ -88,13 +95,14 @@ public final class EventLoops implements AutoCloseable {
     return since == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - since);
   }
 
-  /** Closes every socket, and gives work that has been offloaded a moment to finish. */
+  /** Closes every socket, and gives the work for the disks a moment to finish. */
   @Override
   public void close() {
-    offload.shutdown();
+    forDisks.shutdown();
+    forComputing.shutdown();
     group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly(3, SECONDS);
     try {
-      offload.awaitTermination(2, SECONDS);
+      forDisks.awaitTermination(2, SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -27,7 +27,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
 
   private final EventLoop eventLoop;
-  private final Executor offload;
+  private final Executor forDisks;
+  private final Executor forComputing;
   private final Clock wallClock;
   private final Runnable taskLost;
   private final RandomGenerator random = unsharedSecureRandom();
@@ -35,10 +36,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final LongAdder failedCallbacks = new LongAdder();
   private volatile boolean closed;
 
-  NettyLoop(EventLoop eventLoop, Executor offload, Clock wallClock, Runnable taskLost) {
+  NettyLoop(
+      EventLoop eventLoop,
+      Executor forDisks,
+      Executor forComputing,
+      Clock wallClock,
+      Runnable taskLost) {
     this.taskLost = taskLost;
     this.eventLoop = eventLoop;
-    this.offload = offload;
+    this.forDisks = forDisks;
+    this.forComputing = forComputing;
     this.wallClock = wallClock;
   }
 
@@ -86,7 +93,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> done) {
-    offload.execute(
+    runOn(forDisks, work, done);
+  }
+
+  @Override
+  public <T> void compute(Supplier<T> work, Consumer<T> done) {
+    runOn(forComputing, work, done);
+  }
+
+  private <T> void runOn(Executor threads, Supplier<T> work, Consumer<T> done) {
+    threads.execute(
         () ->
             runTask(
                 () -> {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,18 @@ class NettyLoopTest {
         loop.eventLoop()::inEventLoop,
         workedOnLoop -> events.add(workedOnLoop + " " + loop.eventLoop().inEventLoop()));
     assertThat(events.poll(60, SECONDS)).isEqualTo("false true");
+  }
+
+  @Test
+  void computingGoesOnWhileEveryThreadForTheDiskIsStalled() throws Exception {
+    CompletableFuture<String> disk = new CompletableFuture<>();
+    for (int write = 0; write < 100; write++) {
+      loop.offload(disk::join, events::add);
+    }
+    loop.compute(() -> "computed", events::add);
+
+    assertThat(events.poll(60, SECONDS)).isEqualTo("computed");
+    disk.complete("written");
   }
 
   @Test

@@ -21,7 +21,8 @@ public final class SimulatedLoop implements Loop {
   private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
   private boolean paused;
   private boolean stopped;
-  private boolean offloadStalls;
+  private boolean diskStalls;
+  private boolean computingStalls;
   private long stepsToFault;
   private Runnable fault = () -> {};
 
@@ -39,9 +40,14 @@ public final class SimulatedLoop implements Loop {
     this.fault = fault;
   }
 
-  /** No work that is offloaded from now on ever ends, though the loop itself goes on. */
-  public void stallOffloadedWork() {
-    offloadStalls = true;
+  /** No work that is given to {@link #offload} from now on ever ends. */
+  public void stallDisk() {
+    diskStalls = true;
+  }
+
+  /** No work that is given to {@link #compute} from now on ever ends. */
+  public void stallComputing() {
+    computingStalls = true;
   }
 
   @Override
@@ -71,15 +77,25 @@ public final class SimulatedLoop implements Loop {
     return timer;
   }
 
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> done) {
+    if (!diskStalls) {
+      runAside(work, done);
+    }
+  }
+
+  @Override
+  public <T> void compute(Supplier<T> work, Consumer<T> done) {
+    if (!computingStalls) {
+      runAside(work, done);
+    }
+  }
+
   /**
    * Runs the work and its callback as two events, so that a crash can come before the work or
    * between the two.
    */
-  @Override
-  public <T> void offload(Supplier<T> work, Consumer<T> done) {
-    if (offloadStalls) {
-      return;
-    }
+  private <T> void runAside(Supplier<T> work, Consumer<T> done) {
     schedule(
         random.nextInt(LONGEST_OFFLOAD_STEP_MILLIS),
         () -> {

@@ -22,12 +22,23 @@ class OwedAnswersTest {
   private static final int SITES = 24;
 
   @Test
-  @ExpectedFailure("stalled-disk-failed-its-cells-questions")
+  void aRootWhoseDiskHasStalledStillAnswers() {
+    Trial trial = settledPact(0.01, 1);
+    List<Reply> replies = new ArrayList<>();
+    trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, Trial.TERMS, replies::add);
+    awaitRoot(trial).host().loop().stallDisk();
+    trial.awaitReplies();
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Answered.class);
+    assertThat(trial.pact.counters()).containsEntry("queries_rooted", 1L);
+  }
+
+  @Test
   void aRootThatMakesNoProgressIsReplaced() {
     Trial trial = settledPact(0.01, 1);
     List<Reply> replies = new ArrayList<>();
     trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, Trial.TERMS, replies::add);
-    awaitRoot(trial).host().loop().stallOffloadedWork();
+    awaitRoot(trial).host().loop().stallComputing();
     trial.awaitReplies();
 
     assertThat(replies).singleElement().isInstanceOf(Reply.Answered.class);
@@ -47,7 +58,6 @@ class OwedAnswersTest {
   }
 
   @Test
-  @ExpectedFailure("missed-probe-cost-a-running-site")
   void aRefusalWithoutARootDoesNotBlameTheSitesThatReplied() {
     Trial trial = settledPact(0.01, 1);
     Site asker = trial.pact.sites().getFirst();

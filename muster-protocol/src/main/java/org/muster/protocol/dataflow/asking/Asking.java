@@ -71,6 +71,9 @@ public final class Asking implements Cancellable {
   private static final String NOT_RECEIVED =
       "The answer was computed, but this peer could not take it in by the deadline. Allow more time, or ask for fewer rows.";
 
+  private static final String ROOT_FELL_SILENT =
+      "The peer that led the query did not reply by the deadline.";
+
   private final Context context;
   private final AnswerCheck answerCheck;
   private final Archive archive;
@@ -92,6 +95,7 @@ public final class Asking implements Cancellable {
 
   private final Put<RunRequest, Outcome> roots;
   private final Set<Holder> takenOn = new HashSet<>();
+  private final Set<Holder> backedUp = new HashSet<>();
 
   /** Outcomes other than an answer that only one root has given. */
   private final Map<Outcome.KindCase, Outcome> unconfirmed = new EnumMap<>(Outcome.KindCase.class);
@@ -101,6 +105,9 @@ public final class Asking implements Cancellable {
 
   /** What the client is told if a root's answer has not been received and checked in time. */
   private @Nullable Outcome unlessReceived;
+
+  /** The refusal that names whom a root had reached when it last said so. */
+  private @Nullable Outcome unlessRootReplies;
 
   private @Nullable Outcome ownRefusal;
   private boolean oneHasResigned;
@@ -278,16 +285,29 @@ public final class Asking implements Cancellable {
     if (roomByRoot.putIfAbsent(root, room) != null) {
       return;
     }
-    unlessReceived =
-        Outcome.newBuilder()
-            .setRefusal(outcome.getUnlessStored().toBuilder().setMessage(NOT_RECEIVED))
-            .build();
+    unlessReceived = refusalFrom(outcome, NOT_RECEIVED);
     Consumer<Optional<PackedAnswer>> received =
         answer ->
             answer.ifPresentOrElse(
                 whole -> check(root, outcome.toBuilder().setAnswer(whole).build(), room),
                 () -> reject(root));
     room.add(archive.receive(query, root.site(), outcome.getAnswer(), received));
+  }
+
+  /** Takes in what a root says before it has an outcome. */
+  private void noteNews(Holder root, Outcome news) {
+    if (news.hasUnlessStored()) {
+      unlessRootReplies = refusalFrom(news, ROOT_FELL_SILENT);
+    }
+    if (news.getWantsBackup() && backedUp.add(root)) {
+      var _ = roots.backUp();
+    }
+  }
+
+  private static Outcome refusalFrom(Outcome report, String message) {
+    return Outcome.newBuilder()
+        .setRefusal(report.getUnlessStored().toBuilder().setMessage(message))
+        .build();
   }
 
   private void check(Holder root, Outcome outcome, Scope room) {
@@ -374,6 +394,7 @@ public final class Asking implements Cancellable {
             .findFirst()
             .or(() -> Optional.ofNullable(unlessReceived))
             .or(() -> Optional.ofNullable(ownRefusal))
+            .or(() -> Optional.ofNullable(unlessRootReplies))
             .orElseGet(
                 () ->
                     Outcome.newBuilder()
@@ -418,7 +439,9 @@ public final class Asking implements Cancellable {
       takenOn.add(root);
       if (outcome.hasAnswer()) {
         receive(root, outcome);
-      } else if (outcome.getKindCase() != Outcome.KindCase.KIND_NOT_SET) {
+      } else if (outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
+        noteNews(root, outcome);
+      } else {
         weigh(root, outcome);
       }
     }

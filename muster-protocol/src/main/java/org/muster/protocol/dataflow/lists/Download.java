@@ -78,7 +78,7 @@ final class Download implements Cancellable {
       return;
     }
     ByteString whole = received;
-    loop.offload(
+    loop.compute(
         () -> ListEncoding.digestOf(whole).equals(name.digest()),
         isGenuine -> {
           if (!scope.isCancelled()) {

@@ -68,13 +68,17 @@ final class Root implements Cancellable {
    */
   private static final double CUT_OFF_SHARE = 0.75;
 
+  /** Packing may always take this long before the root asks for a backup. */
+  private static final long SHORTEST_PACKING_MILLIS = 2_000;
+
   private final Context context;
   private final Archive archive;
   private final Query query;
   private final Job job;
   private final Timetable timetable;
   private final RootContext rootContext;
-  private final Consumer<Outcome> done;
+  private final Consumer<Outcome> report;
+  private final long startedAt;
 
   private final boolean mayResign;
   private final List<GroupTracker> groups = new ArrayList<>();
@@ -86,13 +90,22 @@ final class Root implements Cancellable {
   private @Nullable Shuffle shuffle;
   private @Nullable Choice answered;
 
+  private long packingOverdueAt = Long.MAX_VALUE;
+  private boolean wantsBackup;
+  private boolean hasToldWhoIsReached;
   private boolean ended;
 
-  Root(Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> done) {
+  /**
+   * @param report gets the outcome, and before that any news for the asking peer, which is an
+   *     outcome of no kind
+   */
+  Root(
+      Context context, Archive archive, Query query, RunRequest request, Consumer<Outcome> report) {
     this.context = context;
     this.archive = archive;
     this.query = query;
-    this.done = done;
+    this.report = report;
+    this.startedAt = context.loop().now();
     this.job = new Job(context, query, this::review, ending -> fail(ending.getFailure()));
     job.own(context.lists().hold(query, query.getAskingSite()));
     this.timetable = Timetable.of(job.now(), request.getRemainingMillis(), query.getCellBits());
@@ -116,7 +129,7 @@ final class Root implements Cancellable {
   }
 
   Progress progress() {
-    return (answered == null ? choose() : answered).progress();
+    return newestChoice().progress();
   }
 
   boolean hasEnded() {
@@ -130,10 +143,10 @@ final class Root implements Cancellable {
   }
 
   private void review() {
+    var _ = job.hasReached(job.now() + REVIEW_GAP_MILLIS);
     if (job.hasReached(timetable.replyBy())) {
       runOutOfTime();
     } else if (state != State.PACKING) {
-      var _ = job.hasReached(job.now() + REVIEW_GAP_MILLIS);
       Optional<RoundTracker.Result> result = shuffle == null ? Optional.empty() : shuffle.result();
       if (result.isPresent()) {
         pack(result.get());
@@ -144,6 +157,32 @@ final class Root implements Cancellable {
         lead();
       }
     }
+    if (!ended) {
+      reportNews();
+    }
+  }
+
+  /**
+   * Asks for a backup if packing is overdue, since no other role could take that over. When time
+   * gets short it also says who has been reached, in case its refusal does not arrive.
+   */
+  private void reportNews() {
+    boolean isStuck =
+        !wantsBackup && job.hasReached(packingOverdueAt) && !context.admission().isBusy();
+    boolean isTimeShort = !hasToldWhoIsReached && job.hasReached(timetable.chooseBy());
+    if (isStuck || isTimeShort) {
+      wantsBackup |= isStuck;
+      hasToldWhoIsReached |= isTimeShort;
+      report.accept(withWhoIsReached().setWantsBackup(wantsBackup).build());
+    }
+  }
+
+  private Outcome.Builder withWhoIsReached() {
+    return Outcome.newBuilder().setUnlessStored(newestChoice().refusal("").getRefusal());
+  }
+
+  private Choice newestChoice() {
+    return answered == null ? choose() : answered;
   }
 
   /**
@@ -268,6 +307,8 @@ final class Root implements Cancellable {
         "The seals do not cover each site of the manifest once");
     state = State.PACKING;
     answered = choice;
+    // A backup would need as long again to get this far.
+    packingOverdueAt = job.now() + Math.max(SHORTEST_PACKING_MILLIS, job.now() - startedAt);
     groups.forEach(GroupTracker::close);
     requireNonNull(shuffle).close();
     ByteString rows = Analysis.rows(query.getPlan(), result);
@@ -277,13 +318,13 @@ final class Root implements Cancellable {
         context
             .attestations()
             .attested(query, choice.manifest(), result.seals(), result.steps(), rows);
-    var outcome = Outcome.newBuilder().setUnlessStored(choice.refusal("").getRefusal());
+    var outcome = withWhoIsReached();
     job.own(
         archive.pack(query, manifest, rows, answer -> finish(outcome.setAnswer(answer).build())));
   }
 
   private void runOutOfTime() {
-    Choice choice = answered == null ? choose() : answered;
+    Choice choice = newestChoice();
     finish(
         choice.refusal(
             choice
@@ -298,7 +339,7 @@ final class Root implements Cancellable {
   private void finish(Outcome outcome) {
     if (!ended) {
       cancel();
-      done.accept(outcome);
+      report.accept(outcome);
     }
   }
 }

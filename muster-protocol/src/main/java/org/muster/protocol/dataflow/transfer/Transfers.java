@@ -58,6 +58,7 @@ public final class Transfers {
   private final Limits limits;
   private final Map<Name, BlockStore> stores = new HashMap<>();
   private final Multiset<String> unitsBySender = HashMultiset.create();
+  private final Loop loop;
   private final Spills spills;
 
   private final Push.Means means;
@@ -71,6 +72,7 @@ public final class Transfers {
     this.engine = engine;
     this.limits = limits;
     this.results = new MemoryBudget(loop, limits.heapBytes());
+    this.loop = loop;
     this.spills = new Spills(loop, engine, limits);
     long windowBytes = Math.max(limits.heapBytes(), 2L * WINDOW * limits.chunkBytes());
     this.means =
@@ -156,8 +158,10 @@ public final class Transfers {
     if (bundles.stream().allMatch(this::fitsInAMessage)
         && bundles.stream().mapToLong(Bundle::getSerializedSize).sum() <= limits.chunkBytes()) {
       done.accept(new Computed.Value<>(work.get()));
-    } else {
+    } else if (bundles.stream().anyMatch(Spills::isSpilled)) {
       spills.read(work, done);
+    } else {
+      loop.<Computed<List<ByteString>>>compute(() -> new Computed.Value<>(work.get()), done);
     }
   }
 
