@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.asking;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
@@ -106,8 +108,8 @@ public final class Asking implements Cancellable {
   /** What the client is told if a root's answer has not been received and checked in time. */
   private @Nullable Outcome unlessReceived;
 
-  /** The refusal that names whom a root had reached when it last said so. */
-  private @Nullable Outcome unlessRootReplies;
+  /** For each root that has given no outcome, a refusal that names whom it has reached so far. */
+  private final Map<Holder, Outcome> unlessRootReplies = new LinkedHashMap<>();
 
   private @Nullable Outcome ownRefusal;
   private boolean oneHasResigned;
@@ -296,8 +298,8 @@ public final class Asking implements Cancellable {
 
   /** Takes in what a root says before it has an outcome. */
   private void noteNews(Holder root, Outcome news) {
-    if (news.hasUnlessStored()) {
-      unlessRootReplies = refusalFrom(news, ROOT_FELL_SILENT);
+    if (news.hasUnlessStored() && isTooLateForASecondOpinion()) {
+      unlessRootReplies.put(root, refusalFrom(news, ROOT_FELL_SILENT));
     }
     if (news.getWantsBackup() && backedUp.add(root)) {
       var _ = roots.backUp();
@@ -359,7 +361,7 @@ public final class Asking implements Cancellable {
               || unconfirmed.containsKey(outcome.getKindCase());
       Outcome attributed = attributed(outcome, root.site());
       unconfirmed.put(outcome.getKindCase(), attributed);
-      if (believed || job.now() - startedAt > remainingMillis()) {
+      if (believed || isTooLateForASecondOpinion()) {
         finish(believed ? outcome : attributed);
       }
     }
@@ -383,6 +385,10 @@ public final class Asking implements Cancellable {
         : outcome;
   }
 
+  private boolean isTooLateForASecondOpinion() {
+    return job.now() - startedAt > remainingMillis();
+  }
+
   private long remainingMillis() {
     return Math.max(0, deadline - job.now());
   }
@@ -394,7 +400,6 @@ public final class Asking implements Cancellable {
             .findFirst()
             .or(() -> Optional.ofNullable(unlessReceived))
             .or(() -> Optional.ofNullable(ownRefusal))
-            .or(() -> Optional.ofNullable(unlessRootReplies))
             .orElseGet(
                 () ->
                     Outcome.newBuilder()
@@ -408,8 +413,15 @@ public final class Asking implements Cancellable {
     if (outcome.hasAnswer() && !isScout) {
       beforeStoring.accept(outcome.getAnswer(), () -> store(outcome));
     } else {
-      done.accept(outcome);
+      done.accept(outcome.hasRefusal() ? bestInformed(outcome) : outcome);
     }
+  }
+
+  /** A root that took over at the last moment has reached fewer sites than the one it followed. */
+  private Outcome bestInformed(Outcome refusal) {
+    return Stream.concat(Stream.of(refusal), unlessRootReplies.values().stream())
+        .max(Comparator.comparingInt(outcome -> outcome.getRefusal().getReached()))
+        .orElseThrow();
   }
 
   private void store(Outcome outcome) {
@@ -437,6 +449,7 @@ public final class Asking implements Cancellable {
     @Override
     public void reported(Holder root, Outcome outcome) {
       takenOn.add(root);
+      unlessRootReplies.remove(root);
       if (outcome.hasAnswer()) {
         receive(root, outcome);
       } else if (outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
@@ -448,6 +461,7 @@ public final class Asking implements Cancellable {
 
     @Override
     public void replied(Holder root, Outcome outcome) {
+      unlessRootReplies.remove(root);
       if (outcome.getRefusal().getOutdated()
           || outcome.hasAnswer()
           || outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
