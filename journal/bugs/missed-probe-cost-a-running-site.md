@@ -9,7 +9,8 @@ Three refusals said `reached: 0` and named every member, while a question beside
 in time knew nothing of who has contributed. Most of the drills' breaches had a third cause: with a fifteenth of a core, a process needs 35 to 53 s to start, and the drills allow 15 s.
 
 **Fix.** When time gets short, a root reports whom it has reached. If it then falls silent, the asking peer refuses with those names, unless a later root has reached more.
-The wait for a suspected site is unchanged.
+The wait for a suspected site is unchanged. One change was tried: a cell was not complete while a silent site had been suspected for under 3 s, and 5 s were left for collecting.
+The test below then passed. It was not kept, because `ScenariosTest` and the drills were not run to their end with it, and every stall would delay answers by 3 s.
 
 **Test.** `OwedAnswersTest.aSiteThatMissesOneProbeIsWaitedFor` is expected to fail. `aRefusalWithoutARootDoesNotBlameTheSitesThatReplied` fails without the fix.
 No test shows the slow start, which needs real processes that are short of processor time.
