@@ -4,6 +4,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 guesses. Figures are those of the commit at the time, mostly from a shared machine. Older entries use
 words and paths that have since changed, and [a table](#old-words) translates them. The present figures are in [bench/README.md](../bench/README.md).
 
+The bugs have [a journal of their own](bugs/README.md), with one file for each.
+
 ## Start here
 
 | decision | against | what decided it |
@@ -14,7 +16,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 | [Push sealed rows in chunks, to reducers of their own](pushed-dataflow.md) | pulling whole cells | no limit on size, at the same speed |
 | [DuckDB's parser and our own binder](sql-front-end.md) | Calcite | of 30 queries it parsed 29, and Calcite 12 or 19 |
 | [A snapshot is a condition on rows](site-store.md) | a transaction for each | it costs 0.2 µs; as first built it [gave wrong answers](snapshot-race.md) |
-| [Two witnesses write before they reply](witnesses.md) | none, or all eight | 16 kB written for a batch against 42, and it outlasts a blackout |
+| [Two witnesses write before they reply](witnesses.md) | none, or all eight | 16 kB written for a batch against 42, and it outlasts a blackout; it [lost notes](bugs/older-disk-counted-without-its-batches.md), and is now a quorum |
 
 [attack-runs.md](attack-runs.md) then follows the bottleneck on real machines, and
 [admission.md](admission.md) has every run of a drill that kept failing.
@@ -107,6 +109,7 @@ words and paths that have since changed, and [a table](#old-words) translates th
 - [synthetic-load.md](synthetic-load.md), [fault-runs.md](fault-runs.md), [builds-and-test-pacts.md](builds-and-test-pacts.md)
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
+- [checks-of-the-promises.md](checks-of-the-promises.md): an independent check of 86 promises on 34 real processes, with every run
 - [packages.md](packages.md): folders that follow a query, what they cost, and what was public without need
 - [modules.md](modules.md): twelve Maven modules, and a release without test machinery
 - [metrics.md](metrics.md): the Prometheus client, the query log, and what they cost
