@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.asking;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
@@ -71,6 +73,9 @@ public final class Asking implements Cancellable {
   private static final String NOT_RECEIVED =
       "The answer was computed, but this peer could not take it in by the deadline. Allow more time, or ask for fewer rows.";
 
+  private static final String ROOT_FELL_SILENT =
+      "The peer that led the query did not reply by the deadline.";
+
   private final Context context;
   private final AnswerCheck answerCheck;
   private final Archive archive;
@@ -92,6 +97,7 @@ public final class Asking implements Cancellable {
 
   private final Put<RunRequest, Outcome> roots;
   private final Set<Holder> takenOn = new HashSet<>();
+  private final Set<Holder> backedUp = new HashSet<>();
 
   /** Outcomes other than an answer that only one root has given. */
   private final Map<Outcome.KindCase, Outcome> unconfirmed = new EnumMap<>(Outcome.KindCase.class);
@@ -101,6 +107,9 @@ public final class Asking implements Cancellable {
 
   /** What the client is told if a root's answer has not been received and checked in time. */
   private @Nullable Outcome unlessReceived;
+
+  /** For each root that has given no outcome, a refusal that names whom it has reached so far. */
+  private final Map<Holder, Outcome> unlessRootReplies = new LinkedHashMap<>();
 
   private @Nullable Outcome ownRefusal;
   private boolean oneHasResigned;
@@ -278,16 +287,29 @@ public final class Asking implements Cancellable {
     if (roomByRoot.putIfAbsent(root, room) != null) {
       return;
     }
-    unlessReceived =
-        Outcome.newBuilder()
-            .setRefusal(outcome.getUnlessStored().toBuilder().setMessage(NOT_RECEIVED))
-            .build();
+    unlessReceived = refusalFrom(outcome, NOT_RECEIVED);
     Consumer<Optional<PackedAnswer>> received =
         answer ->
             answer.ifPresentOrElse(
                 whole -> check(root, outcome.toBuilder().setAnswer(whole).build(), room),
                 () -> reject(root));
     room.add(archive.receive(query, root.site(), outcome.getAnswer(), received));
+  }
+
+  /** Takes in what a root says before it has an outcome. */
+  private void noteNews(Holder root, Outcome news) {
+    if (news.hasUnlessStored() && isTooLateForASecondOpinion()) {
+      unlessRootReplies.put(root, refusalFrom(news, ROOT_FELL_SILENT));
+    }
+    if (news.getWantsBackup() && backedUp.add(root)) {
+      var _ = roots.backUp();
+    }
+  }
+
+  private static Outcome refusalFrom(Outcome report, String message) {
+    return Outcome.newBuilder()
+        .setRefusal(report.getUnlessStored().toBuilder().setMessage(message))
+        .build();
   }
 
   private void check(Holder root, Outcome outcome, Scope room) {
@@ -339,7 +361,7 @@ public final class Asking implements Cancellable {
               || unconfirmed.containsKey(outcome.getKindCase());
       Outcome attributed = attributed(outcome, root.site());
       unconfirmed.put(outcome.getKindCase(), attributed);
-      if (believed || job.now() - startedAt > remainingMillis()) {
+      if (believed || isTooLateForASecondOpinion()) {
         finish(believed ? outcome : attributed);
       }
     }
@@ -361,6 +383,10 @@ public final class Asking implements Cancellable {
                 outcome.getFailure() + " (on the word of " + root + ", which led the query)")
             .build()
         : outcome;
+  }
+
+  private boolean isTooLateForASecondOpinion() {
+    return job.now() - startedAt > remainingMillis();
   }
 
   private long remainingMillis() {
@@ -387,8 +413,15 @@ public final class Asking implements Cancellable {
     if (outcome.hasAnswer() && !isScout) {
       beforeStoring.accept(outcome.getAnswer(), () -> store(outcome));
     } else {
-      done.accept(outcome);
+      done.accept(outcome.hasRefusal() ? bestInformed(outcome) : outcome);
     }
+  }
+
+  /** A root that took over at the last moment has reached fewer sites than the one it followed. */
+  private Outcome bestInformed(Outcome refusal) {
+    return Stream.concat(Stream.of(refusal), unlessRootReplies.values().stream())
+        .max(Comparator.comparingInt(outcome -> outcome.getRefusal().getReached()))
+        .orElseThrow();
   }
 
   private void store(Outcome outcome) {
@@ -416,15 +449,19 @@ public final class Asking implements Cancellable {
     @Override
     public void reported(Holder root, Outcome outcome) {
       takenOn.add(root);
+      unlessRootReplies.remove(root);
       if (outcome.hasAnswer()) {
         receive(root, outcome);
-      } else if (outcome.getKindCase() != Outcome.KindCase.KIND_NOT_SET) {
+      } else if (outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
+        noteNews(root, outcome);
+      } else {
         weigh(root, outcome);
       }
     }
 
     @Override
     public void replied(Holder root, Outcome outcome) {
+      unlessRootReplies.remove(root);
       if (outcome.getRefusal().getOutdated()
           || outcome.hasAnswer()
           || outcome.getKindCase() == Outcome.KindCase.KIND_NOT_SET) {
