@@ -77,7 +77,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 - **Partly fixed:** [After an exception on the event loop, timers and callbacks stopped for good](failed-task-left-the-loop-in-doubt.md)
 - **Partly fixed:** [One question took gigabytes of native memory at every site](long-texts-took-gigabytes.md)
-- **Open:** [One site whose disk stalled made its cell-mates' questions fail](stalled-disk-failed-its-cells-questions.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
@@ -100,6 +99,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A short regular expression exhausted the heap of every site](repeats-hid-in-a-character-class.md)
 - [Host names that did not resolve stalled healthy peers](silent-name-servers-stalled-peers.md)
 - [After a stop, the limit on size spared the records of as long a time](size-limit-waited-after-a-stop.md)
+- [One site whose disk stalled made its cell-mates' questions fail](stalled-disk-failed-its-cells-questions.md)
 - [A large statement kept DuckDB planning long after the deadline](statement-took-minutes-to-prepare.md)
 - [If a power cut tore the batch that was being written, the peer never started again](torn-log-stopped-the-peer.md)
 - [One connection without a token killed a peer, or stopped its HTTP server](unread-replies-filled-the-memory.md)
@@ -126,7 +126,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 ## Answers that were owed
 
 - **Open:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
-- **Open:** [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
+- **Partly fixed:** [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - **Open:** [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
