@@ -75,6 +75,16 @@ public final class Copies {
         : isAuthentic(copy, digest);
   }
 
+  /** Drops what no signature covers, with which any site that passes a copy on could pad it. */
+  static Copy withoutPadding(Copy copy) {
+    return Copy.newBuilder()
+        .setLocator(copy.getLocator())
+        .setCiphertext(copy.getCiphertext())
+        .setPublicKey(copy.getPublicKey())
+        .setSignature(copy.getSignature())
+        .build();
+  }
+
   /** A name that only these bytes can have. See {@link Rivals}. */
   static String rivalName(String locator, ByteString digest) {
     return locator + AnswerCodec.name(locator + HexFormat.of().formatHex(digest.toByteArray()));

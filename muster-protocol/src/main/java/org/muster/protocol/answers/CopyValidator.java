@@ -81,8 +81,7 @@ final class CopyValidator {
 
   /** It blocks. A copy that replaces a damaged file needs no more room. */
   private boolean hasRoomFor(Copy copy) {
-    return AnswerLimits.hasRoomForRepair(replicaStore.bytes(), replicaStore.room())
-        || replicaStore.hasFile(copy.getLocator());
+    return replicaStore.hasRoomForRepair() || replicaStore.hasFile(copy.getLocator());
   }
 
   private boolean admits(Copy copy, String holder, Testimony testimony) {

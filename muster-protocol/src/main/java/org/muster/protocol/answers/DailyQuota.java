@@ -2,7 +2,6 @@ package org.muster.protocol.answers;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,12 +13,15 @@ import org.muster.core.runtime.Loop;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.QuotaCounts;
 import org.muster.protocol.recovery.SavedFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Counts the bytes of the copies that each site is responsible for. A site's day begins with its
  * first copy. The counts are saved soon after they change, so they outlast a restart.
  */
 final class DailyQuota {
+  private static final Logger LOG = LoggerFactory.getLogger(DailyQuota.class);
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long SAVE_DELAY_MILLIS = 2_000;
 
@@ -40,7 +42,10 @@ final class DailyQuota {
     try {
       file.load(QuotaCounts.parser()).ifPresent(this::restore);
     } catch (IOException unreadable) {
-      throw new UncheckedIOException(unreadable);
+      LOG.warn(
+          "The file '{}' cannot be read, so its counts begin anew: {}",
+          name,
+          unreadable.toString());
     }
   }
 

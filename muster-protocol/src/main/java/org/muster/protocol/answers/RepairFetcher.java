@@ -246,7 +246,7 @@ final class RepairFetcher {
         fetched(locator, false);
         return;
       }
-      Copy copy = reply.toBuilder().setLocator(locator).build();
+      Copy copy = Copies.withoutPadding(reply.toBuilder().setLocator(locator).build());
       Consumer<Boolean> settle =
           stored -> {
             room.cancel();

@@ -141,7 +141,7 @@ final class Replica {
   }
 
   private void write(KeepRequest request, Responder<Kept> responder, Scope scope) {
-    Copy copy = request.getCopy();
+    Copy copy = Copies.withoutPadding(request.getCopy());
     examine(
         request,
         responder.caller(),

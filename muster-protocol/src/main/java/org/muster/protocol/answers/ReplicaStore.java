@@ -109,6 +109,11 @@ final class ReplicaStore {
     return room(disk.freeBytes());
   }
 
+  /** Whether there is room for copies that count against no site's share. It blocks. */
+  boolean hasRoomForRepair() {
+    return AnswerLimits.hasRoomForRepair(bytes(), room());
+  }
+
   /** Whether a file of a later format has been found since the start. */
   boolean hasFilesTooNew() {
     return hasFilesTooNew;

@@ -105,7 +105,9 @@ final class Rivals {
             overlay
                 .loop()
                 .offload(
-                    () -> held.flatMap(own -> asRivalOf(arrival, own)),
+                    () ->
+                        held.flatMap(own -> asRivalOf(arrival, own))
+                            .filter(_ -> replicaStore.hasRoomForRepair()),
                     rival ->
                         rival.ifPresentOrElse(
                             copy -> replicaStore.write(copy, _ -> next.run()), next)));

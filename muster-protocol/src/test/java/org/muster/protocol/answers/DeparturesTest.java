@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.testing.ExpectedFailure;
 
 /** Every holder of an answer leaves the pact, faster than repair can follow. */
 class DeparturesTest {
@@ -96,6 +99,54 @@ class DeparturesTest {
     assertThat(prepare(expulsions(leaving))).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aSiteOfASmallPactCanResignWhetherOrNotAnotherIsDown(int size) {
+    ReplicaPact small = new ReplicaPact(size);
+    small.store(THIN);
+
+    assertThat(canResign(small)).isTrue();
+    small.host(small.sites().getLast()).crash();
+    assertThat(canResign(small)).isTrue();
+  }
+
+  @Test
+  void theOnlySiteCanResign() {
+    ReplicaPact small = new ReplicaPact(1);
+    small.store(THIN);
+
+    assertThat(canResign(small)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("departing-sites-took-the-last-copies")
+  void aMemberThatStallsCannotKeepASiteInAPactOfThree() {
+    ReplicaPact small = new ReplicaPact(3);
+    small.store(THIN);
+    small.corrupt(small.sites().getLast()).stallTakeOvers();
+    small.world.runFor(10_000);
+
+    assertThat(IntStream.range(0, 3).anyMatch(_ -> canResign(small))).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("departing-sites-took-the-last-copies")
+  void theAnswerOutlastsDeparturesOneByOneWhileThoseWhoStayHaveNoRoom() {
+    staying.forEach(site -> pact.disk(site).setCapacity(0));
+    for (String site : leaving) {
+      if (prepare(List.of(resignation(site)))) {
+        pact.remove(List.of(resignation(site)));
+      }
+    }
+
+    assertThat(pact.fetch(publisher, id)).isPresent();
+  }
+
+  private static boolean canResign(ReplicaPact small) {
+    return small.world.<Boolean>await(
+        20_000, done -> small.peer(THIN).prepareFor(List.of(resignation(small, THIN)), done));
+  }
+
   private boolean prepare(List<SiteRecords> records) {
     return pact.world.<Boolean>await(
         20_000, done -> pact.peer(publisher).prepareFor(records, done));
@@ -106,6 +157,10 @@ class DeparturesTest {
   }
 
   private SiteRecords resignation(String site) {
+    return resignation(pact, site);
+  }
+
+  private static SiteRecords resignation(ReplicaPact pact, String site) {
     return Records.alone(
         new Records(pact.keys.charter()).resignation(site, 0, pact.keys.key(site)));
   }

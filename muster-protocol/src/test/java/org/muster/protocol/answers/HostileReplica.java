@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.muster.core.identity.Notary;
 import org.muster.core.roster.Member;
+import org.muster.protocol.answers.wire.Arrivals;
 import org.muster.protocol.answers.wire.Copy;
 import org.muster.protocol.answers.wire.KeepRequest;
 import org.muster.protocol.answers.wire.Kept;
@@ -110,6 +111,18 @@ public final class HostileReplica {
   public void offer(String victim, List<Copy> copies) {
     copies.forEach(copy -> offered.put(copy.getLocator(), copy));
     overlay.loop().execute(() -> overlay.calls().notice(victim, AnswerProcedures.OFFER, offer()));
+  }
+
+  /** Tells the victim that this member has taken the copy. */
+  void announce(String victim, Copy copy) {
+    Arrivals.Builder arrivals = Arrivals.newBuilder();
+    arrivals.addArrivalsBuilder().setCopy(copy).setDigest(Copies.digest(copy));
+    overlay.calls().call(victim, AnswerProcedures.COMPARE, arrivals.build(), 0, _ -> {});
+  }
+
+  /** Accepts the calls of sites that are leaving, and never replies. */
+  void stallTakeOvers() {
+    overlay.calls().serve(AnswerProcedures.TAKE_OVER, (_, _) -> {});
   }
 
   /** The locators that others have fetched from this member. */

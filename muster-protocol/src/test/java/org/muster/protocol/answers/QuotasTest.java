@@ -3,10 +3,19 @@ package org.muster.protocol.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.protocol.answers.ReplicaPact.THIN;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.query.PackedAnswer;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.answers.wire.Copy;
+import org.muster.runtime.files.FileDisk;
 import org.muster.testkit.SeededPact;
 
 /** What keeps one site from taking all the room for answers. */
@@ -71,6 +80,66 @@ class QuotasTest {
     pact.world.runFor(Duration.ofHours(3).toMillis());
 
     assertThat(pact.tryToStore(small.getFirst(), 100).id()).isPresent();
+  }
+
+  @Test
+  void aSiteCannotTakeTheRestOfTheRoomWithRivalsOfItsOwnCopies() {
+    ReplicaPact pact = new ReplicaPact(2, NO_RESERVE);
+    pact.disk(THIN).setCapacity(SMALL_DISK_BYTES);
+    String attacker = pact.sites().getLast();
+    HostileReplica hostile = pact.corrupt(attacker);
+    pact.world.runFor(10_000);
+    for (String bytes : List.of("first", "second")) {
+      for (int number = 0; number < 850; number++) {
+        Copy copy =
+            Copies.of(
+                PackedAnswer.newBuilder()
+                    .setId("%040x".formatted(number))
+                    .setCiphertext(ByteString.copyFromUtf8(bytes.repeat(600)))
+                    .build());
+        if (bytes.equals("first")) {
+          var _ = hostile.keep(THIN, copy, attacker);
+        } else {
+          hostile.announce(THIN, copy);
+        }
+        pact.world.runFor(20);
+      }
+    }
+
+    assertThat(pact.tryToStore(THIN, 100).id()).isPresent();
+  }
+
+  @Test
+  void bytesThatNoSignatureCoversAreNeitherStoredNorPassedOn() {
+    ReplicaPact pact = new ReplicaPact(3);
+    String attacker = pact.sites().getLast();
+    String victim = pact.sites().get(1);
+    HostileReplica hostile = pact.corrupt(attacker);
+    pact.world.runFor(10_000);
+    // Together these are more than one frame can carry.
+    String padding = "x".repeat(2_200_000);
+    List<Copy> padded =
+        IntStream.rangeClosed(0, Replica.MOST_CONFIRMED)
+            .mapToObj(n -> HostileReplica.madeUp(n).toBuilder().setHolder(padding).build())
+            .toList();
+    hostile.offer(victim, padded.subList(1, padded.size()));
+    pact.world.runFor(10_000);
+    var _ =
+        hostile.keep(
+            victim, padded.getFirst().toBuilder().setHolder("x".repeat(100_000)).build(), attacker);
+    pact.world.runFor(10_000);
+
+    assertThat(padded)
+        .allSatisfy(
+            copy -> assertThat(pact.disk(victim).size(copy.getLocator())).isBetween(1L, 1_000L));
+  }
+
+  @Test
+  void countsThatCannotBeReadDoNotKeepAPeerFromStarting(@TempDir Path folder) throws IOException {
+    Files.createDirectory(folder.resolve("counts"));
+    Loop loop = new ReplicaPact(1).host(THIN).loop();
+
+    assertThat(new DailyQuota(loop, new FileDisk(folder), "counts", () -> 1).used(THIN)).isZero();
   }
 
   private static void askUntilRefused(ReplicaPact pact) {
