@@ -19,3 +19,7 @@ search for 16 s instead of 8. There is a new call, `compare`, and file names of 
 
 **Still open.** A member that knows an answer's ID can store thousands of junk copies beside it. Once all its first replicas have lost their disks, the answer is still
 stored, but a fetch seldom finds it. Junk that was planted under an earlier build is noticed only when a copy of that answer next moves.
+
+**Attempt to break it.** In the simulator, a member padded 32 copies in a field that no signature covers. Their announcement was too large for a frame, and an
+honest peer threw an exception on its loop. Padding is now dropped when a copy arrives (`QuotasTest.bytesThatNoSignatureCoversAreNeitherStoredNorPassedOn`,
+which fails without that). Rivals also got round a site's share of the room, so a replica with less than a ninth of its room left now makes none, and does not defend an answer in this way.

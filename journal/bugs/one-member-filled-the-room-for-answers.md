@@ -15,3 +15,7 @@ larger disks. It now leaves the last ninth of the room to new answers, though it
 **Cost.** Reasoned: a site that does nearly all the asking is refused when a quarter of the room is left. A replica with less than a ninth left takes no copies by
 repair, which then go to substitutes as if it were full; in a pact too small to have any, such an answer has fewer copies. Answers from before the fix count for nobody.
 The archive still grows without end, as the promise that answers never expire requires.
+
+**Attempt to break it.** In the simulator, a member stored copies up to its share and then announced other bytes for each with `compare`. The replica stored
+rivals at nobody's expense until it refused every new answer. Rivals now stop where repair does (`QuotasTest.aSiteCannotTakeTheRestOfTheRoomWithRivalsOfItsOwnCopies`,
+which fails without that). By reading only: repair goes on while the free space is above the reserve by an eighth of what the answers take, and above 1.25 times what they take.

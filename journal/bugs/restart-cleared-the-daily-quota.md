@@ -13,3 +13,7 @@ clock, and a clock that was set back cannot leave more than a day to wait.
 
 **Cost.** Reasoned: up to three small synced writes every two seconds while answers are stored, in three new files under `recovery/`. A crash forgets the last two
 seconds of the counts, and a lost disk all of them.
+
+**Attempt to break it.** A file of counts that could not be read kept the peer from starting. Its counts now begin anew, with a warning
+(`QuotasTest.countsThatCannotBeReadDoNotKeepAPeerFromStarting`, which fails without that). By reading only: an absent or unparsable file counts as empty, and a
+damaged daily count lasts a day at most.
