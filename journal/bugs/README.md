@@ -9,6 +9,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Lost data
 
+- **Partly fixed:** [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
 - **Partly fixed:** [A member that knew an answer's ID could stop its repair](known-id-stopped-repair.md)
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
@@ -19,7 +20,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The charter, a site's keys and its configuration were not on the disk when their commands succeeded](confirmed-files-not-synced.md)
 - [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
 - [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
-- [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
 - [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
 - [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
 - [A followed ASA or FortiGate log stopped at the first batch with both a connection and a refusal](followed-firewall-log-stopped.md)
