@@ -127,6 +127,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 - **Open:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - **Partly fixed:** [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
+- **Open:** [A cell's rows no longer set out while it waits for a paused site](rows-wait-for-a-paused-site.md)
+- **Open:** [A stand-in aggregator waits for a site that its cell already knows to be mute](stand-in-waits-for-a-mute-site.md)
 - **Open:** [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)

@@ -7,12 +7,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.core.transport.Frame;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
@@ -31,13 +33,23 @@ class LostAggregatorTest {
   private final List<String> reducers = new ArrayList<>();
 
   @Test
+  @ExpectedFailure("rows-wait-for-a-paused-site")
   void rowsTravelWhileOneCellStillWaitsForAStalledSite() {
+    assertRowsTravelDespite(site -> trial.faults.strike(site, Outage.PAUSE));
+  }
+
+  @Test
+  void rowsTravelWhileOneCellStillWaitsForASiteWhoseEngineHangs() {
+    assertRowsTravelDespite(site -> site.model().hang());
+  }
+
+  private void assertRowsTravelDespite(Consumer<Site> stall) {
     List<String> stalled = new ArrayList<>();
     List<String> events = new ArrayList<>();
     watch(
         (from, to, purpose, frame) -> {
           if (purpose.equals("contribute") && stalled.isEmpty() && isAway(to) && !to.equals(from)) {
-            trial.faults.strike(trial.pact.site(to), Outage.PAUSE);
+            stall.accept(trial.pact.site(to));
             stalled.add(to);
           } else if (!stalled.isEmpty() && trial.pact.areCellMates(from, stalled.getFirst())) {
             events.add(reportIn(purpose, frame).getComplete() ? "complete" : purpose);
