@@ -81,6 +81,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A running majority could not restart](bare-majority-could-not-restart.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
 - [A query of the PostgreSQL catalogue could take any time and memory](catalogue-query-harmed-the-peer.md)
+- [A follower that was behind a quickly rotating log never stored another line](follower-never-caught-up-with-rotations.md)
 - [A join in which no pair matched ran on after its deadline](fruitless-join-could-not-be-stopped.md)
 - [A statement that met DuckDB's limit on memory could abort the process](full-database-aborted-the-process.md)
 - [Once logs had filled the disk, dropping them did not let batches in again](full-disk-stayed-full.md)
@@ -112,6 +113,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Open:** [One member can make a peer ready too soon](one-member-makes-a-peer-ready.md)
 - **Partly fixed:** [One member could stop the whole pact from storing answers, by offering copies that it never sent](slow-sender-held-the-room-for-answers.md)
 - [An honest aggregator could lose the signatures that would clear it](aggregator-lost-its-receipts.md)
+- [The simulator noticed a missing check of seals only by luck](forged-seal-was-tried-only-by-luck.md)
 - [One lying reducer got an honest site left out, or the question refused](lying-reducer-cost-an-honest-site.md)
 - [One note from a stolen key blinded a site's witnesses for good](old-key-blinded-the-witnesses.md)
 - [One asker could count as ten sites, and list rare addresses at the price of statistics](one-asker-counted-as-ten-sites.md)

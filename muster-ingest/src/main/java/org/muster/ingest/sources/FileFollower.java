@@ -191,15 +191,16 @@ final class FileFollower implements Closeable {
   private List<Bookmark> overlaps(Trail log, Fingerprint own, Predicate<Overlap> wanted)
       throws IOException {
     Map<Fingerprint, Path> files = new LinkedHashMap<>();
-    rotations.list().stream()
-        .filter(file -> isUnread(file) && !file.start().matches(own))
-        .forEach(file -> files.putIfAbsent(file.start().fingerprint(), file.path()));
+    // The live file comes first, or it could be rotated every time before its turn came.
     if (Files.exists(live)) {
       FileStart start = FileStart.of(live);
       if (!start.bytes().isEmpty() && !start.matches(own)) {
         files.put(start.fingerprint(), live);
       }
     }
+    rotations.list().stream()
+        .filter(file -> isUnread(file) && !file.start().matches(own))
+        .forEach(file -> files.putIfAbsent(file.start().fingerprint(), file.path()));
     List<Bookmark> bookmarks = new ArrayList<>();
     for (Map.Entry<Fingerprint, Path> file : files.entrySet()) {
       Optional<Overlap> overlap =

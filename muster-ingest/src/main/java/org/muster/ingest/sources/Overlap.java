@@ -18,6 +18,9 @@ import org.muster.ingest.sources.LogReading.Opener;
  * @param whole it reaches to the log's last line or to a new one, and does not just break off
  */
 record Overlap(long bytes, long rowsInDoubt, boolean whole) {
+  /** A file with so many lines at the start, and none older than the log's newest, is a new one. */
+  private static final int LINES_TO_BE_NEW = 64;
+
   static Optional<Overlap> find(Opener opener, Path file, Fingerprint start, Trail trail)
       throws IOException {
     Place beginning = Place.getDefaultInstance();
@@ -40,7 +43,12 @@ record Overlap(long bytes, long rowsInDoubt, boolean whole) {
     if (line == null || line.rows().stream().anyMatch(trail::isNewerThanAll)) {
       return false;
     }
-    for (; line != null && times.size() < 2; line = file.nextWithRows()) {
+    boolean hasOlder = false;
+    for (int read = 1; line != null && times.size() < 2; read++, line = file.nextWithRows()) {
+      hasOlder |= trail.isOlderThanNewest(line.rows().getFirst());
+      if (!hasOlder && read >= LINES_TO_BE_NEW) {
+        return false;
+      }
       if (landmarks.contains(line.hash())) {
         times.add(Trail.timeOf(line.rows().getFirst()));
       }

@@ -49,7 +49,10 @@ public final class HostileMember implements Transport {
   public void takeOver(Overlay overlay) {
     running =
         new Running(
-            overlay, new Lies(overlay), new Thefts(overlay), new Rumours(overlay, transport));
+            overlay,
+            new Lies(overlay, new HashMap<>()),
+            new Thefts(overlay),
+            new Rumours(overlay, transport));
     attackRegularly();
   }
 

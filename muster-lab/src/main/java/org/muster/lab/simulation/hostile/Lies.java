@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.muster.core.attestation.Claim;
@@ -36,8 +37,13 @@ import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.recovery.Note;
 import org.muster.protocol.recovery.NoteReply;
 
-/** False replies, each of them properly signed with the liar's own key. */
-record Lies(Overlay overlay) {
+/**
+ * False replies, each of them properly signed with the liar's own key.
+ *
+ * @param forgedReports by the query's key. The liar sticks to its first seal, since a root would
+ *     dismiss it for taking that back, whatever the seal said
+ */
+record Lies(Overlay overlay, Map<Long, AggregateReport> forgedReports) {
   private static final String FAILURE = "division by zero";
   private static final Ending FAILED = Ending.newBuilder().setFailure(FAILURE).build();
   private static final String STRANGER = "nobody";
@@ -87,23 +93,23 @@ record Lies(Overlay overlay) {
 
   private Optional<MessageLite> asAggregator(Query query, Misconduct kind) {
     return switch (kind) {
-      case FORGED_SEALS -> {
-        List<CoveredSite> covered =
-            draw(2) == 0 ? everyone() : List.of(snapshotOf(STRANGER), snapshotOf(overlay.self()));
-        Seal.Builder seal =
-            Seal.newBuilder().setId(overlay.loop().random().nextLong()).addAllCovered(covered);
-        seal.setStep(
-            new Attestations(overlay, overlay.notary())
-                .sealStep(
-                    query,
-                    covered,
-                    ByteString.copyFrom(new byte[Claim.EVIDENCE_BYTES]),
-                    List.of()));
-        yield Optional.of(AggregateReport.newBuilder().addSeals(seal).setComplete(true).build());
-      }
+      case FORGED_SEALS ->
+          Optional.of(forgedReports.computeIfAbsent(query.getKey(), _ -> forgedReport(query)));
       case FALSE_FAILURES -> Optional.of(AggregateReport.newBuilder().setEnding(FAILED).build());
       default -> Optional.empty();
     };
+  }
+
+  private AggregateReport forgedReport(Query query) {
+    List<CoveredSite> covered =
+        draw(2) == 0 ? everyone() : List.of(snapshotOf(STRANGER), snapshotOf(overlay.self()));
+    Seal.Builder seal =
+        Seal.newBuilder().setId(overlay.loop().random().nextLong()).addAllCovered(covered);
+    seal.setStep(
+        new Attestations(overlay, overlay.notary())
+            .sealStep(
+                query, covered, ByteString.copyFrom(new byte[Claim.EVIDENCE_BYTES]), List.of()));
+    return AggregateReport.newBuilder().addSeals(seal).setComplete(true).build();
   }
 
   private Optional<MessageLite> asReducer(ReduceRequest request, Misconduct kind)
