@@ -7,9 +7,11 @@
 **Cause.** For each cell the root chose the aggregator whose seals covered the most sites. One that had died while it still awaited a site
 could cover more than its successor, by counting sites that had failed since. The successor had finished, so the root waited for nothing more.
 
-**Fix.** The seals of an aggregator that fell silent before it had finished are passed over once a live successor has finished. They are
+**Fix.** The seals of an aggregator that fell silent before it had finished are passed over once a live successor has finished with a site that they lack. They are
 still used if the successor has less than half as many sites, since that one is then more likely to be cut off from its cell.
 
 **Test.** The script `superseded-aggregator.txt` of `RoleScriptsTest`, and `SurgeTest.norWhenAggregatorsCrash`, which fail without the fix.
 
 **Cost.** Such an answer lacks the rows of the sites that have just failed, which it could have had. This is reasoned.
+
+**Attempt to break it.** It was only read. The first form of the fix also preferred a successor that had no site which the dead aggregator lacked, and so gave up coverage for nothing. That is mended.

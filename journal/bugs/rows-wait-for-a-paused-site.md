@@ -12,6 +12,6 @@ notes, so they take longer, and so does that pause. In the failing run the last 
 **Test.** `LostAggregatorTest.rowsTravelWhileOneCellStillWaitsForAStalledSite` is unchanged, and is now expected to fail. Its outcome depends on the draws.
 A new test beside it shows that the rows still travel while a cell waits for a site whose engine hangs.
 
-**Cost.** None.
+**Cost.** The delay is itself a cost of the quorum, which is kept because the bug that it fixed lost data.
 
 **Still open.** If a site is paused during a question, its cell may send no rows until it has given up on that site. The answer then comes a fraction of a second later than it could.

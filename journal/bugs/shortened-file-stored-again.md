@@ -18,4 +18,4 @@ and `aFileLosesItsBeginningAndGetsItBack`, which fail without the fix. `aFileIsS
 **Cost.** Reasoned. At a rotation, the first row of each unread file is read, and the whole file if that row is not later than all
 stored ones. Each shortening leaves one lasting line in the ledger.
 
-**Still open.** If a followed file is replaced by a copy of its own last lines, and those all have the same time, they are stored twice.
+**Still open.** If a followed file is replaced by a copy of its own last lines, and those all have the same time, or the first 64 have the log's newest time, they can be stored twice.

@@ -18,7 +18,10 @@ import org.muster.ingest.sources.LogReading.Opener;
  * @param whole it reaches to the log's last line or to a new one, and does not just break off
  */
 record Overlap(long bytes, long rowsInDoubt, boolean whole) {
-  /** A file with so many lines at the start, and none older than the log's newest, is a new one. */
+  /**
+   * A file is new if so many of its first lines hold no landmark, and none older than the log's
+   * newest.
+   */
   private static final int LINES_TO_BE_NEW = 64;
 
   static Optional<Overlap> find(Opener opener, Path file, Fingerprint start, Trail trail)
@@ -46,7 +49,7 @@ record Overlap(long bytes, long rowsInDoubt, boolean whole) {
     boolean hasOlder = false;
     for (int read = 1; line != null && times.size() < 2; read++, line = file.nextWithRows()) {
       hasOlder |= trail.isOlderThanNewest(line.rows().getFirst());
-      if (!hasOlder && read >= LINES_TO_BE_NEW) {
+      if (!hasOlder && times.isEmpty() && read >= LINES_TO_BE_NEW) {
         return false;
       }
       if (landmarks.contains(line.hash())) {

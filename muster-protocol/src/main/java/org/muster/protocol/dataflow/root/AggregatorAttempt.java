@@ -1,8 +1,11 @@
 package org.muster.protocol.dataflow.root;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.CoveredSite;
 import org.muster.protocol.dataflow.wire.AggregateReport;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Seal;
@@ -38,6 +41,13 @@ final class AggregatorAttempt {
 
   int covered() {
     return report.getSealsList().stream().mapToInt(Seal::getCoveredCount).sum();
+  }
+
+  Set<String> coveredSites() {
+    return report.getSealsList().stream()
+        .flatMap(seal -> seal.getCoveredList().stream())
+        .map(CoveredSite::getSite)
+        .collect(toSet());
   }
 
   int progress(Assignment assignment) {

@@ -99,9 +99,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   /**
-   * Whether the aggregator fell silent while it still awaited sites, and a successor has finished.
-   * Its seals may cover more sites, but those have failed since, and the ones that it awaited are
-   * healthy. A successor with less than half as many is more likely to be cut off itself.
+   * Whether the aggregator fell silent while it still awaited sites, and a successor has finished
+   * with one of those. Its seals may cover more sites, but those have failed since, and the ones
+   * that it awaited are healthy. A successor with less than half as many is more likely to be cut
+   * off itself.
    */
   private boolean isSuperseded(AggregatorAttempt attempt) {
     return !attempt.holder.isLive()
@@ -109,7 +110,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         && attempts.values().stream()
             .filter(other -> other.holder.isLive() && other.report.getComplete())
             .filter(other -> !other.isStuck(assignment) && !isAsker(other))
-            .anyMatch(other -> 2 * other.covered() >= attempt.covered());
+            .filter(other -> 2 * other.covered() >= attempt.covered())
+            .anyMatch(other -> !attempt.coveredSites().containsAll(other.coveredSites()));
   }
 
   /** Whether an aggregator may yet give more than the best has. */
