@@ -116,6 +116,9 @@ public final class ProtocolStack {
    */
   public void start(List<String> contacts, Set<String> expelled) {
     recovery.start(membership.hasLostRoster());
+    if (recovery.machineWentBack()) {
+      membership.distrustMarks();
+    }
     membership.start(
         new ContactAddresses(contacts, transport::identify).without(expelled), recovery::check);
     portCheck.start();

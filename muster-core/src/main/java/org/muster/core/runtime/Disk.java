@@ -10,6 +10,9 @@ import java.util.function.Consumer;
 
 /** A folder of small, whole files. Every method blocks: call it at start or through offload. */
 public interface Disk {
+  /** The {@link #stamp} of a file that is not there. */
+  long NO_STAMP = 0;
+
   /**
    * Replaces a file atomically and durably. After a crash the file has either its old content or
    * the new.
@@ -31,6 +34,15 @@ public interface Disk {
 
   /** The file's length in bytes, or 0 if it is not there. */
   long size(String name);
+
+  /** Writes an empty file that has a {@link #stamp}. */
+  void writeStamp(String name) throws IOException;
+
+  /**
+   * Returns a number that stays the same while such a file is left alone, and that no copy of it
+   * has, even one that is put in its place.
+   */
+  long stamp(String name) throws IOException;
 
   /**
    * Deletes a file, and returns whether it existed. That is durable, unless the kind of disk says

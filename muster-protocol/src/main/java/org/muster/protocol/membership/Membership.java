@@ -53,6 +53,7 @@ public final class Membership {
   private long startedAt;
   private boolean isInOverlay;
   private boolean hasTally;
+  private boolean trustsMarks = true;
   private boolean acceptanceAwaitsTally;
   private volatile boolean caughtUp;
   private volatile Tally lastTally = Tally.getDefaultInstance();
@@ -112,6 +113,14 @@ public final class Membership {
       overlay.start();
       gossip.start();
     }
+  }
+
+  /**
+   * Says that the marks have been lost or put back, and so would not show that the roster is an
+   * older one. The site then takes no tie in its roll call. Call it before {@link #start}.
+   */
+  public void distrustMarks() {
+    trustsMarks = false;
   }
 
   /** Whether this peer has heard enough from its contacts to trust its roster. */
@@ -362,7 +371,7 @@ public final class Membership {
 
   private Predicate<Tally> quorumToStartWith(List<SiteRecords> news) {
     if (wasEstablished()) {
-      return news.isEmpty() ? Quorum::isReachedForReading : Quorum::isReached;
+      return news.isEmpty() && trustsMarks ? Quorum::isReachedForReading : Quorum::isReached;
     }
     return files.wasLost() || files.lacksFormerSites()
         ? Quorum::isReached

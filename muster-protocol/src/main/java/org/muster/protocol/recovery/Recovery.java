@@ -39,6 +39,7 @@ public final class Recovery {
   private final WitnessInquiry inquiry;
   private final SavedFile file;
   private final Edition edition;
+  private final Anchor anchor;
 
   /** Holds the newest note, beside the key, in case the witnesses never get it or lose it. */
   private final SavedFile markedNote;
@@ -67,7 +68,7 @@ public final class Recovery {
   /** Whether this run has seen any note of an earlier one. */
   private boolean foundNote;
 
-  /** Whether a member had a note that cannot have come from its own backup. */
+  /** Whether a member had a note that is neither from a backup nor older than the site's mark. */
   private boolean witnessHadNote;
 
   private boolean hasRefilled;
@@ -96,6 +97,7 @@ public final class Recovery {
     file = new SavedFile(loop, disk, "incarnation");
     incarnation = file.load(Incarnation.parser()).orElse(Incarnation.getDefaultInstance());
     edition = new Edition(loop, disk);
+    anchor = new Anchor(loop, marks);
     markedNote = new SavedFile(loop, marks, "unwitnessed-note");
     markedAtStart = markedNote.load(Note.parser());
     standing = incarnation.getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
@@ -111,7 +113,7 @@ public final class Recovery {
    * @param diskWasLost whether the site knows already that its disk is empty or older
    */
   public void start(boolean diskWasLost) {
-    if (diskWasLost) {
+    if (diskWasLost || machineWentBack()) {
       diskWentBack();
     }
     markedAtStart.ifPresent(this::compare);
@@ -278,8 +280,8 @@ public final class Recovery {
       // A quorum cannot be awaited for this, since its members may be waiting for this witness.
       witness.ownDiskWasCompared();
     }
-    if (upToDate && inquiry.hasHeardEnough()) {
-      if (hasLostEveryTrace()) {
+    if (upToDate && inquiry.hasHeardEnough() && !awaitsEveryone()) {
+      if (mayHaveLostEveryTrace()) {
         LOG.warn(
             "{} or its witnesses have lost their disks, and no member remembers how far its logs had"
                 + " got. It is left out of answers until its operator accepts a possible loss.",
@@ -293,22 +295,53 @@ public final class Recovery {
     }
   }
 
+  /** Whether the marks are known to have been lost or put back since the last check. */
+  public boolean machineWentBack() {
+    return anchor.differsFrom(incarnation.getAnchor())
+        || (anchor.wasMissing() && incarnation.getRefilling());
+  }
+
   /**
-   * Whether there is no note, though this disk or those of the witnesses are known to be lost. The
-   * lack of a note then proves nothing.
+   * A batch that missed its quorum is noted only in the marks and by the few members that were in
+   * reach. So a site that has lost its marks must hear all that could have been among those.
    */
-  private boolean hasLostEveryTrace() {
-    // A disk without an edition has never been checked, as a newcomer's has not. The site's own
-    // mark may have gone back with the disk, so it cannot stand in for the witnesses' notes.
-    return (incarnation.getRefilling() && ownNumber() == 0 && !foundNote)
-        || (edition.number() > 0 && !witnessHadNote && inquiry.mayHaveBeenForgotten());
+  private boolean awaitsEveryone() {
+    return machineWentBack() && !incarnation.getRecovering() && !inquiry.silent().isEmpty();
+  }
+
+  /**
+   * Whether the note of the site's last batch may have been lost too, so that the lack of it proves
+   * nothing. The more reason the site has to doubt its own disk, the fewer other disks that takes.
+   */
+  private boolean mayHaveLostEveryTrace() {
+    if (incarnation.getRefilling()) {
+      return (ownNumber() == 0 && !foundNote)
+          || inquiry.mayHaveBeenForgotten()
+          || (machineWentBack() && inquiry.isForgottenByAWitness())
+          || isForgottenByAll();
+    }
+    if (edition.number() == 0 && atStart.sequence() == 0) {
+      // This disk is either a newcomer's, or that of a site which has lost its whole machine.
+      return !witnessHadNote && inquiry.isForgottenByMostWitnesses();
+    }
+    // The site's own mark may have gone back with the disk, so it cannot stand in for a note.
+    return (!witnessHadNote && inquiry.mayHaveBeenForgotten()) || isForgottenByAll();
+  }
+
+  /** Those who had the site's note have departed, or have lost their disks without knowing it. */
+  private boolean isForgottenByAll() {
+    return incarnation.getWitnessed()
+        && !inquiry.hasFoundNote()
+        && inquiry.silent().isEmpty()
+        && overlay.roster().members().size() > 1;
   }
 
   private void endCheck() {
     if (announcer != null) {
       return;
     }
-    announcer = new Announcer(overlay, inquiry, atStart.sequence(), this::present, this::compare);
+    announcer = new Announcer(overlay, inquiry, atStart.sequence(), this::present, this::noted);
+    layAnchorOnceCaughtUp();
     witness.ownDiskWasCompared();
     if (hasRefilled) {
       setRefilling(false);
@@ -321,6 +354,16 @@ public final class Recovery {
     announcer.whenAllHaveNoted(() -> waiting.forEach(Runnable::run));
     announcer.start();
     edition.follow(() -> witness.savedNews() + copies.getAsLong());
+  }
+
+  /** An operator may end the check before the roster, which went back too, has caught up. */
+  private void layAnchorOnceCaughtUp() {
+    if (rosterCaughtUp.getAsBoolean()) {
+      witness.rosterHasCaughtUp();
+      anchor.lay(incarnation.getAnchor(), stamp -> update(incarnation.toBuilder().setAnchor(stamp)));
+    } else {
+      loop.schedule(RETRY_MILLIS, this::layAnchorOnceCaughtUp);
+    }
   }
 
   /**
@@ -342,8 +385,7 @@ public final class Recovery {
   private void endInquiry() {
     inquiry.awaitLatecomers();
     if (hasNewKey()) {
-      incarnation = incarnation.toBuilder().setCheckedKey(overlay.keyOf(overlay.self())).build();
-      file.save(incarnation::toByteString, _ -> {});
+      update(incarnation.toBuilder().setCheckedKey(overlay.keyOf(overlay.self())));
     }
   }
 
@@ -371,14 +413,27 @@ public final class Recovery {
         : note.getGeneration() < incarnation.getGeneration();
   }
 
+  private void noted(NoteReply reply) {
+    if (!reply.getUnsaved() && !incarnation.getWitnessed()) {
+      update(incarnation.toBuilder().setWitnessed(true));
+    }
+    compare(reply);
+  }
+
   private void compare(NoteReply reply) {
-    witnessHadNote |= !reply.getForgetful() && reply.hasEarlier() && isCredible(reply.getEarlier());
+    witnessHadNote |= !reply.getForgetful() && reply.hasEarlier() && isCurrent(reply.getEarlier());
     if (reply.hasProvisional()) {
       compare(reply.getProvisional());
     }
     if (reply.hasEarlier()) {
       compare(reply.getEarlier());
     }
+  }
+
+  /** A witness that has missed a batch may have missed later ones too. */
+  private boolean isCurrent(Note note) {
+    return markedAtStart.filter(mark -> Notes.SUBSTANCE.compare(note, mark) < 0).isEmpty()
+        && isCredible(note);
   }
 
   /** Compares a witness's note with the batches on the disk. */
@@ -453,8 +508,12 @@ public final class Recovery {
   }
 
   private void setRefilling(boolean refilling) {
-    if (refilling != incarnation.getRefilling()) {
-      incarnation = incarnation.toBuilder().setRefilling(refilling).build();
+    update(incarnation.toBuilder().setRefilling(refilling));
+  }
+
+  private void update(Incarnation.Builder next) {
+    if (!next.build().equals(incarnation)) {
+      incarnation = next.build();
       file.save(incarnation::toByteString, _ -> {});
     }
   }

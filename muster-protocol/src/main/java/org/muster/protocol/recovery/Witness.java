@@ -47,6 +47,8 @@ final class Witness {
   private final Map<String, Note> notes;
   private final Map<String, Note> provisional;
   private final Set<String> renewed;
+  private final Set<Long> knownAtLoss;
+  private final Set<String> dubious;
   private final boolean beganWithoutNotebook;
 
   /** For each site, the members that have taken its present note from this witness. */
@@ -80,6 +82,8 @@ final class Witness {
     notes = new TreeMap<>(notebook.getNotesMap());
     provisional = new TreeMap<>(notebook.getProvisionalMap());
     renewed = new TreeSet<>(notebook.getRenewedList());
+    knownAtLoss = new TreeSet<>(notebook.getKnownAtLossList());
+    dubious = new TreeSet<>(notebook.getDubiousList());
     incomplete = notebook.getIncomplete();
     beganWithoutNotebook = saved.isEmpty();
   }
@@ -95,6 +99,15 @@ final class Witness {
   void rosterHasCaughtUp() {
     if (rosterAtStart == null) {
       rosterAtStart = overlay.roster();
+      recordSitesKnownAtLoss();
+    }
+  }
+
+  private void recordSitesKnownAtLoss() {
+    if (incomplete && knownAtLoss.isEmpty() && rosterAtStart != null) {
+      rosterAtStart.everyKey().keySet().forEach(site -> knownAtLoss.add(Member.idOf(site)));
+      changes++;
+      save(_ -> {});
     }
   }
 
@@ -125,22 +138,33 @@ final class Witness {
   void ownDiskWentBack() {
     incomplete = true;
     renewed.clear();
+    knownAtLoss.clear();
+    recordSitesKnownAtLoss();
     changes++;
     save(_ -> {});
   }
 
   private boolean vouchesFor(String site) {
     return (rosterAtStart != null && !rosterAtStart.knows(site))
-        || (!unchecked && (!incomplete || renewed.contains(site)));
+        || (!unchecked && !mayHaveLostNoteOf(site));
+  }
+
+  private boolean mayHaveLostNoteOf(String site) {
+    return incomplete
+        && !renewed.contains(site)
+        && (knownAtLoss.isEmpty() || knownAtLoss.contains(Member.idOf(site)));
+  }
+
+  private boolean isForgetfulOf(String site) {
+    return mayHaveLostNoteOf(site) || dubious.contains(site);
   }
 
   private void handle(NoteRequest request, Responder<NoteReply> responder) {
     String site = responder.caller();
-    boolean doubtful = !vouchesFor(site);
     NoteReply.Builder reply =
         NoteReply.newBuilder()
-            .setDoubtful(doubtful)
-            .setForgetful(doubtful && incomplete && !renewed.contains(site));
+            .setDoubtful(!vouchesFor(site))
+            .setForgetful(isForgetfulOf(site));
     Optional.ofNullable(notes.get(site)).ifPresent(reply::setEarlier);
     Optional.ofNullable(provisional.get(site)).ifPresent(reply::setProvisional);
     if (request.hasNote()) {
@@ -148,6 +172,7 @@ final class Witness {
       if (incomplete && renewed.add(site)) {
         changes++;
       }
+      setDubious(site, false);
     }
     if (request.hasProvisional() && supersedes(site, request.getProvisional(), provisional)) {
       provisional.put(site, request.getProvisional());
@@ -179,6 +204,12 @@ final class Witness {
       passedTo.remove(site);
       provisional.computeIfPresent(
           site, (_, held) -> Notes.PROGRESS.compare(held, note) > 0 ? held : null);
+      changes++;
+    }
+  }
+
+  private void setDubious(String site, boolean isDubious) {
+    if (isDubious ? dubious.add(site) : dubious.remove(site)) {
       changes++;
     }
   }
@@ -239,7 +270,7 @@ final class Witness {
     }
     Set<String> takers = passedTo.computeIfAbsent(site, _ -> new HashSet<>());
     if (!takers.contains(other)) {
-      PassedNote passed = PassedNote.newBuilder().setSite(site).setNote(note).build();
+      PassedNote passed = PassedNote.newBuilder().setSite(site).setNote(note).setDubious(isForgetfulOf(site)).build();
       Cancellable call =
           overlay.calls().call(other, PASS, passed, Calls.URGENT, _ -> takers.add(other));
       overlay.loop().schedule(PASSING_MILLIS, call::cancel);
@@ -249,7 +280,12 @@ final class Witness {
   private void takePassed(PassedNote passed, Responder<Empty> responder) {
     if (Notes.isSignedBy(overlay, passed.getSite(), passed.getNote())
         || mayBearReplacedKey(passed, responder.caller())) {
-      keep(passed.getSite(), passed.getNote());
+      String site = passed.getSite();
+      boolean wasHeld = passed.getNote().equals(notes.get(site));
+      keep(site, passed.getNote());
+      if (passed.getNote().equals(notes.get(site)) && !(wasHeld && passed.getDubious())) {
+        setDubious(site, passed.getDubious());
+      }
     }
     save(_ -> responder.reply(Empty.getDefaultInstance()));
   }
@@ -297,6 +333,8 @@ final class Witness {
         .putAllProvisional(provisional)
         .setIncomplete(incomplete)
         .addAllRenewed(renewed)
+        .addAllKnownAtLoss(knownAtLoss)
+        .addAllDubious(dubious)
         .build()
         .toByteString();
   }

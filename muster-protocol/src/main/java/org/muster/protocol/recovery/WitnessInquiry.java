@@ -78,9 +78,25 @@ final class WitnessInquiry {
     return isLatest && overlooksNoFullSet(witnesses.withReserves(overlay)) && hasHeardAllInReach();
   }
 
-  /** Whether so many witnesses have lost their disks that a note may have been with them alone. */
+  boolean hasFoundNote() {
+    return !newest.equals(Note.getDefaultInstance());
+  }
+
+  /**
+   * Whether so many witnesses have lost their disks that a note may have been with them alone. If
+   * no note names them, those that have may have been the only ones.
+   */
   boolean mayHaveBeenForgotten() {
-    return !forgetful.isEmpty() && witnesses().haveWriteQuorum(forgetful::contains);
+    return !forgetful.isEmpty()
+        && (!hasFoundNote() || witnesses().haveWriteQuorum(forgetful::contains));
+  }
+
+  boolean isForgottenByAWitness() {
+    return witnesses().sites().stream().anyMatch(forgetful::contains);
+  }
+
+  boolean isForgottenByMostWitnesses() {
+    return witnesses().haveReadQuorum(forgetful::contains);
   }
 
   private boolean overlooksNoFullSet(List<String> sites) {

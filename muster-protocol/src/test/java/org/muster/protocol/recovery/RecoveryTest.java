@@ -421,6 +421,44 @@ class RecoveryTest {
     assertThat(site.restart()).isNotEqualTo(INTACT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineThatKnowsThatItWasPutBackWaitsForThatWitness(boolean withItsMarks) {
+    Site site = startPact();
+    Site companion = site.witnesses().getFirst();
+    Backup old = site.backUp();
+    Cancellable cut = world.network().partition(List.of(site.name, companion.name));
+    site.ingest();
+    companion.host.crash();
+    if (withItsMarks) {
+      site.restoreCopies(old);
+    } else {
+      site.restoreOnANewMachine(old);
+    }
+    mendOnceItsFramesAreLost(cut);
+    assertThat(site.restart()).isEqualTo(CHECKING);
+    assertThat(site.restart()).isEqualTo(CHECKING);
+
+    companion.restart();
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void aMachineThatWasMovedWholeWaitsForEveryoneOnlyOnce() {
+    roster = SeededPact.of(5).roster();
+    Site site = startPact();
+    Site absent = site.witnesses().getFirst();
+    site.ingest();
+    absent.host.crash();
+    site.restoreCopies(site.backUp());
+    assertThat(site.restart()).isEqualTo(CHECKING);
+    absent.restart();
+    assertThat(site.standing()).isEqualTo(INTACT);
+
+    absent.host.crash();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   /** The batch comes before anybody is suspected, and those who note it are not its witnesses. */
   @ParameterizedTest
   @ValueSource(ints = {Witnesses.COUNT, 22})
@@ -543,10 +581,8 @@ class RecoveryTest {
     site.ingest();
     world.runFor(1_000);
     Backup old = site.backUp();
-    SimulatedDisk.Backup oldMarks = site.host.keyDisk().backUp();
     site.ingest();
     site.restore(old);
-    site.host.keyDisk().restore(oldMarks);
     wipeAllBut(site);
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
@@ -572,7 +608,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("notes-died-one-disk-at-a-time")
   void norWhenItHasLostItsWholeMachine() {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
@@ -603,9 +638,95 @@ class RecoveryTest {
     assertThat(site.restart()).isNotEqualTo(INTACT);
   }
 
+  /** Something shows the site that it has gone back, or that this witness has missed a batch. */
+  @ParameterizedTest
+  @ValueSource(strings = {"copied files", "older edition", "missed batch"})
+  void norByThatNoteIfTheSiteHasReasonToDoubtIt(String sign) {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    Site absent = site.witnesses().getFirst();
+    Site holder = site.witnesses().getLast();
+    Backup old = site.backUp();
+    if (sign.equals("older edition")) {
+      site.copies++;
+      world.runFor(NOTICED_AFTER_MILLIS + Witness.LAZY_SAVE_MILLIS);
+    }
+    absent.host.crash();
+    if (sign.equals("missed batch")) {
+      site.ingest();
+      world.runFor(1_000);
+      old = site.backUp();
+    }
+    site.ingest();
+    site.restore(old);
+    if (sign.equals("copied files")) {
+      site.restoreCopies(old);
+    }
+    holder.wipe();
+    holder.missesItsRoster = true;
+    world.runFor(30_000);
+    holder.boot();
+    absent.boot();
+    world.runFor(10_000);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void oneDiskThatIsLostWhileAllAreDownHoldsUpNoOtherSite() {
+    roster = SeededPact.of(3).roster();
+    Site wiped = startPact();
+    sites.values().forEach(Site::ingest);
+    sites.values().forEach(each -> each.host.losePower());
+    wiped.wipe();
+    wiped.missesItsRoster = true;
+    sites.values().forEach(Site::boot);
+    world.runFor(10_000);
+    assertThat(sites.values()).filteredOn(each -> each.standing() != INTACT).containsExactly(wiped);
+  }
+
+  /** Wiped witnesses have no note to pass on, and restored ones have an old one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norByNewcomersThatJoinedAfterItsWitnessesLostTheirDisks(boolean wholly) {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    List<Backup> backups = witnesses.stream().map(Site::backUp).toList();
+    Backup old = site.backUp();
+    site.ingest();
+    site.restore(old);
+    for (int index = 0; index < witnesses.size(); index++) {
+      witnesses.get(index).restore(backups.get(index));
+      witnesses.get(index).missesItsRoster = true;
+    }
+    if (wholly) {
+      witnesses.forEach(Site::wipe);
+    }
+    witnesses.forEach(Site::boot);
+    world.runFor(10_000);
+    roster = SeededPact.of(6).roster();
+    roster.members().forEach(member -> sites.computeIfAbsent(member.site(), Site::new));
+    world.runFor(30_000);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
+  void norByWitnessesThatDoNotKnowThatTheyHaveLostTheirDisks() {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    Backup old = site.backUp();
+    site.ingest();
+    site.restore(old);
+    witnesses.forEach(Site::wipe);
+    witnesses.forEach(Site::boot);
+    world.runFor(10_000);
+    witnesses.forEach(Site::accept);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
   /** The disks of f9e5d496 have no edition. */
   @Test
-  @ExpectedFailure("notes-died-one-disk-at-a-time")
   void norWhenItWentBackToBeforeItsUpgrade() throws IOException {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
@@ -614,6 +735,7 @@ class RecoveryTest {
     site.ingest();
     site.restore(old);
     site.host.disk().delete("edition");
+    site.host.disk().delete("incarnation");
     wipeAllBut(site);
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
@@ -661,7 +783,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("sites-restored-together-were-counted")
   void aPactThatIsRestoredOnNewMachinesIsNotCountedUnasked() {
     roster = SeededPact.of(3).roster();
     startPact();
@@ -671,7 +792,7 @@ class RecoveryTest {
     List<Backup> backups = all.stream().map(Site::backUp).toList();
     all.forEach(Site::ingest);
     for (int index = 0; index < all.size(); index++) {
-      all.get(index).restore(backups.get(index));
+      all.get(index).restoreOnANewMachine(backups.get(index));
     }
     all.forEach(Site::boot);
     world.runFor(10_000);
@@ -708,6 +829,18 @@ class RecoveryTest {
     rollBackWithMostWitnesses(site, false, 0).forEach(Site::boot);
     world.runFor(60_000);
     assertThat(site.standing()).isNotEqualTo(INTACT);
+  }
+
+  @Test
+  void witnessesWhoseFilesWereCopiedBackAreNotBelieved() {
+    Site site = startPact();
+    List<Site> together = rollBackWithMostWitnesses(site, false, 0);
+    together.stream()
+        .filter(other -> !other.equals(site))
+        .forEach(witness -> witness.restoreCopies(witness.backUp()));
+    together.forEach(Site::boot);
+    world.runFor(60_000);
+    assertThat(site.standing()).isEqualTo(CHECKING);
   }
 
   @Test
@@ -1040,7 +1173,7 @@ class RecoveryTest {
     return sites.computeIfAbsent(name, Site::new);
   }
 
-  private record Backup(SimulatedDisk.Backup files, List<Long> batches) {}
+  private record Backup(SimulatedDisk.Backup files, SimulatedDisk.Backup marks, List<Long> batches) {}
 
   private final class Site implements OwnBatches {
     final String name;
@@ -1124,10 +1257,22 @@ class RecoveryTest {
     }
 
     Backup backUp() {
-      return new Backup(host.disk().backUp(), List.copyOf(batches));
+      return new Backup(host.disk().backUp(), host.keyDisk().backUp(), List.copyOf(batches));
     }
 
+    /** Puts back an image of the whole machine, which leaves no sign of that. */
     void restore(Backup backup) {
+      restoreOnANewMachine(backup);
+      host.keyDisk().restore(backup.marks());
+    }
+
+    /** Copies every file of the machine back. */
+    void restoreCopies(Backup backup) {
+      restoreOnANewMachine(backup);
+      host.keyDisk().restoreCopies(backup.marks());
+    }
+
+    void restoreOnANewMachine(Backup backup) {
       wipe();
       host.disk().restore(backup.files());
       batches.addAll(backup.batches());

@@ -84,6 +84,16 @@ public final class FannedDisk implements Disk {
     return folderOf(name).resolve(name).toFile().length();
   }
 
+  @Override
+  public void writeStamp(String name) throws IOException {
+    new FileDisk(folderOf(name)).writeStamp(name);
+  }
+
+  @Override
+  public long stamp(String name) throws IOException {
+    return has(name) ? new FileDisk(folderOf(name)).stamp(name) : NO_STAMP;
+  }
+
   /** The deletion is not synced. Only spare copies are deleted, and one that returns goes again. */
   @Override
   public boolean delete(String name) throws IOException {

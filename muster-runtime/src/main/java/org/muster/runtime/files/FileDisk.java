@@ -11,6 +11,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.TimeUnit;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -20,6 +23,7 @@ import org.muster.core.runtime.Disk;
 /** A disk that is one folder, which one peer owns. Thread-safe. */
 public final class FileDisk implements Disk {
   private static final String UNFINISHED = ".unfinished-";
+  private static final FileTime LONG_AGO = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
 
   private final Path folder;
   private final AtomicLong writes = new AtomicLong();
@@ -66,6 +70,29 @@ public final class FileDisk implements Disk {
   @Override
   public long size(String name) {
     return file(name).toFile().length();
+  }
+
+  @Override
+  public void writeStamp(String name) throws IOException {
+    write(name, ByteString.EMPTY);
+    Files.setLastModifiedTime(file(name), LONG_AGO);
+    DurableFiles.sync(file(name));
+  }
+
+  /**
+   * Returns the time from the file's modification to the last change of its inode. A copy can keep
+   * the first, but only the kernel sets the second. Unlike either time, the difference is not
+   * altered by a library that shifts the process's clock.
+   */
+  @Override
+  public long stamp(String name) throws IOException {
+    try {
+      FileTime changed = (FileTime) Files.getAttribute(file(name), "unix:ctime");
+      return changed.to(TimeUnit.MICROSECONDS)
+          - Files.getLastModifiedTime(file(name)).to(TimeUnit.MICROSECONDS);
+    } catch (NoSuchFileException e) {
+      return NO_STAMP;
+    }
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class SimulatedDisk implements Disk {
   private final TreeMap<String, ByteString> files = new TreeMap<>();
   private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
   private boolean full;
+  private long stamp = 1;
   private long capacity = AMPLE_BYTES;
 
   /** What a disk held at one moment. */
@@ -78,6 +79,16 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void writeStamp(String name) throws IOException {
+    write(name, ByteString.EMPTY);
+  }
+
+  @Override
+  public long stamp(String name) {
+    return has(name) ? stamp : NO_STAMP;
+  }
+
+  @Override
   public boolean delete(String name) {
     return files.remove(name) != null;
   }
@@ -118,6 +129,13 @@ public final class SimulatedDisk implements Disk {
     return new Backup(ImmutableSortedMap.copyOf(files), inner.buildOrThrow());
   }
 
+  /** Copies the files back one by one, which gives them new stamps. */
+  public void restoreCopies(Backup backup) {
+    restore(backup);
+    stamp++;
+  }
+
+  /** Puts back an image of the whole disk. */
   public void restore(Backup backup) {
     files.clear();
     files.putAll(backup.files());
