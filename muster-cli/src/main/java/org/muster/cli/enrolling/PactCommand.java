@@ -98,11 +98,19 @@ public final class PactCommand {
   }
 
   @Command(description = "Have a peer spread a signed record, such as an expulsion.")
-  void publish(@Mixin PeerOptions peer, @Parameters(paramLabel = "RECORD") Path file)
+  void publish(
+      @Mixin PeerOptions peer,
+      @Option(
+              names = "--skip-handover",
+              description =
+                  "Remove sites at once, though they may have the last copies of answers.")
+          boolean skipHandover,
+      @Parameters(paramLabel = "RECORD") Path file)
       throws IOException {
     byte[] records =
         RecordSet.newBuilder().addAllSites(PublicFiles.allRecords(file)).build().toByteArray();
-    JsonNode reply = peer.client().call("POST", "/v1/roster", BodyPublishers.ofByteArray(records));
+    String path = skipHandover ? "/v1/roster?handover=skip" : "/v1/roster";
+    JsonNode reply = peer.client().call("POST", path, BodyPublishers.ofByteArray(records));
     List<String> effects = new ArrayList<>();
     for (JsonNode site : reply.path("sites")) {
       effects.add(

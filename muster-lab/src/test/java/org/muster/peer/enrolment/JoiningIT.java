@@ -33,7 +33,6 @@ import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Steward;
 import org.muster.core.roster.Stewards;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.Launcher;
 
 /**
@@ -220,7 +219,6 @@ class JoiningIT {
   }
 
   @Test
-  @ExpectedFailure("contacts-let-a-wiped-founder-vote")
   void foundersThatAllLoseTheirMachinesWaitForThoseWhoHadJoined() throws Exception {
     Charter charter = foundWithTwo();
     create(2, address(7402), List.of(address(7400)));
@@ -241,6 +239,46 @@ class JoiningIT {
       assertThat(founder.status().ready()).isFalse();
       Thread.sleep(1_000);
     }
+  }
+
+  @Test
+  void expulsionsNameTheSitesThatTheirSignersHaveAdmitted() throws Exception {
+    Charter charter = foundWithTwo();
+    Path desk = folder(0);
+    steward.write(desk.resolve("ada.key"));
+    Stewardship ada = Stewardship.open(desk.resolve("charter"), desk.resolve("ada.key"));
+    Path expulsion = desk.resolve("site1.expulsion");
+    for (int number = 2; number <= 3; number++) {
+      create(number, address(7400 + number), List.of(address(7400)));
+      Path request = desk.resolve("site" + number + ".request");
+      PublicFiles.write(request, Records.alone(enrol(number, charter).request(false)));
+    }
+    ada.sign(desk.resolve("site2.request"));
+    ada.expel(List.of("site1"), "", expulsion);
+    assertThat(PublicFiles.records(expulsion).getAdmittedSitesMap()).containsOnlyKeys("site2");
+
+    Files.delete(desk.resolve("site2.request"));
+    ada.sign(desk.resolve("site3.request"));
+    ada.sign(expulsion);
+    assertThat(PublicFiles.records(expulsion).getAdmittedSitesMap())
+        .containsOnlyKeys("site2", "site3");
+  }
+
+  @Test
+  void anOperatorCanSkipAHandoverThatDoesNotFinish() throws Exception {
+    Charter charter = foundWithTwo();
+    launch(1);
+    MusterClient leaving = start(0);
+    await().atMost(PATIENCE).until(() -> !coveredSites(leaving).isEmpty());
+    processes.getFirst().destroyForcibly().waitFor();
+    byte[] resignation = enrol(0, charter).resignation().toByteArray();
+
+    assertThatThrownBy(
+            () ->
+                leaving.call(
+                    "POST", "/v1/roster?handover=skip", BodyPublishers.ofByteArray(resignation)))
+        .as("It gets as far as offering the record to the other member")
+        .hasMessageContaining("Too few members answered");
   }
 
   private Charter foundWithTwo() throws IOException {

@@ -51,7 +51,12 @@ public record SiteConfiguration(
       @Comment("The site's private key. It never leaves this machine.") Path key,
       @Comment("The pact's charter, the same at every site.") Path charter,
       @Comment("The site's signed records, which `muster site` keeps. A founder needs none.")
-          @Nullable Path admission) {}
+          @Nullable Path admission) {
+    /** Returns the folder of the few files that a peer keeps apart from its state. */
+    public static Path marksBeside(Path key) {
+      return key.resolveSibling(key.getFileName() + ".marks");
+    }
+  }
 
   /** The peer's end of its links. */
   public record Links(

@@ -11,27 +11,28 @@ import org.muster.peer.configuration.Ownership;
 /**
  * Tells a founder's first start from a start with a lost disk, by a file in the state folder. The
  * file is made together with the site and deleted at its first start, so a new disk cannot have it.
+ * The folder of the site's marks has such a file too, in case the state folder is mounted later.
  */
 public final class FirstStart {
   private static final String FILE = "first-start";
 
   private FirstStart() {}
 
-  /** Lets the peer that next starts in this folder take the charter for the whole roster. */
-  public static void expect(Path stateFolder) throws IOException {
-    if (Files.notExists(stateFolder)) {
-      DurableFiles.createFolders(stateFolder);
-      Files.setPosixFilePermissions(stateFolder, PosixFilePermissions.fromString("rwx------"));
-      Ownership.inherit(stateFolder);
+  /** Lets the peer that next starts with this folder take the charter for the whole roster. */
+  public static void expect(Path folder) throws IOException {
+    if (Files.notExists(folder)) {
+      DurableFiles.createFolders(folder);
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      Ownership.inherit(folder);
     }
-    DurableFiles.replace(stateFolder.resolve(FILE), ByteString.EMPTY);
+    DurableFiles.replace(folder.resolve(FILE), ByteString.EMPTY);
   }
 
-  public static boolean isExpected(Path stateFolder) {
-    return Files.exists(stateFolder.resolve(FILE));
+  public static boolean isExpected(Path folder) {
+    return Files.exists(folder.resolve(FILE));
   }
 
-  public static void end(Path stateFolder) throws IOException {
-    DurableFiles.delete(stateFolder.resolve(FILE));
+  public static void end(Path folder) throws IOException {
+    DurableFiles.delete(folder.resolve(FILE));
   }
 }

@@ -63,16 +63,17 @@ public record NewSite(
       Ownership.inherit(folder.resolve(name));
     }
     expectFirstStart(folder.resolve(stateFolder));
+    expectFirstStart(Identity.marksBeside(folder.resolve("site.key")));
     return complete;
   }
 
-  private static void expectFirstStart(Path state) {
+  private static void expectFirstStart(Path folder) {
     try {
-      FirstStart.expect(state);
+      FirstStart.expect(folder);
     } catch (IOException e) {
       LoggerFactory.getLogger(NewSite.class)
           .warn(
-              "Cannot write to {}, so a founder's first start will wait for the operator.", state);
+              "Cannot write to {}, so a founder's first start may wait for the operator.", folder);
     }
   }
 

@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.muster.core.identity.SigningKey;
@@ -78,6 +80,7 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
   public List<SignedRecord> sign(Path file) throws IOException {
     List<SignedRecord> records = new ArrayList<>();
     Set<String> expelled = new TreeSet<>();
+    Map<String, Long> admitted = new TreeMap<>();
     for (SiteRecords site : PublicFiles.allRecords(file)) {
       SignedRecord record = site.getRecords(0);
       Statement statement = Records.statementOf(record);
@@ -97,9 +100,19 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
         expelled.addAll(site.getExpelledSitesList());
         expelled.addAll(expelledSites());
       }
+      site.getAdmittedSitesMap().forEach((name, last) -> admitted.merge(name, last, Math::max));
       records.add(record);
     }
-    return signInto(file, records, expelled);
+    if (records.stream().anyMatch(record -> Records.statementOf(record).hasExpulsion())) {
+      admittedSites().forEach((name, last) -> admitted.merge(name, last, Math::max));
+    }
+    return signInto(
+        file,
+        records,
+        SiteRecords.newBuilder()
+            .addAllExpelledSites(expelled)
+            .putAllAdmittedSites(admitted)
+            .build());
   }
 
   public List<SignedRecord> expel(List<String> sites, String reason, Path file) throws IOException {
@@ -107,7 +120,7 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
     return signInto(
         file,
         sites.stream().distinct().map(site -> records.expulsion(site, reason)).toList(),
-        Set.of());
+        SiteRecords.newBuilder().putAllAdmittedSites(admittedSites()).build());
   }
 
   /** The name for the file of the next amendment. */
@@ -132,7 +145,7 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
     return signInto(
         file,
         List.of(stewards().amendment(successors, signaturesNeeded, validRecords())),
-        Set.of());
+        SiteRecords.getDefaultInstance());
   }
 
   /** The valid admissions and expulsions in the files beside the charter. */
@@ -145,6 +158,17 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
         .filter(record -> Records.statementOf(record).hasExpulsion() && isValid(record))
         .map(record -> Records.statementOf(record).getSite())
         .toList();
+  }
+
+  private Map<String, Long> admittedSites() throws IOException {
+    Map<String, Long> admitted = new TreeMap<>();
+    recordsIn("*.request")
+        .filter(this::isValid)
+        .map(Records::statementOf)
+        .filter(Statement::hasAdmission)
+        .forEach(
+            one -> admitted.merge(one.getSite(), one.getAdmission().getGeneration(), Math::max));
+    return admitted;
   }
 
   /** The records in the export, and in the files beside the charter that have such names. */
@@ -176,14 +200,20 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
     return charterFile.toAbsolutePath().resolveSibling(".");
   }
 
-  private List<SignedRecord> signInto(Path file, List<SignedRecord> records, Set<String> expelled)
+  /**
+   * @param hints what the signers know of other sites, which goes beside the file's first record
+   */
+  private List<SignedRecord> signInto(Path file, List<SignedRecord> records, SiteRecords hints)
       throws IOException {
     List<SignedRecord> signed =
         records.stream().map(record -> Records.sign(withAmendments(record), key)).toList();
-    List<SiteRecords> sites =
-        signed.stream()
-            .map(one -> Records.alone(one).toBuilder().addAllExpelledSites(expelled).build())
-            .toList();
+    List<SiteRecords> sites = new ArrayList<>();
+    for (SignedRecord one : signed) {
+      sites.add(
+          sites.isEmpty()
+              ? Records.alone(one).toBuilder().mergeFrom(hints).build()
+              : Records.alone(one));
+    }
     PublicFiles.write(
         file,
         sites.size() == 1 ? sites.getFirst() : RecordSet.newBuilder().addAllSites(sites).build());

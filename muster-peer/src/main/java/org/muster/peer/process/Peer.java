@@ -246,8 +246,7 @@ final class Peer implements Closeable {
 
   /** Opens the folder beside the key. A site that may not write there runs without that guard. */
   private Disk marks() throws IOException {
-    Path key = configuration.identity().key();
-    Path folder = key.resolveSibling(key.getFileName() + ".marks");
+    Path folder = SiteConfiguration.Identity.marksBeside(configuration.identity().key());
     try {
       return new FileDisk(folder);
     } catch (IOException readOnly) {

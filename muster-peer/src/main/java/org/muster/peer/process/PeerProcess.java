@@ -55,8 +55,8 @@ public final class PeerProcess implements Closeable {
   }
 
   /**
-   * Keeps a founder from taking an empty disk for a new pact. One of several relies on its contacts
-   * instead, if it has any, so that a new pact starts unaided on disks that were mounted late. This
+   * Keeps a founder from taking an empty disk for a new pact. One of several that has contacts also
+   * takes its marks' word, so that a new pact starts unaided on disks that were mounted late. This
    * comes before the store is made, so a folder without a store is one that no peer has used.
    */
   private static void noteLostDisk(SiteConfiguration site) throws IOException {
@@ -66,8 +66,22 @@ public final class PeerProcess implements Closeable {
     }
     Roster founding = PublicFiles.charter(site.identity().charter());
     boolean lacksContacts = site.links().contacts() == null || site.links().contacts().isEmpty();
-    if (founding.isSoleFounder(site.site()) || (founding.isFounder(site.site()) && lacksContacts)) {
+    if (founding.isFounder(site.site())
+        && (founding.isSoleFounder(site.site())
+            || lacksContacts
+            || !FirstStart.isExpected(marksOf(site)))) {
       StoredRoster.markLostIfEmpty(new FileDisk(state.resolve("roster")), site.site());
+    }
+  }
+
+  private static Path marksOf(SiteConfiguration site) {
+    return SiteConfiguration.Identity.marksBeside(site.identity().key());
+  }
+
+  private static void endFirstStart(SiteConfiguration site) throws IOException {
+    FirstStart.end(site.stateDir());
+    if (Files.isWritable(marksOf(site))) {
+      FirstStart.end(marksOf(site));
     }
   }
 
@@ -87,7 +101,7 @@ public final class PeerProcess implements Closeable {
                   SiteRules.storeLimits(site, sites.size()),
                   site.ownNetworks())));
       StateFormat.record(site.stateDir());
-      FirstStart.end(site.stateDir());
+      endFirstStart(site);
     }
     for (Path pidFile :
         sites.stream()

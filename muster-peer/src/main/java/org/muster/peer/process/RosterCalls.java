@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.muster.core.identity.Signatures;
 import org.muster.core.roster.Bucket;
 import org.muster.core.roster.InvalidRecordException;
@@ -174,111 +176,96 @@ final class RosterCalls {
 
   private void publish(Call call) throws HttpException, IOException {
     List<SiteRecords> records = examine(ByteString.readFrom(call.exchange().body()));
+    Runnable publication =
+        call.exchange().parameter("handover").filter("skip"::equals).isPresent()
+            ? () -> spreadIfEnoughAreInReach(call, records)
+            : () -> handOverAndSpread(call, records);
     if (records.stream().anyMatch(one -> one.getSite().equals(Stewards.ROSTER_NAME))) {
-      amend(call, records);
+      amend(call, records, publication);
     } else {
-      handOverAndSpread(call, records);
+      publication.run();
     }
   }
 
   /** An amendment voids what it leaves out, so it is held against the rosters of a majority. */
-  private void amend(Call call, List<SiteRecords> records) {
-    CompletableFuture<Boolean> learned = new CompletableFuture<>();
-    overlay.loop().execute(() -> membership.learnFromMajority(learned::complete));
-    whenDone(
-        call.exchange(),
-        learned,
-        current -> {
-          if (!current) {
-            call.exchange()
-                .reply(
-                    new HttpException(
-                        503,
-                        "unconfirmed",
-                        "Nothing was published, because this peer cannot tell whether the amendment"
-                            + " keeps every record that is in force. Publish it at a peer that is"
-                            + " ready, and can reach more than half of the members."));
-          } else if (overlay.roster().wouldLoseRecordsTo(records)) {
+  private void amend(Call call, List<SiteRecords> records, Runnable publication) {
+    confirm(
+        call,
+        membership::learnFromMajority,
+        () ->
+            "Nothing was published, because this peer cannot tell whether the amendment keeps every"
+                + " record that is in force. Publish it at a peer that is ready, and can reach more"
+                + " than half of the members.",
+        () -> {
+          if (overlay.roster().wouldLoseRecordsTo(records)) {
             call.exchange()
                 .reply(
                     refusal(
                         "it would void admissions or expulsions that are in force. Delete its file, put what `muster pact export` writes beside the charter, and write it again"));
           } else {
-            handOverAndSpread(call, records);
+            publication.run();
           }
         });
   }
 
   private void handOverAndSpread(Call call, List<SiteRecords> records) {
-    CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
-    overlay.loop().execute(() -> stack.handOverAnswers(records, handedOver::complete));
-    whenDone(
-        call.exchange(),
-        handedOver,
-        safe -> {
-          if (safe) {
-            spreadIfEnoughAreInReach(call, records);
-          } else {
-            call.exchange()
-                .reply(
-                    new HttpException(
-                        503,
-                        "unconfirmed",
-                        "Nothing was published, because the sites that would leave may still have the"
-                            + " last copies of some answers. They are handing those over. Publish"
-                            + " it again in a minute, or remove fewer sites at a time. If this peer's disk is full,"
-                            + " make room first, or publish it at another peer that stays."));
-          }
-        });
+    confirm(
+        call,
+        done -> stack.handOverAnswers(records, done),
+        () ->
+            "Nothing was published, because the sites that would leave may still have the last copies"
+                + " of some answers. They are handing those over. Publish it again in a minute, or"
+                + " remove fewer sites at a time. If this peer's disk is full, make room first, or"
+                + " publish it at another peer that stays. To remove them at once, at the risk of"
+                + " losing those answers, add --skip-handover.",
+        () -> spreadIfEnoughAreInReach(call, records));
   }
 
   private void spreadIfEnoughAreInReach(Call call, List<SiteRecords> records) {
-    CompletableFuture<Boolean> allowed = new CompletableFuture<>();
-    overlay.loop().execute(() -> membership.mayPublish(records, allowed::complete));
-    whenDone(
-        call.exchange(),
-        allowed,
-        enough -> {
-          if (enough) {
-            spread(call, records);
-          } else {
-            call.exchange()
-                .reply(
-                    new HttpException(
-                        503,
-                        "unconfirmed",
-                        "Nothing was published, because this peer reaches neither most of the"
-                            + " members nor all of those that would stay. If the silent sites are"
-                            + " gone for good, expel them all in one file."));
-          }
-        });
+    confirm(
+        call,
+        done -> membership.mayPublish(records, done),
+        () ->
+            "Nothing was published, because this peer reaches neither most of the members nor all"
+                + " of those that would stay. "
+                + adviceOnSilence(membership.unheardOf(records)),
+        () -> spread(call, records));
+  }
+
+  private static String adviceOnSilence(List<String> unheardOf) {
+    return unheardOf.isEmpty()
+        ? "If the silent sites are gone for good, expel them all in one file."
+        : "The stewards have admitted %s, which may have joined while this peer was cut off. If the silent sites are gone for good, expel those with them in one file."
+            .formatted(String.join(", ", unheardOf));
   }
 
   private void spread(Call call, List<SiteRecords> records) {
-    CompletableFuture<Boolean> stored = new CompletableFuture<>();
-    overlay
-        .loop()
-        .execute(
-            () -> {
-              if (records.size() == 1) {
-                membership.publish(records.getFirst(), stored::complete);
-              } else {
-                membership.publishAll(records, stored::complete);
-              }
-            });
+    confirm(
+        call,
+        done -> {
+          if (records.size() == 1) {
+            membership.publish(records.getFirst(), done);
+          } else {
+            membership.publishAll(records, done);
+          }
+        },
+        () -> "Too few members answered to be sure of this record. Publish it again later.",
+        () -> call.exchange().reply(effectOf(records)));
+  }
+
+  /** Takes a step on the loop. It goes on if that succeeds, and otherwise replies with a 503. */
+  private void confirm(
+      Call call, Consumer<Consumer<Boolean>> step, Supplier<String> failure, Runnable next) {
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    overlay.loop().execute(() -> step.accept(outcome::complete));
     whenDone(
         call.exchange(),
-        stored,
+        outcome,
         confirmed -> {
           if (confirmed) {
-            call.exchange().reply(effectOf(records));
+            next.run();
           } else {
-            call.exchange()
-                .reply(
-                    new HttpException(
-                        503,
-                        "unconfirmed",
-                        "Too few members answered to be sure of this record. Publish it again later."));
+            call.exchange().reply(new HttpException(503, "unconfirmed", failure.get()));
           }
         });
   }

@@ -1,5 +1,7 @@
 package org.muster.protocol.answers;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.protobuf.Empty;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,7 +20,8 @@ import org.muster.protocol.overlay.Overlay;
  * part in storing any answer whose ID was given out.
  *
  * <p>Replicas that were full or cut off never took the answer, and substitutes did. So a peer that
- * may have lost copies needs its quorum among the replicas and their substitutes together.
+ * may have lost copies needs its quorum among the replicas and their substitutes together. If most
+ * of those could not take it either, any member may have. So in a small pact it counts them all.
  *
  * <p>A replica that has lost its own disk proves nothing either, and counts only once it has caught
  * up. But if all of them have replied, there is nobody left to wait for.
@@ -35,6 +38,10 @@ final class CatchUp {
   private static final long GRACE_MILLIS = 20_000;
 
   private static final int ASKED_AFTER_PATIENCE = 4 * Placement.COPIES;
+
+  /** In a larger pact, too many members are away at any time to wait for nearly all of them. */
+  private static final int MOST_ASKED_WHOLLY = 4 * Placement.COPIES;
+
   private static final long NOT_YET = Long.MAX_VALUE;
 
   private final Overlay overlay;
@@ -182,7 +189,13 @@ final class CatchUp {
 
   /** Returns the members among which the range's read quorum must be found. */
   private Set<String> electorate(Placement.Holders holders) {
-    return mayLackCopies.getAsBoolean() ? holders.rightful() : holders.replicas();
+    if (!mayLackCopies.getAsBoolean()) {
+      return holders.replicas();
+    }
+    List<Member> members = overlay.roster().members();
+    return members.size() <= MOST_ASKED_WHOLLY
+        ? members.stream().map(Member::site).collect(toImmutableSet())
+        : holders.rightful();
   }
 
   private boolean hasQuorum(Set<String> sites) {

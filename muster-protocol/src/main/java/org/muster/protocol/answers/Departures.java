@@ -3,6 +3,7 @@ package org.muster.protocol.answers;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,17 +34,16 @@ import org.muster.protocol.overlay.Responder;
  * of each range's successors hold all that it offered them. Half will do once the others have had
  * some seconds, so that one of two cannot keep it in the pact.
  *
- * <p>If the sites do not finish in time, the records are held back. But a site must not be able to
- * put off its own expulsion, so a single expelled site may be unfinished. What its successors
- * decline, it offers to the publishing peer. The expulsion is held back only if that peer's own
- * disk cannot take a copy, which its operator can mend. A peer that publishes its own expulsion
- * need not distrust itself, so it must finish.
+ * <p>If the sites do not finish in time, the records are held back. For a single expelled site it
+ * is enough that none of its copies is the last, and what its successors decline, it offers to the
+ * publishing peer. A site that shows no sign of handing over is let go. One that pretends to be
+ * busy with that is removed by the operator's word, which skips all this.
  */
 final class Departures {
   private static final long LONGEST_WAIT_MILLIS = 15_000;
   private static final long RETRY_GAP_MILLIS = 300;
 
-  /** Among many sites that are dialled at once, some fall silent for a moment. */
+  /** A site on a lossy line, or one of many that are dialled at once, falls silent for a moment. */
   private static final long SILENCE_MILLIS = 3_000;
 
   /** How long a site that was asked to hand over expects the records to be published. */
@@ -140,10 +140,7 @@ final class Departures {
     leavingUntil = overlay.loop().now() + NOTICE_MILLIS;
     request.getLeavingList().stream().filter(overlay.roster()::knows).forEach(companions::add);
     companions.add(overlay.self());
-    new Round(
-            responder.caller(),
-            finished -> responder.reply(HandOverReply.newBuilder().setFinished(finished).build()))
-        .start();
+    new Round(responder.caller(), responder::reply).start();
   }
 
   private boolean provesOwnDeparture(HandOverRequest request) {
@@ -159,6 +156,7 @@ final class Departures {
   private final class Preparation {
     private final Map<String, SiteRecords> leaving;
     private final Set<String> unfinished;
+    private final Map<String, HandOverReply> lastReplies = new HashMap<>();
     private final Consumer<Boolean> done;
     private final Scope scope = new Scope();
 
@@ -188,6 +186,7 @@ final class Departures {
           new ReplyListener<HandOverReply>() {
             @Override
             public void replied(HandOverReply reply) {
+              lastReplies.put(site, reply);
               if (reply.getFinished()) {
                 settle(site);
               } else {
@@ -200,11 +199,11 @@ final class Departures {
               // Nothing can be had from a site that has vanished.
               Runnable check =
                   () -> {
-                    if (overlay.detector().suspects(site)) {
+                    if (overlay.detector().suspects(site) && !isHandingOver(site)) {
                       settle(site);
                     }
                   };
-              scope.add(overlay.loop().schedule(leaving.size() > 1 ? SILENCE_MILLIS : 0, check));
+              scope.add(overlay.loop().schedule(SILENCE_MILLIS, check));
             }
           };
       scope.add(
@@ -227,7 +226,18 @@ final class Departures {
     }
 
     private boolean mayGoUnfinished(String site) {
-      return isExpelled(site) && !site.equals(overlay.self()) && !fetcher.couldNotStoreFrom(site);
+      if (!isExpelled(site) || site.equals(overlay.self())) {
+        return false;
+      }
+      HandOverReply reply = lastReplies.get(site);
+      return reply == null ? !isHandingOver(site) : reply.getHasNoLastCopy();
+    }
+
+    /** On a thin line, its reply may be stuck behind its copies. */
+    private boolean isHandingOver(String site) {
+      return lastReplies.containsKey(site)
+          || fetcher.isPullingFrom(site)
+          || fetcher.couldNotStoreFrom(site);
     }
 
     private boolean isExpelled(String site) {
@@ -236,18 +246,21 @@ final class Departures {
     }
   }
 
-  /** One attempt of a leaving site to have its successors take its copies. */
+  /**
+   * One attempt of a leaving site to have its successors take its copies. It ends within seconds,
+   * so that the publishing peer knows that the site is at work, and the copying goes on.
+   */
   private final class Round {
     private final String publisher;
-    private final Consumer<Boolean> done;
+    private final Consumer<HandOverReply> done;
     private final Map<Integer, List<String>> successorsByRange = new TreeMap<>();
     private final Set<String> holdingAll = new HashSet<>();
     private final Set<String> declining = new HashSet<>();
     private int awaited;
     private boolean halfWillDo;
-    private boolean ended;
+    private boolean ending;
 
-    Round(String publisher, Consumer<Boolean> done) {
+    Round(String publisher, Consumer<HandOverReply> done) {
       this.publisher = publisher;
       this.done = done;
     }
@@ -303,37 +316,61 @@ final class Departures {
 
     private void review() {
       boolean finished = successorsByRange.values().stream().allMatch(this::haveTakenOver);
-      if (!ended && !finished && (halfWillDo || awaited == 0)) {
-        offerDeclinedRangesToPublisher();
+      if (ending || !(finished || halfWillDo || awaited == 0)) {
+        return;
       }
-      if (!ended && (finished || awaited == 0)) {
-        ended = true;
-        done.accept(finished);
+      ending = true;
+      if (finished) {
+        done.accept(HandOverReply.newBuilder().setFinished(true).build());
+      } else {
+        offerTheRestToPublisher();
       }
     }
 
-    private void offerDeclinedRangesToPublisher() {
+    /** Offers it the ranges that no successor holds, if one has declined them. */
+    private void offerTheRestToPublisher() {
       Offer.Builder offer = Offer.newBuilder();
       replicaStore
           .digests()
           .forEach(
               (range, digest) -> {
                 List<String> successors = successorsByRange.getOrDefault(range, List.of());
-                if (successors.stream().noneMatch(holdingAll::contains)
-                    && successors.stream().anyMatch(declining::contains)) {
+                if (isWithNone(successors) && successors.stream().anyMatch(declining::contains)) {
                   offer.putDigestByRange(range, digest);
                 }
               });
-      if (offer.getDigestByRangeCount() > 0 && !publisher.equals(overlay.self())) {
-        new BackgroundCalls(overlay)
-            .call(publisher, AnswerProcedures.TAKE_OVER, offer.build(), _ -> {});
+      if (offer.getDigestByRangeCount() == 0 || publisher.equals(overlay.self())) {
+        endUnfinished(Set.of());
+        return;
       }
+      new BackgroundCalls(overlay)
+          .call(
+              publisher,
+              AnswerProcedures.TAKE_OVER,
+              offer.build(),
+              reply ->
+                  endUnfinished(
+                      reply.filter(one -> !one.getDeclining() && !one.getLeaving()).isPresent()
+                          ? offer.getDigestByRangeMap().keySet()
+                          : Set.of()));
+    }
+
+    private void endUnfinished(Set<Integer> withPublisher) {
+      boolean hasLastCopy =
+          successorsByRange.entrySet().stream()
+              .anyMatch(
+                  range -> isWithNone(range.getValue()) && !withPublisher.contains(range.getKey()));
+      done.accept(HandOverReply.newBuilder().setHasNoLastCopy(!hasLastCopy).build());
+    }
+
+    private boolean isWithNone(List<String> successors) {
+      return successors.stream().noneMatch(holdingAll::contains);
     }
 
     private boolean haveTakenOver(List<String> successors) {
       if (successors.isEmpty()) {
-        // A site that leaves alone need not wait for members that are down.
-        return companions.size() == 1;
+        // Members that are out of reach may lack its copies, and may be back in time to let it go.
+        return overlay.roster().members().size() == 1;
       }
       long holders = successors.stream().filter(holdingAll::contains).count();
       return (halfWillDo || awaited == 0)

@@ -94,6 +94,10 @@ final class RepairFetcher {
     }
   }
 
+  boolean isPullingFrom(String holder) {
+    return pullByHolder.containsKey(holder);
+  }
+
   /** Whether the last pull from this holder left copies behind. */
   boolean isDeclining(String holder) {
     return resultByHolder.get(holder) instanceof Result.Declined;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Disk;
@@ -230,7 +232,9 @@ public final class Membership {
    */
   public void publishAll(List<SiteRecords> records, Consumer<Boolean> done) {
     directory.learn(records);
-    files.flush(_ -> spread(records, 1, done));
+    List<SiteRecords> bare =
+        records.stream().map(one -> one.toBuilder().clearAdmittedSites().build()).toList();
+    files.flush(_ -> spread(bare, 1, done));
   }
 
   /**
@@ -244,19 +248,41 @@ public final class Membership {
     if (directory.get().members().stream()
         .map(Member::site)
         .anyMatch(site -> after.hasDeparted(site) && !site.equals(directory.site()))) {
-      seekQuorumToRemove(after, 1, done);
+      seekQuorumToRemove(records, 1, done);
     } else {
       done.accept(true);
     }
   }
 
-  private void seekQuorumToRemove(Roster after, int attempt, Consumer<Boolean> done) {
+  /**
+   * Returns the sites that the signers of these records have admitted, that would stay, and whose
+   * admissions this peer lacks. They may have joined behind a cut. Thread-safe.
+   */
+  public List<String> unheardOf(List<SiteRecords> records) {
+    Roster after = directory.get().with(records);
+    return records.stream()
+        .flatMap(one -> one.getAdmittedSitesMap().entrySet().stream())
+        .filter(site -> site.getValue() > after.generationOf(site.getKey()))
+        .map(Map.Entry::getKey)
+        .filter(site -> !isExpelled(after, site))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private static boolean isExpelled(Roster roster, String site) {
+    return roster.recordsOf(site).stream()
+        .flatMap(own -> own.getRecordsList().stream())
+        .anyMatch(record -> Records.statementOf(record).hasExpulsion());
+  }
+
+  private void seekQuorumToRemove(List<SiteRecords> records, int attempt, Consumer<Boolean> done) {
     Consumer<Boolean> conclude =
         reached -> {
           if (reached || attempt == REMOVAL_ATTEMPTS) {
             done.accept(reached);
           } else {
-            retry(attempt, () -> seekQuorumToRemove(after, attempt + 1, done));
+            retry(attempt, () -> seekQuorumToRemove(records, attempt + 1, done));
           }
         };
     callRoll(
@@ -266,8 +292,10 @@ public final class Membership {
         hasMajority -> {
           if (hasMajority) {
             conclude.accept(true);
+          } else if (!unheardOf(records).isEmpty()) {
+            conclude.accept(false);
           } else {
-            callAllWhoStay(after, conclude);
+            callAllWhoStay(directory.get().with(records), conclude);
           }
         });
   }

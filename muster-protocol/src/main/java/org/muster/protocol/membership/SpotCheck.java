@@ -18,10 +18,11 @@ import org.muster.protocol.overlay.Overlay;
  * IDs are hashes, so the nearest members are a fair sample that no liar chooses. If a share p of
  * the members is in reach, and p is under a half, they get that far ahead with a probability of at
  * most (p / (1 - p)) to the power of {@link #LEAD}. A true majority always passes, since at worst
- * everyone is called.
+ * everyone is called. A small pact can afford a whole quorum, and takes no sample.
  */
 final class SpotCheck {
   private static final int LEAD = 8;
+  private static final int MOST_CHECKED_WHOLLY = 64;
 
   /** They make up for one member that is slow to reply. */
   private static final int SPARE_CALLS = 2;
@@ -34,6 +35,7 @@ final class SpotCheck {
   private final Predicate<Tally> isEnough;
   private final Consumer<Boolean> done;
   private final Iterator<Member> uncalled;
+  private final int lead;
   private final Attendance.Builder attendance = Attendance.newBuilder();
   private final List<Cancellable> calls = new ArrayList<>();
   private int awaited;
@@ -55,8 +57,10 @@ final class SpotCheck {
         RollCallRequest.newBuilder().addAllRecords(records).setDigest(gossip.digest()).build();
     this.isEnough = isEnough;
     this.done = done;
+    int members = overlay.roster().members().size();
+    this.lead = members > MOST_CHECKED_WHOLLY ? LEAD : Math.max(LEAD, members / 2 + 1);
     this.uncalled =
-        overlay.nearest(Member.idOf(overlay.self()), overlay.roster().members().size()).stream()
+        overlay.nearest(Member.idOf(overlay.self()), members).stream()
             .filter(member -> !member.site().equals(overlay.self()))
             .iterator();
   }
@@ -68,14 +72,14 @@ final class SpotCheck {
     }
     Quorum quorum = new Quorum(overlay.roster(), attendance.build());
     boolean passed =
-        balance - awaited >= LEAD || isEnough.test(quorum.tallyFor(overlay.self()).build());
+        balance - awaited >= lead || isEnough.test(quorum.tallyFor(overlay.self()).build());
     if (passed || (awaited == 0 && !uncalled.hasNext())) {
       ended = true;
       calls.forEach(Cancellable::cancel);
       done.accept(passed);
       return;
     }
-    while (uncalled.hasNext() && balance + awaited < LEAD + SPARE_CALLS) {
+    while (uncalled.hasNext() && balance + awaited < lead + SPARE_CALLS) {
       call(uncalled.next().site());
     }
   }

@@ -360,7 +360,8 @@ public final class Recovery {
   private void layAnchorOnceCaughtUp() {
     if (rosterCaughtUp.getAsBoolean()) {
       witness.rosterHasCaughtUp();
-      anchor.lay(incarnation.getAnchor(), stamp -> update(incarnation.toBuilder().setAnchor(stamp)));
+      anchor.lay(
+          incarnation.getAnchor(), stamp -> update(incarnation.toBuilder().setAnchor(stamp)));
     } else {
       loop.schedule(RETRY_MILLIS, this::layAnchorOnceCaughtUp);
     }

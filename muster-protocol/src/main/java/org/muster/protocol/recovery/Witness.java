@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -162,9 +163,7 @@ final class Witness {
   private void handle(NoteRequest request, Responder<NoteReply> responder) {
     String site = responder.caller();
     NoteReply.Builder reply =
-        NoteReply.newBuilder()
-            .setDoubtful(!vouchesFor(site))
-            .setForgetful(isForgetfulOf(site));
+        NoteReply.newBuilder().setDoubtful(!vouchesFor(site)).setForgetful(isForgetfulOf(site));
     Optional.ofNullable(notes.get(site)).ifPresent(reply::setEarlier);
     Optional.ofNullable(provisional.get(site)).ifPresent(reply::setProvisional);
     if (request.hasNote()) {
@@ -270,7 +269,12 @@ final class Witness {
     }
     Set<String> takers = passedTo.computeIfAbsent(site, _ -> new HashSet<>());
     if (!takers.contains(other)) {
-      PassedNote passed = PassedNote.newBuilder().setSite(site).setNote(note).setDubious(isForgetfulOf(site)).build();
+      PassedNote passed =
+          PassedNote.newBuilder()
+              .setSite(site)
+              .setNote(note)
+              .setDubious(isForgetfulOf(site))
+              .build();
       Cancellable call =
           overlay.calls().call(other, PASS, passed, Calls.URGENT, _ -> takers.add(other));
       overlay.loop().schedule(PASSING_MILLIS, call::cancel);
@@ -281,9 +285,11 @@ final class Witness {
     if (Notes.isSignedBy(overlay, passed.getSite(), passed.getNote())
         || mayBearReplacedKey(passed, responder.caller())) {
       String site = passed.getSite();
-      boolean wasHeld = passed.getNote().equals(notes.get(site));
+      boolean wasHeld = Objects.equals(notes.get(site), passed.getNote());
       keep(site, passed.getNote());
-      if (passed.getNote().equals(notes.get(site)) && !(wasHeld && passed.getDubious())) {
+      boolean isHeld = Objects.equals(notes.get(site), passed.getNote());
+      // A note that this witness had already is no worse for coming back with a doubt.
+      if (isHeld && !(wasHeld && passed.getDubious())) {
         setDubious(site, passed.getDubious());
       }
     }

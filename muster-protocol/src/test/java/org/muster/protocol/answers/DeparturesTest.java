@@ -126,15 +126,35 @@ class DeparturesTest {
     assertThat(prepare(expulsions(leaving))).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void aSiteOfASmallPactCanResignWhetherOrNotAnotherIsDown(int size) {
-    ReplicaPact small = new ReplicaPact(size);
+  @Test
+  void aSiteOfAPactOfThreeCanResignWhetherOrNotAnotherIsDown() {
+    ReplicaPact small = new ReplicaPact(3);
     small.store(THIN);
 
     assertThat(canResign(small)).isTrue();
     small.host(small.sites().getLast()).crash();
     assertThat(canResign(small)).isTrue();
+  }
+
+  /** They may be back a moment later, in time to take the resignation. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aHandoverIsNotFinishedWhileEverySuccessorIsOutOfReach(int size) throws IOException {
+    ReplicaPact small = new ReplicaPact(size);
+    String only = small.store(THIN);
+    List<String> successors = small.sites().stream().filter(site -> !site.equals(THIN)).toList();
+    small.world.runFor(10_000);
+    for (String site : successors) {
+      small.host(site).crash();
+      small.disk(site).delete(Copies.locator(only));
+    }
+    small.world.runFor(10_000);
+    assertThat(canResign(small)).isFalse();
+
+    successors.forEach(small::restart);
+    assertThat(canResign(small)).isTrue();
+    small.remove(List.of(resignation(small, THIN)));
+    assertThat(small.fetch(successors.getFirst(), only)).isPresent();
   }
 
   @Test
@@ -251,7 +271,6 @@ class DeparturesTest {
   }
 
   @Test
-  @ExpectedFailure("departing-sites-took-the-last-copies")
   void theAnswerOutlastsExpulsionsOneByOneThatAreQuickerThanItsCopying() {
     ReplicaPact small = new ReplicaPact(3, AnswerLimits.DEFAULT, 1);
     String only = small.tryToStore(small.sites().getLast(), 6 << 20).id().orElseThrow();
@@ -260,6 +279,12 @@ class DeparturesTest {
 
     assertThat(small.holders(Copies.locator(only)))
         .anyMatch(site -> !small.roster.hasDeparted(site));
+
+    for (String site : small.sites()) {
+      assertThat(site.equals(THIN) || small.roster.hasDeparted(site) || expel(small, site, THIN))
+          .isTrue();
+    }
+    assertThat(small.roster.members()).hasSize(1);
   }
 
   private static void expelHoldersOneByOne(ReplicaPact small, String answer) {

@@ -190,6 +190,41 @@ class MembershipTest {
         .isFalse();
   }
 
+  @Test
+  void norDoesItIfTheStewardsHaveNamedThatNewcomerInTheirFile() {
+    RosterPeers pact = RosterPeers.founded(6, 3);
+    pact.world.network().partition(pact.names(0, 1));
+    Replica newcomer = pact.join();
+    pact.world.runUntil(60_000, newcomer::isReady);
+    long generation = newcomer.directory.get().generationOf(newcomer.site());
+    SiteRecords first =
+        pact.pact.expel(siteName(1)).toBuilder()
+            .putAdmittedSites(newcomer.site(), generation)
+            .build();
+    List<SiteRecords> known = List.of(first, pact.pact.expel(siteName(2)));
+    List<SiteRecords> all = List.of(first, known.getLast(), pact.pact.expel(newcomer.site()));
+    Membership cutOff = pact.get(0).membership;
+
+    assertThat(pact.world.<Boolean>await(25_000, done -> cutOff.mayPublish(known, done))).isFalse();
+    assertThat(cutOff.unheardOf(known)).containsExactly(newcomer.site());
+    assertThat(pact.world.<Boolean>await(25_000, done -> cutOff.mayPublish(all, done))).isTrue();
+  }
+
+  /** Nothing signs them, so a member must not be able to plant them at another site. */
+  @Test
+  void noRosterHoldsTheHintsOfAStewardsFile() {
+    SeededPact pact = SeededPact.of(3);
+    SiteRecords admission = pact.admit(SeededPact.plainDetails(3));
+    SiteRecords hinted =
+        admission.toBuilder()
+            .addExpelledSites(siteName(0))
+            .putAdmittedSites(siteName(9), 1)
+            .build();
+
+    assertThat(pact.roster().with(List.of(hinted)).recordsOf(siteName(3)))
+        .isEqualTo(pact.roster().with(List.of(admission)).recordsOf(siteName(3)));
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 1, true", "4, 3, false", "4, 4, true", "6, 1, false", "6, 6, true"})
   void aMinorityMayExpelOnlyAllTheSilentAtOnce(int silent, int expelled, boolean allowed) {
@@ -606,9 +641,18 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedFailure("one-member-makes-a-peer-ready")
   void norWhileTheSitesNearestMembersAreTheOnlyOnesUp() {
-    RosterPeers pact = RosterPeers.founded(7, 40);
+    assertNotReadyAmongItsNearestLiars(40);
+  }
+
+  @Test
+  @ExpectedFailure("one-member-makes-a-peer-ready")
+  void notEvenInALargePact() {
+    assertNotReadyAmongItsNearestLiars(70);
+  }
+
+  private static void assertNotReadyAmongItsNearestLiars(int founders) {
+    RosterPeers pact = RosterPeers.founded(7, founders);
     pact.all().forEach(founder -> founder.host.crash());
     Replica site = pact.get(0);
     long id = Member.idOf(site.site());

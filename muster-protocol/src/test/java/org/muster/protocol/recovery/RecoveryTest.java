@@ -1173,7 +1173,8 @@ class RecoveryTest {
     return sites.computeIfAbsent(name, Site::new);
   }
 
-  private record Backup(SimulatedDisk.Backup files, SimulatedDisk.Backup marks, List<Long> batches) {}
+  private record Backup(
+      SimulatedDisk.Backup files, SimulatedDisk.Backup marks, List<Long> batches) {}
 
   private final class Site implements OwnBatches {
     final String name;

@@ -129,9 +129,14 @@ class CatchingUpOnAnswersTest {
   }
 
   @Test
-  @ExpectedFailure("wiped-replicas-vouched-for-each-other")
   void holdersFarDownTheRankingAreWaitedFor() {
     assertWholeWhenReadyThoughOnlyTwelveHadRoom(48);
+  }
+
+  @Test
+  @ExpectedFailure("wiped-replicas-vouched-for-each-other")
+  void andSoTheyAreInALargePact() {
+    assertWholeWhenReadyThoughOnlyTwelveHadRoom(66);
   }
 
   private static void assertWholeWhenReadyThoughOnlyTwelveHadRoom(int members) {
