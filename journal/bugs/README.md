@@ -53,8 +53,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Wrong answers
 
-- **Open:** [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
-- **Open:** [A double that rounds to zero loses its minus sign](rounded-double-lost-the-sign-of-zero.md)
 - **Open:** [A torn batch is kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
 - **Open:** [A restored copy that runs beside the real site takes that site out of answers, and can give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
@@ -95,6 +93,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
+- [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
 - [An answer left out a site that had resigned and was admitted again](readmitted-site-was-not-named.md)
@@ -102,6 +101,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A captured group that was repeated with `+` gave another text](repeated-group-captured-other-text.md)
 - [A member whose clock was set right while it ran stored a repeated batch twice](repeated-key-stored-twice-after-clock-was-set.md)
 - [A replay showed other rows than the site had sent, and did not say so](replay-showed-other-rows.md)
+- [A double that rounds to zero loses its minus sign](rounded-double-lost-the-sign-of-zero.md)
 - [A restart counted every long NetFlow or IPFIX flow again in full](running-totals-counted-again.md)
 - [Saved running totals went stale after a start on a full disk](saved-totals-went-stale.md)
 - [A second power cut within one file's life stored lines twice](second-power-cut-stored-lines-twice.md)

@@ -1,15 +1,14 @@
 # A double that rounds to zero loses its minus sign
 
-**Open.** Wrong answer. It was found by an independent tester of the clients.
+**Fixed.** Wrong answer. It was found by an independent tester of the clients.
 
-**How it showed.** `round(-0.2::float8 * packets / packets)::text` is `0`, where PostgreSQL gives `-0`. The two are equal as numbers.
+**How it showed.** `round(-0.2::float8 * packets / packets)::text` was `0`, where PostgreSQL gives `-0`. The two are equal as numbers.
 
 **Cause.** The operator `ROUND_TO_EVEN` rounds by a cast to a whole number, which has only one zero.
 
-**Fix.** None has been tried. To change the operator needs a new plan version, and a `CASE` in the planner would repeat the operand of every such rounding three times.
+**Fix.** Only a cast to text can make the sign matter. In a statement that casts a double to text, `KeepSignOfRoundedZero` rewrites each such rounding as `x * 0 - (0 - round(x))`, which has the sign of `x`.
+To change the operator instead would have left sites of an earlier release out of every question that rounds a double.
 
-**Test.** `SignedZeroTest.aDoubleThatRoundsToZeroKeepsItsSign`, which is expected to fail.
+**Test.** "A double that rounds to zero keeps its sign" in `numbers.test`, whose rows are PostgreSQL's.
 
-**Cost.** None.
-
-**Still open.** `round` of a `double precision` between -0.5 and 0 gives `0`, where PostgreSQL gives `-0`. That changes an answer only if the result is cast to text.
+**Cost.** Such a statement computes the operand twice. Any other plan is unchanged, and still shows the double as `0`, which docs/sql.md lists under how a value is shown.

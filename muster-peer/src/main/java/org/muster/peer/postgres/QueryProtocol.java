@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.postgres.PreparedStatements.Prepared;
 import org.muster.peer.postgres.statement.Interpreter;
-import org.muster.peer.postgres.statement.ParameterLiterals;
 import org.muster.peer.postgres.statement.Parameters;
 import org.muster.peer.postgres.statement.Result;
 import org.muster.peer.postgres.statement.SqlText;
@@ -188,11 +187,10 @@ final class QueryProtocol {
     }
     Prepared prepared = statements.get(name);
     makeRoom(BYTES_PER_CHARACTER * prepared.sql().length());
-    SqlText statement =
-        new SqlText(prepared.sql())
-            .bind(prepared.types().stream().map(ParameterLiterals::nullOf).toList());
-    makeRoom(statement.bytes());
     memory.awaitPeer();
+    SqlText statement =
+        Parameters.withNulls(new SqlText(prepared.sql()), prepared.types(), interpreter);
+    makeRoom(statement.bytes());
     List<ResultColumn> fields = statement.isEmpty() ? List.of() : interpreter.describe(statement);
     memory.awaitClient();
     output.parameterTypes(

@@ -44,7 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.LocalPact;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
@@ -398,19 +397,51 @@ class PostgresServerTest {
     assertThat(pact.asked.getLast().sql()).containsIgnoringWhitespaces(expected);
   }
 
-  /** The first use makes it a numeric, so the second division is not one of whole numbers. */
-  @Test
-  @ExpectedFailure("parameter-was-typed-at-each-use")
-  void aParameterWithoutATypeHasOneForAllItsUses() throws IOException {
+  /** The first use is the one that PostgreSQL reads first, and not always the first in the text. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          8 | numeric | SELECT sum(bytes) / $1, max(dst_port) / $1 FROM flows
+          8 | integer | SELECT max(dst_port) / $1, sum(bytes) / $1 FROM flows
+          8 | numeric | SELECT max(dst_port) / $1 FROM (SELECT dst_port, sum(bytes) / $1 AS b FROM flows GROUP BY 1) t
+          8 | numeric | WITH t AS (SELECT dst_port, sum(bytes) / $1 AS b FROM flows GROUP BY 1) SELECT dst_port / $1 FROM t
+          8 | numeric | SELECT sum(bytes) / $1 FROM flows UNION SELECT 1 FROM flows JOIN sites ON dst_port / $1 = 2
+          8 | numeric | SELECT $1::numeric, extract(hour FROM ts + (dst_port / $1) * INTERVAL '1 s') FROM flows
+          8 | bigint  | SELECT bytes / $1, count(*) FROM flows GROUP BY bytes / $1 LIMIT $1
+          8 | double precision | SELECT ts - $1 * INTERVAL '1 s' FROM flows WHERE dst_port / $1 = 2
+          8 |         | SELECT $1::text FROM flows WHERE dst_port = $1::integer
+          10.0.0.0/8          | inet        | SELECT 1 FROM flows WHERE src_ip <<= $1 OR dst_ip <<= $1
+          2027-01-04 14:00    | date        | SELECT 1 FROM flows WHERE ts::date = $1 AND ts >= $1
+          2027-01-04 14:00+01 | date        | SELECT 1 FROM flows WHERE ts::date = $1 AND ts >= $1
+          2027-01-04 14:00    | timestamp   | SELECT 1 FROM flows WHERE ts >= $1 AND ts::date = $1
+          2027-01-04 14:00+01 | timestamptz | SELECT 1 FROM flows WHERE ts >= $1 AND ts::date = $1
+          2027-01-04 14:00    | timestamptz | SELECT 1 FROM flows WHERE ts >= $1 AND ts < $1 AT TIME ZONE 'Asia/Tokyo'
+          """)
+  void aParameterWithoutATypeHasThatOfItsFirstUseEverywhere(String value, String type, String sql)
+      throws IOException {
     try (RawClient client = new RawClient(server.port(), "secret")) {
-      client.send('P', "\0SELECT sum(bytes) / $1, max(dst_port) / $1 FROM flows\0\0\0");
-      client.send('B', "\0\0\0\0\0\1\0\0\0\1%s\0\0".formatted(8));
+      client.send('P', "\0%s\0\0\0".formatted(sql));
+      client.send('B', "\0\0\0\0\0\1\0\0\0%c%s\0\0".formatted(value.length(), value));
       client.send('E', "\0".repeat(5));
       client.send('S', "");
       client.readUntil('Z');
     }
-    assertThat(pact.asked)
-        .noneMatch(question -> question.sql().replace(" ", "").contains("max(dst_port)/'8'"));
+    String literal = (type == null ? "'%s'" : "CAST('%s' AS %s)").formatted(value, type);
+    assertThat(pact.asked.getLast().sql()).isEqualToIgnoringWhitespace(sql.replace("$1", literal));
+  }
+
+  @Test
+  void aStatementIsDescribedWithTheTypeOfItsParametersFirstUse() throws IOException {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send('P', "\0SELECT $1::float8, dst_port / $1 AS quotient FROM flows\0\0\0");
+      client.send('D', "S\0");
+      client.send('S', "");
+      // The table and the column's number come before its type, which is 701 for a double.
+      assertThat(client.readUntil('Z')).contains("quotient" + "\0".repeat(9) + "\2");
+    }
   }
 
   @Test

@@ -31,7 +31,8 @@ public final class Optimizer {
    * and that is the form in which hints are looked for.
    */
   public static QueryTree prepare(QueryTree query) {
-    QueryTree refined = RefineInexactNumerics.refine(query);
+    QueryTree refined =
+        RefineInexactNumerics.refine(query.withRoot(KeepSignOfRoundedZero.apply(query.root())));
     return prepareShared(refined.withRoot(ComputeOnce.share(refined.root(), refined.columns())));
   }
 

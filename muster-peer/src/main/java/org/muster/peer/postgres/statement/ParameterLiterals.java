@@ -13,7 +13,7 @@ import org.muster.peer.postgres.wire.ValueType;
  * Writes a parameter as SQL. Its value is always inside quotes, so it can never become syntax, and
  * the answer's stored text shows what was really asked.
  */
-public final class ParameterLiterals {
+final class ParameterLiterals {
   private ParameterLiterals() {}
 
   static String textOf(int oid, byte[] value, boolean binary) throws SqlError {
@@ -28,7 +28,7 @@ public final class ParameterLiterals {
     return text == null ? nullOf(oid) : typed(SqlText.quote(text), oid);
   }
 
-  public static String nullOf(int oid) {
+  static String nullOf(int oid) {
     return typed("NULL", oid);
   }
 
@@ -36,7 +36,7 @@ public final class ParameterLiterals {
    * Gives a literal its type. Text stays untyped, so that a driver's string can be compared with an
    * address or a time.
    */
-  private static String typed(String literal, int oid) {
+  static String typed(String literal, int oid) {
     return ValueType.withOid(oid)
         .flatMap(ParameterLiterals::castTarget)
         .map(type -> "CAST(" + literal + " AS " + type + ")")

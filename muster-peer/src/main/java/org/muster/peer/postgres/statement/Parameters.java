@@ -82,13 +82,15 @@ public final class Parameters {
 
   /** The SQL to put in the place of each parameter of the statement. */
   public List<String> literals(SqlText statement, Interpreter interpreter) throws SqlError {
+    Critic critic = probe -> interpreter.objectionTo(probe, lists());
+    List<Integer> decided = RepeatedParameters.decide(statement, types, withoutOffsets(), critic);
     List<String> literals = new ArrayList<>();
     Map<Integer, String> undecided = new LinkedHashMap<>();
     for (String text : texts) {
       int number = literals.size() + 1;
       int type = types.get(number - 1);
-      if (text == null || !TimeOffsets.hasOffset(text)) {
-        literals.add(ParameterLiterals.of(type, text));
+      if (text == null || !TimeOffsets.hasOffset(text) || !mayBeTime(decided.get(number - 1))) {
+        literals.add(ParameterLiterals.of(decided.get(number - 1), text));
       } else if (type == ValueType.TIMESTAMP.oid()
           || (isUntyped(type) && TimeOffsets.isCastToTimestamp(statement, number))) {
         literals.add(ParameterLiterals.of(type, TimeOffsets.withoutOffset(text)));
@@ -105,8 +107,7 @@ public final class Parameters {
           (number, text) -> others.set(number - 1, SqlText.quote(TimeOffsets.withoutOffset(text))));
       SqlText.checkLength(statement.boundLength(others));
       for (Map.Entry<Integer, String> time : undecided.entrySet()) {
-        if (TimeOffsets.isReadAsTime(
-            statement, time.getKey(), others, probe -> interpreter.objectionTo(probe, lists()))) {
+        if (TimeOffsets.isReadAsTime(statement, time.getKey(), others, critic)) {
           literals.set(
               time.getKey() - 1, ParameterLiterals.of(ValueType.INSTANT.oid(), time.getValue()));
         }
@@ -114,6 +115,31 @@ public final class Parameters {
     }
     SqlText.checkLength(statement.boundLength(literals));
     return literals;
+  }
+
+  /** The statement with a NULL of the right type in the place of each parameter. */
+  public static SqlText withNulls(SqlText statement, List<Integer> types, Interpreter interpreter)
+      throws SqlError {
+    Critic critic = probe -> interpreter.objectionTo(probe, List.of());
+    return statement.bind(
+        nullsOf(RepeatedParameters.decide(statement, types, nullsOf(types), critic)));
+  }
+
+  private static List<String> nullsOf(List<Integer> types) {
+    return types.stream().map(ParameterLiterals::nullOf).toList();
+  }
+
+  private List<String> withoutOffsets() {
+    List<String> literals = new ArrayList<>();
+    for (String text : texts) {
+      String plain = text == null ? null : TimeOffsets.withoutOffset(text);
+      literals.add(ParameterLiterals.of(types.get(literals.size()), plain));
+    }
+    return literals;
+  }
+
+  private static boolean mayBeTime(int oid) {
+    return isUntyped(oid) || oid == ValueType.TIMESTAMP.oid() || oid == ValueType.INSTANT.oid();
   }
 
   private static boolean isUntyped(int oid) {

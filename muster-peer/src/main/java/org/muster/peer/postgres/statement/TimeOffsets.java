@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.peer.postgres.wire.SqlError;
-import org.muster.sql.syntax.Lexeme;
+import org.muster.peer.postgres.wire.ValueType;
 
 /**
  * Deals with a parameter such as {@code 2027-01-04 14:00+01}. Drivers send times without a type,
@@ -29,14 +29,6 @@ final class TimeOffsets {
 
   private static final int NEARBY_TOKENS = 6;
 
-  /** No type can read this, so the planner's objection to it names the type that it expects. */
-  private static final String PROBE = "'parameter under test'";
-
-  /** Plans a statement without asking it, and gives the objection to it, if there is one. */
-  interface Critic {
-    Optional<String> objectionTo(SqlText statement) throws SqlError;
-  }
-
   private TimeOffsets() {}
 
   static boolean hasOffset(String text) {
@@ -50,7 +42,7 @@ final class TimeOffsets {
 
   /** Whether the first use of the parameter, which decides its type, casts it to timestamp. */
   static boolean isCastToTimestamp(SqlText statement, int number) {
-    int first = firstUse(statement, number);
+    int first = FirstUse.of(statement, number);
     int last = first;
     while (statement.has(first - 1, "(") && statement.has(last + 1, ")")) {
       first--;
@@ -73,7 +65,7 @@ final class TimeOffsets {
 
   /** Whether its first use compares it with a table's column, whose name nothing else has taken. */
   private static boolean isBesideStoredTime(SqlText statement, int number) {
-    int use = firstUse(statement, number);
+    int use = FirstUse.of(statement, number);
     String nearby =
         IntStream.rangeClosed(use - NEARBY_TOKENS, use + NEARBY_TOKENS)
             .mapToObj(index -> index == use ? "$" : statement.value(index))
@@ -82,13 +74,20 @@ final class TimeOffsets {
         && Stream.of("ts", "added_at").allMatch(name -> statement.find("as", name) < 0);
   }
 
-  /** It lies beyond the statement if the parameter is not used. */
-  private static int firstUse(SqlText statement, int number) {
-    return IntStream.range(0, statement.size())
-        .filter(index -> statement.kind(index) == Lexeme.Kind.PARAMETER)
-        .filter(index -> statement.value(index).equals(Integer.toString(number)))
-        .findFirst()
-        .orElse(statement.size());
+  /** The type of a parameter that is first read as a time, if the statement makes that plain. */
+  static Optional<ValueType> typeOfTime(SqlText statement, int number) {
+    boolean hasZones =
+        statement.find("time", "zone") >= 0
+            || statement.find("timezone", "(") >= 0
+            || statement.find("timestamptz") >= 0;
+    if (!hasZones || isCastToTimestamp(statement, number)) {
+      return Optional.of(ValueType.TIMESTAMP);
+    }
+    return mayMeetLocalTime(statement, number) ? Optional.empty() : Optional.of(ValueType.INSTANT);
+  }
+
+  private static boolean mayMeetLocalTime(SqlText statement, int number) {
+    return hasLocalTimes(statement) && !isBesideStoredTime(statement, number);
   }
 
   /**
@@ -98,14 +97,11 @@ final class TimeOffsets {
    */
   static boolean isReadAsTime(SqlText statement, int number, List<String> others, Critic critic)
       throws SqlError {
-    if (hasLocalTimes(statement) && !isBesideStoredTime(statement, number)) {
+    if (mayMeetLocalTime(statement, number)) {
       return false;
     }
     List<String> literals = new ArrayList<>(others);
-    literals.set(number - 1, PROBE);
-    return critic
-        .objectionTo(statement.bind(literals))
-        .filter(objection -> objection.contains(PROBE + " is not a valid timestamp"))
-        .isPresent();
+    literals.set(number - 1, Critic.PROBE);
+    return critic.typeOfProbe(statement.bind(literals)).equals(Optional.of(ValueType.TIMESTAMP));
   }
 }
