@@ -12,12 +12,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 - **Open:** [A followed archive that grows by whole members loses the later ones](growing-archive-loses-its-end.md)
 - **Open:** [A short sample that was imported makes the follower leave out the lines before it](imported-sample-hides-its-file.md)
-- **Partly fixed:** [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
 - **Partly fixed:** [After an upgrade, a row was dropped if it merely equalled one that the earlier build had stored](equal-rows-taken-for-old-ones.md)
 - **Partly fixed:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
-- **Partly fixed:** [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
@@ -31,6 +29,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [With one flipped bit in the write-ahead log, a backup or a start dropped acknowledged batches without a word](damaged-log-dropped-batches-unnoticed.md)
 - [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
 - [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
+- [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
 - [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
 - [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
 - [Rotated files that began like the live one were skipped, and a line after zeros was lost](files-that-began-alike-were-skipped.md)
@@ -44,6 +43,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
+- [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
 - [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)

@@ -11,15 +11,15 @@ A founder that had lost its marks too became ready as soon as a contact without 
 
 At first that held for every founder. Then the independent check of the promises could not start its pact, with seeds 3307 and 6628: it mounts each site's disk after `muster site init`, as an operator
 may, and all its sites waited for an operator. So that was undone for one of several founders that has contacts (`JoiningIT.severalFoundersStartUnaidedOnDisksThatWereMountedAfterTheirSitesWereMade`).
-What is left to try is a second such file beside the key, which a new machine would lack unless the key's folder was backed up before the first start.
+Now `site init` leaves a second such file among the marks beside the key. One of several founders takes an empty folder for its first start only if it finds one of the two.
 
 **Test.** `MembershipTest.aWipedFounderThatGoesOnWithoutItsContactHasNoVoteBeforeItHasCaughtUp` and `JoiningIT.aWipedFounderNeitherAmendsThePactNorTakesAContactWithoutARosterForIt`, which fail without the fix.
 `MembershipTest.foundersThatAreEachOthersContactsStartAgainAtOneWordOnceAllHaveLostTheirRosters` holds that one command still restarts a pact.
-`JoiningIT.foundersThatAllLoseTheirMachinesWaitForThoseWhoHadJoined` is expected to fail.
+`JoiningIT.foundersThatAllLoseTheirMachinesWaitForThoseWhoHadJoined` fails without the second file, and `andSoTheyDoWithKeyFoldersFromBeforeTheirFirstStart` shows what is open.
 
-**Cost.** If a sole founder's state folder is mounted after `muster site init`, it needs `muster site accept-loss` even if it has contacts (reasoned).
+**Cost.** If a sole founder's state folder is mounted after `muster site init`, it needs `muster site accept-loss` even if it has contacts. So do several founders that have neither file, as when their keys were moved too, or were made by f9e5d496 and never used (reasoned).
 
-**Still open.** If most of several founders lose their disks and the marks beside their keys, and reach no member that still has its roster, they can take that for the pact's first start. They then answer without their earlier logs and without naming those who had joined, until one of those reaches them.
+**Still open.** If most of several founders lose their disks, get their keys' folders back from copies that were made before their first start, marks included, and reach no member that still has its roster, they take that for the pact's first start. They then answer without their earlier logs and without naming those who had joined, until one of those reaches them. No fix is possible, since their files are then exactly those of a first start.
 
 **Attempt to break it**, by an independent tester, on a7edb4e0. Two founders that were each other's contacts started unaided the first time. After both had lost
 their state and their marks they refused questions while the third member was paused, and once it was back one `muster site accept-loss` made both ready.

@@ -1,20 +1,22 @@
 # Sites that left together took the last copies of answers with them
 
-**Partly fixed.** Lost data. It was D11 in the review of f9e5d496.
+**Fixed.** Lost data. It was D11 in the review of f9e5d496.
 
 **How it showed.** One file of expulsions reduced a pact of 48 to 8. No disk was lost, but some IDs could never be fetched again.
 
 **Cause.** A departure had no handover. Links to a departed site close within a second, and repair takes 20 to 60 s.
 
 **Fix.** Before a peer publishes resignations or expulsions, `Departures` has each leaving site offer its copies to the members that will be their replicas, and waits until a majority of those hold them. After 5 s half will do, so that one of two cannot keep a site in the pact. That also serves departures in quick succession, and founders that retire from a pact that has just grown.
-A site that is itself leaving says so and is passed over, which serves resignations at several peers at once. Successors delete no spare copy on the receipt of a site that has handed copies over, and sites that could be a new answer's only holders decline it. After 15 s the file is refused with a 503 while the copying goes on, unless all that is unfinished is one expelled site. A site that is silent is not waited for, since removing it is the word that it is gone. The simulator now closes a departed site's links.
-A leaving site offers the publishing peer whatever all its successors decline. A lone expulsion is held back if that peer's own disk cannot take such a copy. That is not the site's word, and the operator can mend it.
+A site that is itself leaving says so and is passed over, which serves resignations at several peers at once. Successors delete no spare copy on the receipt of a site that has handed copies over, and sites that could be a new answer's only holders decline it. After 15 s the file is refused with a 503 while the copying goes on, unless all that is unfinished is one expelled site that says it has no last copy, or shows no sign of handing over. A site that is silent for 3 s is not waited for, since removing it is the word that it is gone. The simulator now closes a departed site's links.
+A leaving site offers the publishing peer whatever all its successors decline. It says every 5 s how far it has got, so a lone expulsion is held back while its last copies are on their way, or find no room.
 A peer that publishes its own expulsion has no such exception, since it need not distrust itself.
-The rest of the exception cannot go: a site that is slow to hand over looks just like one that stalls, and that one could then never be expelled.
+A site that pretends to be handing over looks just like one that is slow. So the operator decides: `muster pact publish --skip-handover` removes it at once.
+A handover also used to count as finished when every successor was out of reach, though they could be back in time to take the resignation. It no longer does.
 
 **Test.** `DeparturesTest`. Nine of its tests fail without the fix, and the others hold that a departure cannot be blocked. `theAnswerOutlastsExpulsionsOneByOneWhileThoseWhoStayHaveNoRoom` and `thePublisherTakesWhatNoSuccessorOfAnExpelledSiteHasRoomFor` fail without the publisher's part.
 `theLastHolderIsNotExpelledAtItsOwnPeerWhileThoseWhoStayHaveNoRoom` fails if a peer lets itself go unfinished.
-`theAnswerOutlastsExpulsionsOneByOneThatAreQuickerThanItsCopying` shows what is open.
+`theAnswerOutlastsExpulsionsOneByOneThatAreQuickerThanItsCopying` and `aHandoverIsNotFinishedWhileEverySuccessorIsOutOfReach` fail without the last two parts, and `JoiningIT.anOperatorCanSkipAHandoverThatDoesNotFinish` tests the way out.
+The second of those replaces a test's demand that the handover in a pact of two be finished while the other site is down, which is that very bug. The resignation itself never went through without the other site.
 One test demanded that a site with the last copy of an answer could resign from a full pact, which loses that answer. Its replacements demand that it can if others have its answers, or once its peer is stopped.
 
 **Cost.** Three reasoned costs. Publishing a departure takes up to 15 s longer, in which an expelled site knows what is coming and is still a member. A large
@@ -22,9 +24,7 @@ archive needs several attempts. For a minute after a handover by most of a pact,
 running site of an earlier build does not answer them, so it must resign at its own peer, or be expelled by itself.
 An expulsion at the expelled site's own peer waits as long as a resignation would.
 A running site cannot resign while most of its successors lack some of its answers and have no room, and a successor that has declined a site's copies tries again only after a minute to an hour.
-A hostile site can hold back its expulsion at a peer whose disk is nearly full, by offering junk that does not fit. Its daily quota bounds how much room that takes, and it cannot do so at a peer that it does not reach.
-
-**Still open.** A running site that is expelled alone, at another site's peer, is let go after 15 s, even if its copies are still on their way or are beyond the daily quota. So if every holder of an answer is expelled in turn, faster than it can be copied, the answer is lost. Expel them in one file.
+A hostile site can hold back its expulsion until the operator adds `--skip-handover`. The expulsion of a single silent site takes 3 s longer. A reply has a new field.
 
 **Attempt to break it.** In the simulator, resignations finished in pacts of one, two and three, also with another site down. Three attacks worked, and are mended: holders resigned one by one from a full pact, a member that stalled kept another in a pact of three, and a member that called `take-over` again and again kept spare copies from being deleted.
 

@@ -15,6 +15,9 @@ The contract lets a site join while others are down, but not without its contact
 
 **Test.** `BootstrapTest.expelledSitesDoNotOutvoteAContact`, the three tests after it, and `BootstrapTest.aContactThatExpelledSitesOutvotedIsHeardWhenItReturns`. `JoiningIT.aContactThatTheStewardsHadExpelledDoesNotCaptureANewcomer` tests the names. `BootstrapTest.aContactCannotHideItsOwnExpulsion` shows what is left.
 
+The names are not signed. No roster holds them and no peer takes them from another (`MembershipTest.noRosterHoldsTheHintsOfAStewardsFile`), so a member cannot plant any. Whoever carries the file from the stewards to the newcomer can change them,
+as they could the charter and the addresses of the contacts, which go the same way.
+
 **Cost.** A new or wiped site whose contacts are all down stays unready until one returns, or its operator acts. One with a contact that it has never heard takes two seconds longer over each start (reasoned).
 A request's file has a new field, which older releases ignore.
 

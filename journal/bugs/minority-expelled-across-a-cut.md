@@ -8,14 +8,16 @@
 
 **Fix.** Before a peer publishes the departure of other sites, it must reach a majority of the present members, or else every member that would stay. Otherwise nothing is published.
 So a pact that has lost half of its members can still go on, by expelling them all in one file. The check comes just before the records are spread, and does not notice a cut that falls between the two.
+A peer that is cut off does not know who has joined since, but the stewards do. Each steward who signs an expulsion adds the names and generations of the admissions that lie beside the charter.
+A peer without a majority publishes nothing while it lacks one of those, unless that site is expelled too, and its refusal names them.
 
-**Test.** `MembershipTest.aMinorityMayExpelOnlyAllTheSilentAtOnce` covers code that is new. The tester's case on real peers now gets a 503. `aMinorityDoesNotGoOnWithoutANewcomerThatJoinedBehindTheCut` shows what is open.
+**Test.** `MembershipTest.aMinorityMayExpelOnlyAllTheSilentAtOnce` covers code that is new. The tester's case on real peers now gets a 503. `norDoesItIfTheStewardsHaveNamedThatNewcomerInTheirFile` and `JoiningIT.expulsionsNameTheSitesThatTheirSignersHaveAdmitted` test the names. `aMinorityDoesNotGoOnWithoutANewcomerThatJoinedBehindTheCut` shows what is open.
 
-**Cost.** One more roll call for each such file. While half of the members are silent, none can be expelled unless all of those are.
+**Cost.** One more roll call for each such file. While half of the members are silent, none can be expelled unless all of those are, with any that were admitted and never started. A file of expulsions has a new field, which older releases ignore.
 
-**Still open.** If stewards expel all the silent sites at a peer that is merely cut off from most of the pact, it goes on without any site that has joined behind the cut, and its answers do not name that site. Compare its members with the signed admissions first.
+**Still open.** If stewards expel all the silent sites at a peer that is merely cut off from most of the pact, and none of the signers has kept the request of a site that joined behind the cut, that peer goes on without that site, and its answers do not name it. Keep signed requests beside the charter.
 
-**Attempt to break it.** An independent tester showed that on real peers. The peer cannot tell such a cut from sites that are gone. The stewards' file could carry the admissions that they have signed, which has not been tried.
+**Attempt to break it.** An independent tester showed that on real peers. The peer cannot tell such a cut from sites that are gone. That led to the names in the stewards' file. Without them, the peer's disk, the file and all that it hears are the same whether or not a site has joined, and a pact that has lost half of its members must be able to go on.
 
 **Another attempt**, by an independent tester, on c2c25f2e. With three of six real peers silent, the expulsion or resignation of one was refused, and the
 expulsion of all three went through. A site that expelled all the silent members that it knew then answered without a newcomer that had joined behind the cut.

@@ -9,18 +9,24 @@
 **Fix.** A witness passes its notes again to a member that has just started, and those of absent members again every minute. A witness says whether it has lost its disk, and a site of which no note is left is `recovering` if half of its witnesses have.
 A note at such a witness may be from its backup, so it can show a loss, but does not count as a note that is left.
 The record of a lost disk lasts until the check is over.
+A witness records which sites it knew once it had caught up after its loss, and doubts only its notes of those. So a site with an empty disk and no marks is `recovering` if most of its witnesses may have lost its note,
+while a newcomer is not. A disk with batches counts as used, though those of f9e5d496 have no edition. A note that is passed on carries its witness's doubt, and newcomers do not dilute the witnesses that have forgotten.
+A site records that it has been noted, and is `recovering` if every member replies and none has a note. An older note clears no site whose disk is known to have gone back, or whose mark shows that the note's witness has missed a batch.
+A site whose [anchor](older-disk-counted-without-its-batches.md) shows that its machine was put back is `recovering` if even one witness has lost its disk.
 
-**Test.** `RecoveryTest.aWitnessThatLosesItsDiskIsGivenTheNotesOfAbsentSitesAgain`, `aSiteIsNotClearedByWitnessesThatHaveAllLostItsNote` and `aSiteStillKnowsOfItsLostDiskWhenItsAnswersAreBackBeforeItsWitnesses`, which fail without the fix. `norWhenItHasLostItsWholeMachine`, `norByTheOldNoteOfAWitnessThatMissedTheLastBatch` and `norWhenItWentBackToBeforeItsUpgrade` show what is open.
+**Test.** `RecoveryTest.aWitnessThatLosesItsDiskIsGivenTheNotesOfAbsentSitesAgain`, `aSiteIsNotClearedByWitnessesThatHaveAllLostItsNote` and `aSiteStillKnowsOfItsLostDiskWhenItsAnswersAreBackBeforeItsWitnesses`, which fail without the fix. So do `norWhenItHasLostItsWholeMachine`, `norWhenItWentBackToBeforeItsUpgrade`,
+`norByThatNoteIfTheSiteHasReasonToDoubtIt`, `norByNewcomersThatJoinedAfterItsWitnessesLostTheirDisks`, `norByNewcomersWhenItHasLostItsWholeMachine` and `norByWitnessesThatDoNotKnowThatTheyHaveLostTheirDisks`.
+`norByTheOldNoteOfAWitnessThatMissedTheLastBatch` shows what is open.
 
-**Cost.** Reasoned: each holder of an absent site's note makes eight calls a minute. In a pact of two, a site that was down while the other lost its disk needs `muster site accept-loss` though its own disk is whole. So does a site of any pact if all that hold its note were wiped or restored in its absence, as when a whole pact is restored from backups and keeps its marks. A reply has a new field.
+**Cost.** Reasoned: each holder of an absent site's note makes eight calls a minute. In a pact of two, a site that was down while the other lost its disk needs `muster site accept-loss` though its own disk is whole. So does a site of any pact if all that hold its note were wiped or restored in its absence, as when a whole pact is restored from backups and keeps its marks. A reply and a passed note each have a new field.
+A founder that first starts after most of its witnesses have lost their disks needs that command too. A witness that has lost a disk keeps eight bytes for each site of the pact in its notebook.
 
-**Still open.** If a site loses its whole machine, marks included, and every member that held its note loses its disk at the same time, it takes itself for a new site and is counted without its logs.
-A machine that goes back in time is counted without its last batches if every member that noted those loses its disk at the same time, and either a witness that missed them still has an older note, or a newcomer has been passed one, or the machine goes back to before its upgrade from f9e5d496.
+**Still open.** If a site's whole machine is set back to an image of its file system, every member that noted its later batches loses its disk at the same time, and another witness was away from the moment of that image, the site is counted without those batches.
+A site that loses its whole machine, while every member that holds its note loses its disk, takes itself for a new one if those members do not know of their loss either.
 
-**Left to try.** A site could be `recovering` whenever half of its witnesses have lost their disks in its absence, whatever notes are left. That would close the case of the older note,
-but in a pact of three one lost disk would then hold a site that was merely down until its operator came.
-A disk of f9e5d496 has no edition, so `Recovery.hasLostEveryTrace` takes it for a newcomer's, as an independent tester showed on real peers. A disk that holds batches could count as checked too.
-A newcomer that took batches and restarted before its first check might then need `muster site accept-loss`.
+**Why the rest stays.** Take a pact of S, A and B. In one history all three lose power, and A's disk dies. In the other B loses power, S takes a batch that A notes, A's disk dies, and S is set back to an image of the moment at which B stopped.
+Every byte on the three machines is then the same. To hold S in the second history is to hold both healthy sites in the first, after a single lost disk, and a site that has lost nothing must not be held
+(`RecoveryTest.oneDiskThatIsLostWhileAllAreDownHoldsUpNoOtherSite`). The second takes three faults, and a restore that leaves no sign. Likewise a site with no disk and no marks, of which no member knows that it ever ran, has exactly the state of one that starts for the first time.
 
 **Attempt to break it.** An independent tester found two faults, which are mended. A site's own mark counted as a note that was left, though it had gone back with the machine (`norByItsOwnMarkWhenThatWentBackWithIt`).
 And a newcomer was `recovering` because a member had once lost its disk (`aNewcomerIsNotBlamedForADiskThatAMemberLostEarlier`), so the rule now holds only for a disk that has been checked before.

@@ -7,21 +7,21 @@
 **Cause.** A restarting site takes a tie among the others, since a record is also with the member that published it. But an admission is published by the newcomer, which the older roster does not count.
 
 **Fix.** A newcomer waits for one holder more, so that every tie has one. The mark beside a site's key counts the sites that it has known, and a site whose disk has fewer takes no tie.
-A pact of three has only the mark. There, a site whose whole machine went back to before a join cannot be told from one that merely restarts. So one of three things must give: joining while one member is down,
+Nor does a site whose [anchor](older-disk-counted-without-its-batches.md) shows that its marks were lost or copied back.
+A pact of three has only those two guards. There, a site that was set back to an image from before a join cannot be told from one that merely restarts. So one of three things must give: joining while one member is down,
 restarting while one is down, or this. The contract demands the first two, and they are everyday events.
 
 **Test.** `MembershipTest.aSiteWithAnOlderDiskIsNotReadyUntilItHasRelearned`, and `aNewcomerJoinsWhileSomeAreDown`. The first had missed the bug, since it took its backup as soon as the pact was ready.
-It now takes it ten seconds later, and covers five sizes. It demanded a join through three of five, and now demands that either the join or the older disk waits. `norInAPactOfThreeWhenItsWholeMachineWentBack` and `norWhenItWentBackToBeforeAnExpulsionToo` show what is open.
+It now takes it ten seconds later, and covers five sizes. It demanded a join through three of five, and now demands that either the join or the older disk waits. `RestoredMachineTest` fails without the anchor's part. `norInAPactOfThreeWhenItsWholeMachineWentBack` and `norWhenItWentBackToBeforeAnExpulsionToo` show what is open.
 
-**Cost.** A newcomer cannot finish joining an odd number of members, five or more, while only a bare majority answers: it needs four of five, or seven of eleven. The same holds for a site that has lost its marks with its disk. Nothing changes for an even number.
+**Cost.** A newcomer cannot finish joining an odd number of members, five or more, while only a bare majority answers: it needs four of five, or seven of eleven. The same holds for a site that has lost its marks with its disk. Nothing changes for an even number. A site whose marks were lost or copied needs more than half of the others at its next start.
 That narrows the promise that a site can join while more than half are up. An independent reader accepted the changed test as that cost, and not because its demand was wrong.
 
-**Still open.** In a pact of three, if a site joins while one member is cut off, and another member's whole machine then goes back to before that and reaches only the first, those two can answer without naming the newcomer.
-So can a larger pact, if a bare majority expelled a silent site before the join, and the machine goes back to before both. It does not happen if the marks beside the site's key survive.
+**Still open.** In a pact of three, if a site joins while one member is cut off, and another member's whole machine is then set back to an image of its file system from before that, and reaches only the first, those two can answer without naming the newcomer.
+So can a larger pact, if a bare majority expelled a silent site before the join, and the machine goes back to before both. It does not happen if the marks beside the site's key survive, are lost, or are copied back as files.
 
-**Left to try.** In the larger pact, both records are on only three of the five members that the older machine knows, so it and the other two are a tie that knows neither.
-`Membership.mayPublish` counts the publisher within a bare majority. It could demand a majority of the others, or else all who stay, so that three of five could expel only both silent sites at once.
-That has not been tried. It would change when expulsions go through, and the older machine could still answer together with the two expelled sites, if it reached only them.
+**Why the rest stays.** In the larger pact, both records are on only three of the five members that the older machine knows, so it and the other two are a tie that knows neither. Their disks are exactly those of three of five that restart after a loss of power, which must become ready.
+`Membership.mayPublish` could let a bare majority expel only both silent sites at once. But the older machine would then answer together with those two, who have not heard of their expulsion, so that would cost something and close nothing.
 
 **Attempt to break it**, by an independent tester, on c2c25f2e. On real peers a newcomer waited with three of five members, and joined with four. When one
 silent member of five was expelled first, a whole machine that went back still forgot the newcomer; with its marks intact it did not.

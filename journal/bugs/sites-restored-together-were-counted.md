@@ -1,20 +1,19 @@
 # Sites that were all restored from backups were counted without their batches
 
-**Partly fixed.** Lost data. It was found by an independent tester of the copies.
+**Fixed.** Lost data. It was found by an independent tester of the copies.
 
 **How it showed.** Three sites lost their state folders together, and were restored from older backups. None was `recovering`, and an answer had 30 of their 3,030 acknowledged rows.
 
 **Cause.** A backup holds the site's notes of others, so each vouched for the rest with old notes. The marks beside the keys had survived, but got a note only when a batch missed its quorum.
 
 **Fix.** A site writes its note to the marks for every batch that it acknowledges, or that an answer counts. It does not wait for that write.
+A site whose marks are gone, or were copied back, learns that from its [anchor](older-disk-counted-without-its-batches.md), and then vouches for nobody.
 
-**Test.** `RecoveryTest.theMarksShowTheLossWhenEveryStateFolderGoesBack`, which fails without the fix. `aPactThatIsRestoredOnNewMachinesIsNotCountedUnasked` is expected to fail.
+**Test.** `RecoveryTest.theMarksShowTheLossWhenEveryStateFolderGoesBack`, which fails without the fix. So does `aPactThatIsRestoredOnNewMachinesIsNotCountedUnasked`.
 
 **Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key.
 
-**Still open.** If a site and all its witnesses are restored from backups on new machines, without the marks beside their keys, none notices. They are counted without the batches that they acknowledged after the backups.
-
-An independent tester of the core found that. What is left to try is a file that `muster restore` leaves, from which the peer knows that its notes of others are old.
+Machines that are set back to images of their file systems remain [a known issue](older-disk-counted-without-its-batches.md).
 
 **Attempt to break it**, by an independent tester, on c2c25f2e. Five real peers were all killed twice while they took in batches, and the new marks raised no
 false alarm. But a mark that went back with its machine cleared a site whose witnesses had lost their disks.

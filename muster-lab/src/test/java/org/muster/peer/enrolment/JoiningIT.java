@@ -220,6 +220,16 @@ class JoiningIT {
 
   @Test
   void foundersThatAllLoseTheirMachinesWaitForThoseWhoHadJoined() throws Exception {
+    assertFoundersWaitAfterLosingTheirMachines(false);
+  }
+
+  @Test
+  @ExpectedFailure("contacts-let-a-wiped-founder-vote")
+  void andSoTheyDoWithKeyFoldersFromBeforeTheirFirstStart() throws Exception {
+    assertFoundersWaitAfterLosingTheirMachines(true);
+  }
+
+  private void assertFoundersWaitAfterLosingTheirMachines(boolean withFirstMarks) throws Exception {
     Charter charter = foundWithTwo();
     create(2, address(7402), List.of(address(7400)));
     admit(2, charter);
@@ -230,6 +240,9 @@ class JoiningIT {
     for (int number = 0; number < 2; number++) {
       MoreFiles.deleteRecursively(folder(number).resolve("state"));
       MoreFiles.deleteRecursively(folder(number).resolve("site.key.marks"));
+      if (withFirstMarks) {
+        FirstStart.expect(folder(number).resolve("site.key.marks"));
+      }
     }
 
     launch(0);

@@ -95,8 +95,14 @@ final class WitnessInquiry {
     return witnesses().sites().stream().anyMatch(forgetful::contains);
   }
 
+  /** Members that were admitted after this site may never have heard from it, and prove nothing. */
   boolean isForgottenByMostWitnesses() {
-    return witnesses().haveReadQuorum(forgetful::contains);
+    long own = overlay.roster().generationOf(overlay.self());
+    List<String> telling =
+        witnesses().sites().stream()
+            .filter(site -> forgetful.contains(site) || overlay.roster().generationOf(site) <= own)
+            .toList();
+    return Witnesses.of(telling).haveReadQuorum(forgetful::contains);
   }
 
   private boolean overlooksNoFullSet(List<String> sites) {

@@ -711,6 +711,22 @@ class RecoveryTest {
   }
 
   @Test
+  void norByNewcomersWhenItHasLostItsWholeMachine() {
+    SeededPact pact = SeededPact.of(3);
+    roster = pact.roster();
+    Site site = startPact();
+    site.ingest();
+    site.wipe();
+    wipeAllBut(site);
+    for (int number = 3; number < 6; number++) {
+      roster = roster.with(List.of(pact.admit(SeededPact.plainDetails(number))));
+      sites.computeIfAbsent(SeededPact.siteName(number), Site::new);
+    }
+    world.runFor(10_000);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  @Test
   void norByWitnessesThatDoNotKnowThatTheyHaveLostTheirDisks() {
     roster = SeededPact.of(3).roster();
     Site site = startPact();
