@@ -17,6 +17,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
+- [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
 - [After a restore or an upgrade, one record that a wrong clock had dated cost all the others](backup-forgot-the-time-of-retention.md)
@@ -40,6 +41,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A rotated file was skipped if it began like an archive from before the first start](later-file-taken-for-an-old-archive.md)
 - [Whole files of a followed log passed by with no report](missed-files-not-reported.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
+- [One failed reading made a peer forget a sound copy, and its resignation left that behind](passing-read-error-forgot-copies.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)

@@ -44,6 +44,9 @@ record CopyFiles(Disk disk) {
 
     record Damaged() implements Found {}
 
+    /** The disk has failed, which may pass. */
+    record Unreadable() implements Found {}
+
     record TooNew(int format) implements Found {}
   }
 
@@ -67,7 +70,7 @@ record CopyFiles(Disk disk) {
       Optional<ByteString> file = disk.read(locator);
       return file.isEmpty() ? new Found.Absent() : parse(locator, file.get());
     } catch (IOException unreadable) {
-      return has(locator) ? new Found.Damaged() : new Found.Absent();
+      return has(locator) ? new Found.Unreadable() : new Found.Absent();
     }
   }
 
@@ -77,11 +80,11 @@ record CopyFiles(Disk disk) {
   }
 
   /** A part of a copy's file, unchecked. It is empty if it cannot be read. */
-  ByteString readPart(String locator, int offset, int length) {
+  Optional<ByteString> readPart(String locator, int offset, int length) {
     try {
-      return disk.read(locator, offset, length);
+      return Optional.of(disk.read(locator, offset, length));
     } catch (IOException unreadable) {
-      return ByteString.EMPTY;
+      return Optional.empty();
     }
   }
 

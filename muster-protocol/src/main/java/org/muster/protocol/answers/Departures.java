@@ -256,6 +256,7 @@ final class Departures {
     private final Map<Integer, List<String>> successorsByRange = new TreeMap<>();
     private final Set<String> holdingAll = new HashSet<>();
     private final Set<String> declining = new HashSet<>();
+    private final long lossesAtStart = replicaStore.losses();
     private int awaited;
     private boolean halfWillDo;
     private boolean ending;
@@ -315,7 +316,8 @@ final class Departures {
     }
 
     private void review() {
-      boolean finished = successorsByRange.values().stream().allMatch(this::haveTakenOver);
+      boolean finished =
+          hasOfferedAll() && successorsByRange.values().stream().allMatch(this::haveTakenOver);
       if (ending || !(finished || halfWillDo || awaited == 0)) {
         return;
       }
@@ -360,7 +362,13 @@ final class Departures {
           successorsByRange.entrySet().stream()
               .anyMatch(
                   range -> isWithNone(range.getValue()) && !withPublisher.contains(range.getKey()));
-      done.accept(HandOverReply.newBuilder().setHasNoLastCopy(!hasLastCopy).build());
+      done.accept(
+          HandOverReply.newBuilder().setHasNoLastCopy(hasOfferedAll() && !hasLastCopy).build());
+    }
+
+    /** A copy that could not be read was not handed over, and may be sound all the same. */
+    private boolean hasOfferedAll() {
+      return !replicaStore.hasUnreadableCopies() && replicaStore.losses() == lossesAtStart;
     }
 
     private boolean isWithNone(List<String> successors) {

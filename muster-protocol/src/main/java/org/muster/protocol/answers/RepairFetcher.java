@@ -130,6 +130,12 @@ final class RepairFetcher {
     private int running;
     private int declined;
 
+    /** Whether the holder could not list all its copies. */
+    private boolean isPartial;
+
+    /** Whether it could not give one that it had listed, which it may be able to later. */
+    private boolean missedACopy;
+
     Pull(String holder, Offer offer, Consumer<Boolean> done) {
       this.holder = holder;
       this.offer = offer;
@@ -169,6 +175,7 @@ final class RepairFetcher {
 
     private void want(Listing page) {
       resumeAfter = page.getResumeAfter();
+      isPartial |= page.getPartial();
       replicaStore.findLacking(
           page.getLocatorsList().stream().filter(AnswerCodec::isLocator).toList(),
           lacking -> {
@@ -193,7 +200,7 @@ final class RepairFetcher {
           .toList()
           .forEach(this::fetch);
       if (wanted.isEmpty() && resumeAfter.isEmpty()) {
-        end(true);
+        end(!isPartial);
       } else if (wanted.isEmpty()) {
         listPage();
       }
@@ -262,6 +269,7 @@ final class RepairFetcher {
 
     private void store(String locator, Copy reply, Cancellable room) {
       if (reply.getCiphertext().isEmpty()) {
+        missedACopy = true;
         room.cancel();
         fetched(locator, false);
         return;
@@ -321,7 +329,8 @@ final class RepairFetcher {
 
     private Result result() {
       if (declined == 0) {
-        return new Result.HeldAll(Map.copyOf(differingDigests()), lossesAtStart);
+        return new Result.HeldAll(
+            missedACopy ? Map.of() : Map.copyOf(differingDigests()), lossesAtStart);
       }
       long restMillis =
           resultByHolder.get(holder) instanceof Result.Declined last

@@ -12,12 +12,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The copies on this peer's disk. A copy that fails its checksum no longer counts as held, which is
- * all that repair needs to replace it.
+ * all that repair needs to replace it. Nor does one that cannot be read, until it can again.
  */
 final class ReplicaStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
@@ -46,6 +48,9 @@ final class ReplicaStore {
   private static final int SMALL_FILE_BYTES = 1 << 20;
 
   private static final long READING_BYTES = 16 << 20;
+
+  private static final long READ_AGAIN_MILLIS = 2_000;
+  private static final int MOST_READ_AGAIN = 256;
 
   private record Waiting(Copy copy, long since, Consumer<Boolean> added) {}
 
@@ -69,6 +74,11 @@ final class ReplicaStore {
 
   private final Set<String> deleting = new HashSet<>();
 
+  /** The copies that count as damaged only because the disk failed, in the order of their turns. */
+  private final SequencedSet<String> unreadable = new LinkedHashSet<>();
+
+  private boolean isReadingAgain;
+
   /**
    * The space that the files take on the disk. The threads that write and delete them update it.
    */
@@ -90,8 +100,8 @@ final class ReplicaStore {
             inventory.add(locator);
             bytes.addAndGet(files.bytesOnDisk(locator));
           });
-    } catch (IOException unreadable) {
-      throw new UncheckedIOException(unreadable);
+    } catch (IOException trouble) {
+      throw new UncheckedIOException(trouble);
     }
   }
 
@@ -117,6 +127,11 @@ final class ReplicaStore {
   /** Whether a file of a later format has been found since the start. */
   boolean hasFilesTooNew() {
     return hasFilesTooNew;
+  }
+
+  /** Whether there are copies that may be sound, but are in no digest or listing for now. */
+  boolean hasUnreadableCopies() {
+    return !unreadable.isEmpty();
   }
 
   /** See {@link Inventory#losses}. */
@@ -157,18 +172,29 @@ final class ReplicaStore {
             .sorted()
             .toList();
     loop.offload(
-        () ->
-            filled.stream()
-                .flatMap(range -> files.locators(range).orElse(List.of()).stream())
-                .filter(locator -> locator.compareTo(after) > 0)
-                .limit(pageSize)
-                .toList(),
+        () -> listFiles(filled, after, pageSize),
         page ->
             done.accept(
-                Listing.newBuilder()
-                    .addAllLocators(withoutDamaged(page))
-                    .setResumeAfter(page.size() == pageSize ? page.getLast() : "")
+                page.toBuilder()
+                    .clearLocators()
+                    .addAllLocators(withoutDamaged(page.getLocatorsList()))
                     .build()));
+  }
+
+  /** It blocks. */
+  private Listing listFiles(List<Integer> ranges, String after, int pageSize) {
+    Listing.Builder page = Listing.newBuilder();
+    for (int range : ranges) {
+      Optional<List<String>> locators = files.locators(range);
+      page.setPartial(page.getPartial() || locators.isEmpty());
+      for (String locator : locators.orElse(List.of())) {
+        if (locator.compareTo(after) > 0
+            && page.addLocators(locator).getLocatorsCount() == pageSize) {
+          return page.setResumeAfter(locator).build();
+        }
+      }
+    }
+    return page.build();
   }
 
   /** Finds which of these copies are absent or damaged here. */
@@ -267,7 +293,7 @@ final class ReplicaStore {
                 Optional.of(
                     Copy.newBuilder().setLocator(locator).setFileBytes(peek.length()).build()));
           } else {
-            readLarge(locator, peek.length(), done);
+            readLarge(locator, peek.length(), found -> done.accept(copyIn(locator, found)));
           }
         });
   }
@@ -275,7 +301,14 @@ final class ReplicaStore {
   /** Reads a part of a copy's file, for a site that will check the whole. */
   void readPart(String locator, int offset, int length, Consumer<ByteString> done) {
     if (isReadable(locator)) {
-      loop.offload(() -> files.readPart(locator, offset, length), done);
+      loop.offload(
+          () -> files.readPart(locator, offset, length),
+          part -> {
+            if (part.isEmpty()) {
+              markUnreadable(locator);
+            }
+            done.accept(part.orElse(ByteString.EMPTY));
+          });
     } else {
       done.accept(ByteString.EMPTY);
     }
@@ -296,6 +329,7 @@ final class ReplicaStore {
           for (String locator : deleted) {
             undisturbed.remove(Placement.rangeOf(locator));
             inventory.remove(locator);
+            unreadable.remove(locator);
           }
           done.accept(deleted.size());
         });
@@ -329,12 +363,12 @@ final class ReplicaStore {
     return AnswerCodec.isLocator(locator) && !inventory.isDamaged(locator);
   }
 
-  private void readLarge(String locator, int length, Consumer<Optional<Copy>> done) {
+  private void readLarge(String locator, int length, Consumer<Found> done) {
     Scope room = new Scope();
     Consumer<Found> release =
         found -> {
           room.cancel();
-          done.accept(copyIn(locator, found));
+          done.accept(found);
         };
     room.add(reading.reserve(length, 0, () -> loop.offload(() -> files.read(locator), release)));
   }
@@ -350,6 +384,7 @@ final class ReplicaStore {
           LOG.warn("The copy of answer {} is damaged, and will be fetched again", locator);
         }
       }
+      case Found.Unreadable() -> markUnreadable(locator);
       case Found.TooNew(int format) -> {
         if (!hasFilesTooNew) {
           LOG.warn(
@@ -363,6 +398,44 @@ final class ReplicaStore {
       case Found.Absent() -> {}
     }
     return Optional.empty();
+  }
+
+  private void markUnreadable(String locator) {
+    if (!writing.containsKey(locator) && inventory.markDamaged(locator)) {
+      LOG.warn("The copy of answer {} cannot be read, and will be tried or fetched again", locator);
+      unreadable.add(locator);
+      if (!isReadingAgain) {
+        isReadingAgain = true;
+        readAgainLater();
+      }
+    }
+  }
+
+  private void readAgainLater() {
+    loop.schedule(READ_AGAIN_MILLIS, () -> readAgain(Math.min(unreadable.size(), MOST_READ_AGAIN)));
+  }
+
+  private void readAgain(int count) {
+    if (unreadable.isEmpty()) {
+      isReadingAgain = false;
+    } else if (count == 0) {
+      readAgainLater();
+    } else {
+      String locator = unreadable.getFirst();
+      unreadable.addLast(locator);
+      Consumer<Found> settle =
+          found -> {
+            boolean isKnown = !(found instanceof Found.Unreadable) && !writing.containsKey(locator);
+            if (isKnown && unreadable.remove(locator) && found instanceof Found.Sound) {
+              undisturbed.remove(Placement.rangeOf(locator));
+              inventory.add(locator);
+            }
+            readAgain(count - 1);
+          };
+      loop.offload(
+          () -> Ints.saturatedCast(files.length(locator)),
+          length -> readLarge(locator, length, settle));
+    }
   }
 
   private boolean deleteFile(String locator) {
@@ -421,6 +494,7 @@ final class ReplicaStore {
     undisturbed.remove(Placement.rangeOf(locator));
     if (outcome.isNew()) {
       inventory.add(locator);
+      unreadable.remove(locator);
     }
     if (outcome.isNew() && trouble.isPresent()) {
       // The file may exist, but its directory entry might not survive a loss of power.

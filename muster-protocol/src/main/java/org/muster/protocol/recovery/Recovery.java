@@ -414,9 +414,23 @@ public final class Recovery {
         : note.getGeneration() < incarnation.getGeneration();
   }
 
+  /**
+   * A loss that was found or accepted out of the pact's hearing, as in a drill, does not cover the
+   * batches that the site has since taken with another disk.
+   */
+  private boolean isAllowedFor(Note note) {
+    Note last = incarnation.getUnheardRise();
+    boolean cameLater =
+        incarnation.hasUnheardRise()
+            && note.getGeneration() == last.getGeneration()
+            && note.getIncarnation() == last.getIncarnation()
+            && note.getSequence() > last.getSequence();
+    return isObsolete(note) && !cameLater;
+  }
+
   private void noted(NoteReply reply) {
-    if (!reply.getUnsaved() && !incarnation.getWitnessed()) {
-      update(incarnation.toBuilder().setWitnessed(true));
+    if (!reply.getUnsaved()) {
+      update(incarnation.toBuilder().setWitnessed(true).clearUnheardRise());
     }
     compare(reply);
   }
@@ -439,7 +453,7 @@ public final class Recovery {
 
   /** Compares a witness's note with the batches on the disk. */
   private void compare(Note note) {
-    if (note.getRun() == run || isObsolete(note) || !isCredible(note)) {
+    if (note.getRun() == run || isAllowedFor(note) || !isCredible(note)) {
       return;
     }
     foundNote = true;
@@ -480,7 +494,7 @@ public final class Recovery {
   }
 
   private void judge(Note note, boolean lost) {
-    if (isObsolete(note)) {
+    if (isAllowedFor(note)) {
       return;
     }
     long number = Math.max(ownNumber(), carriedOver(note.getGeneration(), note.getIncarnation()));
@@ -493,6 +507,7 @@ public final class Recovery {
             note.getSequence());
         diskWentBack();
       }
+      incarnation = incarnation.toBuilder().setUnheardRise(note).build();
       become(number + 1, !accepted);
     } else if (number > ownNumber() && note.getGeneration() == generation()) {
       become(number, incarnation.getRecovering());
@@ -534,11 +549,13 @@ public final class Recovery {
   }
 
   private Incarnation successor(long number, boolean recovering) {
-    return incarnation.toBuilder()
-        .setGeneration(generation())
-        .setNumber(number)
-        .setRecovering(recovering)
-        .build();
+    Incarnation.Builder next = incarnation.toBuilder();
+    if (number > ownNumber() && !next.hasUnheardRise()) {
+      // Notes of batches that this disk holds show no loss, unless they say so themselves.
+      next.setUnheardRise(
+          present().setSequence(incarnation.getRecovering() ? history.newest().sequence() : 0));
+    }
+    return next.setGeneration(generation()).setNumber(number).setRecovering(recovering).build();
   }
 
   /**

@@ -170,6 +170,29 @@ class DeparturesTest {
     assertThat(small.fetch(successor, only)).isPresent();
   }
 
+  /** It fails either when the copy is read, or when the successor has it listed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatCouldNotBeReadForAWhileIsHandedOver(boolean isAskedFor) {
+    ReplicaPact small = new ReplicaPact(2);
+    String only = small.store(THIN);
+    String successor =
+        small.sites().stream().filter(site -> !site.equals(THIN)).findAny().orElseThrow();
+    small.host(successor).crash();
+    small.disk(successor).delete(Copies.locator(only));
+    small.disk(THIN).setUnreadable(true);
+    small.restart(successor);
+    if (isAskedFor) {
+      assertThat(small.fetch(THIN, only)).isEmpty();
+    }
+    assertThat(canResign(small)).isFalse();
+
+    small.disk(THIN).setUnreadable(false);
+    assertThat(canResign(small)).isTrue();
+    small.remove(List.of(resignation(small, THIN)));
+    assertThat(small.fetch(successor, only)).isPresent();
+  }
+
   @Test
   void theOnlySiteCanResign() {
     ReplicaPact small = new ReplicaPact(1);

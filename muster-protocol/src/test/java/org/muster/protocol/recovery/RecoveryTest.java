@@ -240,6 +240,53 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(INTACT);
   }
 
+  /** The drill is held twice, on a machine that cannot reach the pact. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcceptanceInADrillDoesNotCoverTheBatchesThatFollow(boolean onAnEmptyDisk) {
+    roster = SeededPact.of(4).roster();
+    Site site = startPact();
+    site.ingest();
+    world.runFor(1_000);
+    Backup real = site.backUp();
+    Cancellable cut = world.network().partition(List.of(site.name));
+    if (onAnEmptyDisk) {
+      site.wipe();
+      site.host.keyDisk().restore(real.marks());
+    }
+    for (int drill = 0; drill < 2; drill++) {
+      site.restart();
+      assertThat(site.accept()).isTrue();
+    }
+    Backup standby = site.backUp();
+    site.restore(real);
+    mendOnceItsFramesAreLost(cut);
+    assertThat(site.restart()).isEqualTo(INTACT);
+    site.ingest();
+
+    site.restore(standby);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void anAcceptanceThatNobodyHasHeardStillCoversTheLossThatWasKnown() {
+    roster = SeededPact.of(4).roster();
+    Site site = startPact();
+    site.ingest();
+    site.ingest();
+    site.wipe();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    Cancellable cut = world.network().partition(List.of(site.name));
+    site.ingest();
+    site.restart();
+    assertThat(site.accept()).isTrue();
+    site.host.crash();
+    mendOnceItsFramesAreLost(cut);
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   @Test
   void anAcceptanceThatCannotBeSavedChangesNothing() {
     Site site = startPact();

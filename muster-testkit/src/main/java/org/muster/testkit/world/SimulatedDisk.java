@@ -28,6 +28,7 @@ public final class SimulatedDisk implements Disk {
   private final TreeMap<String, ByteString> files = new TreeMap<>();
   private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
   private boolean full;
+  private boolean unreadable;
   private long stamp = 1;
   private long capacity = AMPLE_BYTES;
 
@@ -64,7 +65,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public Optional<ByteString> read(String name) {
+  public Optional<ByteString> read(String name) throws IOException {
+    checkReadable();
     return Optional.ofNullable(files.get(name));
   }
 
@@ -109,7 +111,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void forEachName(String prefix, Consumer<String> action) {
+  public void forEachName(String prefix, Consumer<String> action) throws IOException {
+    checkReadable();
     files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().forEach(action);
   }
 
@@ -121,6 +124,17 @@ public final class SimulatedDisk implements Disk {
   public void setFull(boolean full) {
     this.full = full;
     folders.values().forEach(folder -> folder.setFull(full));
+  }
+
+  /** Has every reading and listing fail, as when a process has run out of file descriptors. */
+  public void setUnreadable(boolean unreadable) {
+    this.unreadable = unreadable;
+  }
+
+  private void checkReadable() throws IOException {
+    if (unreadable) {
+      throw new IOException("Too many open files");
+    }
   }
 
   public Backup backUp() {
