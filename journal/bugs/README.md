@@ -94,6 +94,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
 - [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
+- [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
 - [An answer left out a site that had resigned and was admitted again](readmitted-site-was-not-named.md)
@@ -112,6 +113,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The parser's stand-ins were taken for the real thing](stand-ins-taken-for-the-real-thing.md)
 - [A standing question missed a new port from a list, and a key that differed after its ninth digit](standing-question-missed-new-keys.md)
 - [A standing question missed new keys that were renamed or selected with a star](standing-question-missed-renamed-keys.md)
+- [A driver read a stored answer with the columns of an earlier one](stored-answer-read-with-earlier-columns.md)
 - [Sums and averages of intervals counted the days of NULL rows](sum-of-intervals-counted-null-rows.md)
 - [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)

@@ -1,9 +1,13 @@
 package org.muster.peer.postgres;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 
@@ -16,7 +20,29 @@ final class PreparedStatements {
    * A prepared statement. A parameter's type is 0 if the client left it open. The SQL is kept as
    * text, because its tokens take more memory.
    */
-  record Prepared(String sql, List<Integer> types) {}
+  record Prepared(String sql, List<Integer> types, Description description) {}
+
+  /**
+   * The columns that the client was last told a statement has. Drivers keep that, and read later
+   * results by it, but a statement that fetches stored answers has other columns each time.
+   */
+  static final class Description {
+    private @Nullable HashCode digest;
+
+    void set(List<ResultColumn> columns) {
+      digest = digestOf(columns);
+    }
+
+    void check(List<ResultColumn> columns) throws SqlError {
+      if (digest != null && !digest.equals(digestOf(columns))) {
+        throw SqlError.changedColumns();
+      }
+    }
+
+    private static HashCode digestOf(List<ResultColumn> columns) {
+      return Hashing.sha256().hashUnencodedChars(columns.toString());
+    }
+  }
 
   private final Map<String, Prepared> statements = new HashMap<>();
 

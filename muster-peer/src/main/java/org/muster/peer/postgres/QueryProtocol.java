@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.clients.ClientMemory;
+import org.muster.peer.postgres.PreparedStatements.Description;
 import org.muster.peer.postgres.PreparedStatements.Prepared;
 import org.muster.peer.postgres.statement.Interpreter;
 import org.muster.peer.postgres.statement.Parameters;
@@ -77,7 +78,7 @@ final class QueryProtocol {
     }
     try {
       switch (type) {
-        case 'Q' -> query(message.text());
+        case 'Q' -> query(message.sql());
         case 'P' -> parse(message);
         case 'B' -> bind(message);
         case 'D' -> describe(message.character(), message.text());
@@ -120,7 +121,7 @@ final class QueryProtocol {
     long bytes = 2L * sql.length() + parts.stream().mapToLong(SqlText::bytes).sum();
     for (SqlText statement : parts) {
       makeRoom(bytes);
-      Portal portal = new Portal(statement, List.of(), Formats.TEXT, bytes);
+      Portal portal = new Portal(statement, List.of(), Formats.TEXT, bytes, new Description());
       try {
         if (!portal.result().fields().isEmpty()) {
           output.fields(portal.result().fields(), Formats.TEXT);
@@ -134,7 +135,7 @@ final class QueryProtocol {
 
   private void parse(Incoming message) throws IOException, SqlError {
     String name = message.text();
-    List<SqlText> parts = statementsOf(message.text());
+    List<SqlText> parts = statementsOf(message.sql());
     if (parts.size() > 1) {
       throw new SqlError(State.INVALID_QUERY, "Only one statement can be prepared at a time.");
     }
@@ -146,7 +147,7 @@ final class QueryProtocol {
     for (int count = statement.parameterCount(); types.size() < count; ) {
       types.add(0);
     }
-    statements.put(name, new Prepared(statement.toString(), types));
+    statements.put(name, new Prepared(statement.toString(), types, new Description()));
     output.signal(Signal.PARSED);
   }
 
@@ -174,15 +175,20 @@ final class QueryProtocol {
     List<String> literals = parameters.literals(statement, interpreter);
     memory.awaitClient();
     portals.put(
-        name, new Portal(statement.bind(literals), parameters.lists(), message.formats(), 0));
+        name,
+        new Portal(
+            statement.bind(literals),
+            parameters.lists(),
+            message.formats(),
+            0,
+            prepared.description()));
     output.signal(Signal.BOUND);
   }
 
   private void describe(char kind, String name) throws IOException, SqlError {
     if (kind == 'P') {
       // Execute follows at once, so the question is asked now rather than planned twice.
-      Portal portal = portal(name);
-      sendFields(portal.statement.isEmpty() ? List.of() : portal.result().fields(), portal.formats);
+      portal(name).describe();
       return;
     }
     Prepared prepared = statements.get(name);
@@ -195,6 +201,7 @@ final class QueryProtocol {
     memory.awaitClient();
     output.parameterTypes(
         prepared.types().stream().map(type -> type == 0 ? ValueType.TEXT.oid() : type).toList());
+    prepared.description().set(fields);
     sendFields(fields, Formats.TEXT);
   }
 
@@ -235,6 +242,8 @@ final class QueryProtocol {
     private final List<AttachedList> lists;
     private final Formats formats;
     private final long bytesOfRequest;
+    private final Description description;
+    private boolean isDescribed;
     private @Nullable Result result;
     private long bytesOfResult;
     private int sent;
@@ -242,7 +251,13 @@ final class QueryProtocol {
     /**
      * @param bytesOfRequest what a simple query holds while this, one of its statements, runs
      */
-    Portal(SqlText statement, List<AttachedList> lists, Formats formats, long bytesOfRequest) {
+    Portal(
+        SqlText statement,
+        List<AttachedList> lists,
+        Formats formats,
+        long bytesOfRequest,
+        Description description) {
+      this.description = description;
       this.bytesOfRequest = bytesOfRequest;
       this.lists = lists;
       this.statement = statement;
@@ -275,6 +290,13 @@ final class QueryProtocol {
       return result;
     }
 
+    void describe() throws IOException, SqlError {
+      List<ResultColumn> fields = statement.isEmpty() ? List.of() : result().fields();
+      isDescribed = true;
+      description.set(fields);
+      sendFields(fields, formats);
+    }
+
     /** Sends up to so many rows. A limit of 0 sends all that are left. */
     void execute(int limit) throws IOException, SqlError {
       if (statement.isEmpty()) {
@@ -282,6 +304,9 @@ final class QueryProtocol {
         return;
       }
       Result whole = result();
+      if (!isDescribed) {
+        description.check(whole.fields());
+      }
       int count = Math.min(whole.rows().size() - sent, limit > 0 ? limit : Integer.MAX_VALUE);
       for (int index = 0; index < count; index++) {
         memory.awaitClient();

@@ -444,6 +444,44 @@ class PostgresServerTest {
     }
   }
 
+  /** The driver describes a statement once, and reads all its later results by that. */
+  @Test
+  void eachStoredAnswerIsReadWithItsOwnColumns() throws SQLException {
+    try (var connection = connect("secret", "prepareThreshold=1");
+        PreparedStatement fetch = connection.prepareStatement("SELECT * FROM muster_answer(?)")) {
+      for (String id :
+          List.of("answer-1", "answer-1", "answer-of-text", "answer-of-text", "answer-1")) {
+        fetch.setString(1, id);
+        ResultSet rows = fetch.executeQuery();
+        rows.next();
+        Object count = 9007199254740993L;
+        assertThat(rows.getObject("count"))
+            .isEqualTo(id.equals("answer-1") ? count : count.toString());
+      }
+    }
+  }
+
+  /** This client writes Latin-1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"query", "statement", "text parameter", "binary parameter"})
+  void textThatIsNotUtf8IsRefused(String place) throws IOException {
+    String sql =
+        "SELECT 1 FROM firewall WHERE rule = " + (place.endsWith("parameter") ? "$1" : "'Büro'");
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      if (place.equals("query")) {
+        client.send('Q', sql + "\0");
+      } else {
+        client.send('P', "\0%s\0\0\1\0\0\0\31".formatted(sql));
+        client.send(
+            'B', "\0\0\0\1\0%c\0\1\0\0\0\4Büro\0\0".formatted(place.startsWith("binary") ? 1 : 0));
+        client.send('E', "\0".repeat(5));
+        client.send('S', "");
+      }
+      assertThat(client.readUntil('Z')).contains("22021");
+    }
+    assertThat(pact.asked).isEmpty();
+  }
+
   @Test
   void clientsListTablesAndColumnsWithoutAskingThePact() throws Exception {
     assertThat(

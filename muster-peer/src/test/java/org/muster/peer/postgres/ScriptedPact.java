@@ -73,6 +73,10 @@ final class ScriptedPact implements Questions {
 
   @Override
   public CompletableFuture<Optional<ByteString>> fetch(String id) {
+    if (id.equals("answer-of-text")) {
+      String json = ANSWER.toStringUtf8().replace("bigint", "text");
+      return CompletableFuture.completedFuture(Optional.of(ByteString.copyFromUtf8(json)));
+    }
     return CompletableFuture.completedFuture(
         Optional.of(ANSWER).filter(_ -> id.equals("answer-1")));
   }

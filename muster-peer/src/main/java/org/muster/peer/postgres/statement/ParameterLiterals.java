@@ -1,10 +1,9 @@
 package org.muster.peer.postgres.statement;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.postgres.wire.BinaryValues;
+import org.muster.peer.postgres.wire.ClientText;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
@@ -17,7 +16,7 @@ final class ParameterLiterals {
   private ParameterLiterals() {}
 
   static String textOf(int oid, byte[] value, boolean binary) throws SqlError {
-    String text = binary ? decode(oid, value) : new String(value, UTF_8);
+    String text = binary ? decode(oid, value) : ClientText.decode(value);
     if (text.indexOf('\0') >= 0) {
       throw new SqlError(State.INVALID_VALUE, "A parameter holds a zero byte.");
     }

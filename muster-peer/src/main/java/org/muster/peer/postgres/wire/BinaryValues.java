@@ -65,7 +65,7 @@ public final class BinaryValues {
   }
 
   /** Throws an unchecked exception if the bytes are no value of the type. */
-  public static String decode(ValueType type, byte[] bytes) {
+  public static String decode(ValueType type, byte[] bytes) throws SqlError {
     if (type.length() > 0 && bytes.length != type.length()) {
       throw new IllegalArgumentException("not " + type.length() + " bytes");
     }
@@ -78,7 +78,7 @@ public final class BinaryValues {
       case REAL -> Double.toString(buffer.getFloat());
       case DOUBLE -> Double.toString(buffer.getDouble());
       case NUMERIC -> decodeNumeric(buffer).toPlainString();
-      case TEXT, VARCHAR -> new String(bytes, UTF_8);
+      case TEXT, VARCHAR -> ClientText.decode(bytes);
       case DATE -> EPOCH_DAY.plusDays(buffer.getInt()).toString();
       case TIMESTAMP, INSTANT -> EPOCH.plus(buffer.getLong(), MICROS).toString();
       case INTERVAL -> decodeInterval(buffer);
@@ -105,7 +105,7 @@ public final class BinaryValues {
     return bytes.toByteArray();
   }
 
-  private static String decodeArray(ValueType type, ByteBuffer buffer) {
+  private static String decodeArray(ValueType type, ByteBuffer buffer) throws SqlError {
     int dimensions = buffer.getInt();
     // The flag that says whether there are NULLs is not needed.
     buffer.getInt();

@@ -83,12 +83,21 @@ public final class Incoming {
     return needing(Integer.BYTES).getInt();
   }
 
+  /** Reads a name or a setting. */
   public String text() throws ProtocolException {
+    return new String(untilZero(), UTF_8);
+  }
+
+  public String sql() throws ProtocolException, SqlError {
+    return ClientText.decode(untilZero());
+  }
+
+  private byte[] untilZero() throws ProtocolException {
     int start = body.position();
     while (needing(1).get() != 0) {}
     byte[] bytes = new byte[body.position() - start - 1];
     body.get(start, bytes);
-    return new String(bytes, UTF_8);
+    return bytes;
   }
 
   /** Reads a value, which is null for SQL's NULL. */

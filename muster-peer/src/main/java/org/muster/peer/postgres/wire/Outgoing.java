@@ -145,6 +145,7 @@ public final class Outgoing {
     part(body, 'D', error.detail);
     part(body, 'H', error.hint);
     part(body, 'P', error.position > 0 ? Integer.toString(error.position) : "");
+    part(body, 'R', error.routine);
     send('E', end(body));
   }
 

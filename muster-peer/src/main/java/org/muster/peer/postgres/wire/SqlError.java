@@ -15,6 +15,7 @@ public final class SqlError extends Exception {
     CANCELLED("57014"),
     INVALID_QUERY("42601"),
     QUERY_FAILED("22000"),
+    INVALID_ENCODING("22021"),
     INVALID_VALUE("22023"),
     UNKNOWN_OBJECT("42704"),
     UNKNOWN_STATEMENT("26000"),
@@ -37,11 +38,19 @@ public final class SqlError extends Exception {
   final State state;
   String detail = "";
   String hint = "";
+  String routine = "";
   int position;
 
   public SqlError(State state, String message) {
     super(message);
     this.state = state;
+  }
+
+  /** Drivers know this error by its routine. They then prepare the statement anew, and retry. */
+  public static SqlError changedColumns() {
+    SqlError error = new SqlError(State.UNSUPPORTED, "cached plan must not change result type");
+    error.routine = "RevalidateCachedQuery";
+    return error.withHint("The columns are not those that were described. Prepare it again.");
   }
 
   public SqlError withDetail(String detail) {
