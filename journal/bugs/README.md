@@ -55,7 +55,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 - **Open:** [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
 - **Open:** [A double that rounds to zero loses its minus sign](rounded-double-lost-the-sign-of-zero.md)
-- **Open:** [A torn batch is kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
 - **Open:** [A restored copy that runs beside the real site takes that site out of answers, and can give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
@@ -116,6 +115,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
+- [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
 - [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)
 - [A sound answer failed `muster verify` once one of its signers had left or changed its key](verify-failed-after-a-signer-left.md)

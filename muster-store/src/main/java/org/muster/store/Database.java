@@ -88,6 +88,48 @@ final class Database {
       // A killed process may have written a batch and not synced it. It is about to be served.
       DurableFiles.sync(folder.writeAheadLog());
     }
+    LogChecksums checksums = new LogChecksums(folder);
+    Database database = null;
+    try {
+      cutUnsoundTransactions(folder, limits, checksums);
+      database = replay(folder, limits, whenReadingFails);
+      int format = database.checkOwner(site);
+      if (format < FORMAT_VERSION) {
+        database.upgrade(format);
+      }
+      database.execute(
+          "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold',"
+              + " 'enable_caching_operators'];"
+              + " SET lock_configuration = true");
+      database.files = new OpenFiles(folder, checksums);
+      database.files.cutAfter(database.blockBytes("total_blocks"));
+      return database;
+    } catch (SQLException | IOException | RuntimeException e) {
+      if (database != null) {
+        database.abandon();
+      }
+      checksums.close();
+      throw e;
+    }
+  }
+
+  /** If that drops a confirmed batch, {@link ConfirmedBatches} shows the loss. */
+  private static void cutUnsoundTransactions(
+      StoreFolder folder, StoreLimits limits, LogChecksums checksums)
+      throws IOException, SQLException {
+    OptionalLong unsound = checksums.firstUnsound();
+    if (unsound.isPresent()) {
+      if (TornLog.hasLaterTransaction(folder.writeAheadLog(), unsound.getAsLong())) {
+        // This is no tear. A log that DuckDB refuses is left as it is, for the operator.
+        replay(folder, limits, _ -> {}).abandon();
+      }
+      TornLog.cutAt(folder.writeAheadLog(), unsound.getAsLong());
+    }
+  }
+
+  private static Database replay(
+      StoreFolder folder, StoreLimits limits, Consumer<SQLException> whenReadingFails)
+      throws IOException, SQLException {
     Database database;
     try {
       database = new Database(folder, folder.database(), limits, whenReadingFails);
@@ -100,22 +142,16 @@ final class Database {
     try {
       // After a failed commit, DuckDB's memory can hold half of the transaction.
       database.execute("PRAGMA disable_checkpoint_on_shutdown");
-      int format = database.checkOwner(site);
-      if (format < FORMAT_VERSION) {
-        database.upgrade(format);
-      }
-      database.execute(
-          "SET enable_external_access = false; SET allowed_configs = ['memory_limit', 'checkpoint_threshold',"
-              + " 'enable_caching_operators'];"
-              + " SET lock_configuration = true");
-      database.files = new OpenFiles(folder);
-      database.files.cutAfter(database.blockBytes("total_blocks"));
       return database;
-    } catch (SQLException | IOException | RuntimeException e) {
-      database.fail();
-      database.tryToClose();
+    } catch (SQLException | RuntimeException e) {
+      database.abandon();
       throw e;
     }
+  }
+
+  private void abandon() {
+    fail();
+    tryToClose();
   }
 
   /** Builds the file under another name, so that a crash cannot leave half a database. */

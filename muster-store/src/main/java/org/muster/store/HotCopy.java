@@ -37,11 +37,15 @@ public final class HotCopy {
     try (FileChannel channel =
             FileChannel.open(folder.resolve(StoreFolder.CHECKPOINT_LOCK), WRITE);
         var _ = channel.lock()) {
-      byte[] headers = headersOf(database);
+      byte[] headers = OpenFiles.headersOf(database);
       ConfirmedBatches owed = ConfirmedBatches.read(folder);
       target.add(ConfirmedBatches.FILE, new ByteArrayInputStream(owed.encoded()));
       for (String name :
-          List.of(StoreFolder.CLOCK, StoreFolder.LOSS_MARK, StoreFolder.WRITE_AHEAD_LOG)) {
+          List.of(
+              StoreFolder.CLOCK,
+              StoreFolder.LOSS_MARK,
+              LogChecksums.FILE,
+              StoreFolder.WRITE_AHEAD_LOG)) {
         try (InputStream content = Files.newInputStream(folder.resolve(name))) {
           target.add(name, content);
         } catch (NoSuchFileException absent) {
@@ -52,16 +56,10 @@ public final class HotCopy {
         target.add(StoreFolder.DATABASE, content);
       }
       // A store that closes makes a checkpoint whatever the lock says.
-      if (!Arrays.equals(headers, headersOf(database))) {
+      if (!Arrays.equals(headers, OpenFiles.headersOf(database))) {
         throw new IOException(
             "The peer stopped or started while its logs were being copied. Try again.");
       }
-    }
-  }
-
-  private static byte[] headersOf(Path database) throws IOException {
-    try (InputStream content = Files.newInputStream(database)) {
-      return content.readNBytes(OpenFiles.HEADER_BYTES);
     }
   }
 }

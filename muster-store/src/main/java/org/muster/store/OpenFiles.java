@@ -3,9 +3,11 @@ package org.muster.store;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,19 +29,30 @@ final class OpenFiles implements Closeable {
   private final RandomAccessFile database;
 
   private final Object databaseKey;
+  private final LogChecksums checksums;
   private ByteString headers;
   private Log log;
 
-  OpenFiles(StoreFolder folder) throws IOException {
+  /** Once this has returned, it owns the checksums, and closes them. */
+  OpenFiles(StoreFolder folder, LogChecksums checksums) throws IOException {
     this.folder = folder;
+    this.checksums = checksums;
     databaseKey = StoreFolder.keyOf(folder.database());
     log = readLog();
     database = new RandomAccessFile(folder.database().toFile(), "rw");
     try {
       headers = readHeaders();
+      checksums.begin(headers.toByteArray());
     } catch (IOException e) {
       database.close();
       throw e;
+    }
+  }
+
+  /** Reads the headers of a database that this process does not have open. */
+  static byte[] headersOf(Path database) throws IOException {
+    try (InputStream content = Files.newInputStream(database)) {
+      return content.readNBytes(HEADER_BYTES);
     }
   }
 
@@ -61,7 +74,7 @@ final class OpenFiles implements Closeable {
 
   /**
    * Must follow each commit and checkpoint. It throws unless they went to the files that the folder
-   * names, and it makes the name of a new log durable.
+   * names, and it makes the name of a new log durable, and the checksum of what was written.
    */
   void confirmWrite() throws IOException {
     check(databaseKey.equals(StoreFolder.keyOf(folder.database())));
@@ -72,6 +85,9 @@ final class OpenFiles implements Closeable {
     check(checkpointed || sameLog || log.key() == null);
     if (checkpointed || !sameLog) {
       folder.syncNames();
+    }
+    if (checkpointed || !logNow.equals(log)) {
+      checksums.add(headersNow.toByteArray());
     }
     headers = headersNow;
     log = logNow;
@@ -109,6 +125,8 @@ final class OpenFiles implements Closeable {
 
   @Override
   public void close() throws IOException {
-    database.close();
+    try (checksums) {
+      database.close();
+    }
   }
 }

@@ -150,6 +150,10 @@ final class StoreFolder implements Closeable {
     return path.resolve(WRITE_AHEAD_LOG);
   }
 
+  Path logChecksums() {
+    return path.resolve(LogChecksums.FILE);
+  }
+
   Path clock() {
     return path.resolve(CLOCK);
   }

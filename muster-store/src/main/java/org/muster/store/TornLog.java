@@ -49,18 +49,31 @@ final class TornLog {
     if (hasLaterTransaction(log, start)) {
       return false;
     }
+    cutAt(log, start);
+    return true;
+  }
+
+  /** Cuts the log there, and keeps a copy of the whole if the disk has room for one. */
+  static void cutAt(Path log, long start) throws IOException {
     Path copy = log.resolveSibling(log.getFileName() + ".torn");
-    Files.copy(log, copy, REPLACE_EXISTING);
+    try {
+      Files.copy(log, copy, REPLACE_EXISTING);
+    } catch (IOException noRoom) {
+      Files.deleteIfExists(copy);
+    }
     try (FileChannel file = FileChannel.open(log, WRITE)) {
       file.truncate(start);
       file.force(true);
     }
-    LOG.warn("The last transaction in {} was torn, and is dropped. {} is a copy.", log, copy);
-    return true;
+    LOG.warn(
+        "{} is torn or damaged from byte {} on, and is cut there.{}",
+        log,
+        start,
+        Files.exists(copy) ? " " + copy + " is a copy." : "");
   }
 
   /** The entries' lengths cannot be trusted beyond the damage, so this looks at every byte. */
-  private static boolean hasLaterTransaction(Path log, long start) throws IOException {
+  static boolean hasLaterTransaction(Path log, long start) throws IOException {
     try (InputStream bytes = new BufferedInputStream(Files.newInputStream(log))) {
       bytes.skipNBytes(start);
       // The last 24 bytes, oldest first: a commit's length, checksum and content take 21.

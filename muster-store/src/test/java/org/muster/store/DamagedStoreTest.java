@@ -2,6 +2,8 @@ package org.muster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.count;
@@ -15,10 +17,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -29,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
-import org.muster.core.testing.ExpectedFailure;
 
 /** Stores whose files are replaced, deleted, torn or damaged. */
 class DamagedStoreTest {
@@ -189,25 +192,112 @@ class DamagedStoreTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("torn-page-of-equal-values-went-unnoticed")
-  void soIsOneWhoseLostPageHeldEqualValues() throws Exception {
-    String csv =
-        "ts,src_ip,dst_ip,proto,packets,bytes\n"
-            + "2027-01-04T13:00:00Z,::1,::2,6,1,1\n".repeat(2000);
+  /** DuckDB's checksum is the same for a page of equal values as for a page of zeros. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void soIsOneWhoseLostPageHeldEqualValues(boolean beforeItsChecksum, boolean afterACheckpoint)
+      throws Exception {
+    List<String> laterFiles = new ArrayList<>(List.of(ConfirmedBatches.FILE));
+    if (beforeItsChecksum) {
+      laterFiles.add(LogChecksums.FILE);
+    }
     long synced;
     try (SiteStore store = SiteStore.open(folder, "site")) {
       store.append(flows(0, 200));
-      Files.copy(folder.resolve(ConfirmedBatches.FILE), root.resolve("note"));
-      synced = Files.size(folder.resolve(StoreFolder.WRITE_AHEAD_LOG));
-      store.appendCsv(Table.FLOWS, new ByteArrayInputStream(csv.getBytes(UTF_8)), null);
+      if (afterACheckpoint) {
+        change(store, "SELECT 1");
+      }
+      for (String name : laterFiles) {
+        Files.copy(folder.resolve(name), root.resolve(name));
+      }
+      synced = logBytes();
+      appendEqualRows(store);
       takeCopy();
     }
     overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 2048, new byte[4096]);
-    Files.copy(root.resolve("note"), copy.resolve(ConfirmedBatches.FILE), REPLACE_EXISTING);
+    for (String name : laterFiles) {
+      Files.copy(root.resolve(name), copy.resolve(name), REPLACE_EXISTING);
+    }
 
     try (SiteStore store = SiteStore.open(copy, "site")) {
       assertThat(count(store, Table.FLOWS)).isEqualTo(200);
+      assertThat(store.hasLostLogs()).isFalse();
+      store.append(flows(200, 1));
+      crashInto(copy, root.resolve("again"));
+    }
+    try (SiteStore store = SiteStore.open(root.resolve("again"), "site")) {
+      assertThat(count(store, Table.FLOWS)).isEqualTo(201);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void suchAPageInAConfirmedBatchIsALoss(int laterBatches) throws Exception {
+    long synced;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 200));
+      synced = logBytes();
+      appendEqualRows(store);
+      for (int batch = 0; batch < laterBatches; batch++) {
+        store.append(flows(200, 1));
+      }
+      takeCopy();
+    }
+    overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 2048, new byte[4096]);
+
+    try (SiteStore store = SiteStore.open(copy, "site")) {
+      assertThat(store.hasLostLogs()).isTrue();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void suchAPageInAMoveOfRowsCostsNothing() throws Exception {
+    long synced;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      appendEqualRows(store);
+      synced = logBytes();
+      // As a backup does, this puts off the checkpoint that follows the move.
+      try (FileChannel file = FileChannel.open(folder.resolve(StoreFolder.CHECKPOINT_LOCK), WRITE);
+          var _ = file.lock()) {
+        change(store, "INSERT INTO flows FROM flows; DELETE FROM flows WHERE rowid < 2000");
+        copyAsACrashLeavesIt();
+      }
+    }
+    overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 2048, new byte[4096]);
+
+    try (SiteStore store = SiteStore.open(copy, "site");
+        Snapshot snapshot = store.pin()) {
+      assertThat(store.hasLostLogs()).isFalse();
+      assertThat(SampleRows.select(snapshot, "count(DISTINCT ts)", Table.FLOWS))
+          .containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "damaged", "old"})
+  void aSoundLogOutlastsItsChecksums(String fault) throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      appendThreeBatches(store);
+      copyAsACrashLeavesIt();
+    }
+    Path checksums = copy.resolve(LogChecksums.FILE);
+    byte[] sound = Files.readAllBytes(checksums);
+    switch (fault) {
+      case "missing" -> Files.delete(checksums);
+      case "damaged" -> overwrite(checksums, sound.length - 16, new byte[] {1});
+      default -> Files.write(checksums, Arrays.copyOf(sound, sound.length - 32));
+    }
+    // The start of a transaction that a kill cut short.
+    Files.write(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), new byte[] {9, 9, 9}, APPEND);
+
+    try (SiteStore store = SiteStore.open(copy, "site")) {
+      store.append(flows(300, 1));
+      crashInto(copy, root.resolve("again"));
+    }
+    try (SiteStore store = SiteStore.open(root.resolve("again"), "site")) {
+      assertThat(store.hasLostLogs()).isFalse();
+      assertThat(count(store, Table.FLOWS)).isEqualTo(301);
     }
   }
 
@@ -335,15 +425,31 @@ class DamagedStoreTest {
     return ends;
   }
 
+  private static void appendEqualRows(SiteStore store) throws IOException {
+    String csv =
+        "ts,src_ip,dst_ip,proto,packets,bytes\n"
+            + "2027-01-04T13:00:00Z,::1,::2,6,1,1\n".repeat(2000);
+    store.appendCsv(Table.FLOWS, new ByteArrayInputStream(csv.getBytes(UTF_8)), null);
+  }
+
+  private long logBytes() {
+    return folder.resolve(StoreFolder.WRITE_AHEAD_LOG).toFile().length();
+  }
+
   private static void flipBit(Path store, long place) throws IOException {
     Path log = store.resolve(StoreFolder.WRITE_AHEAD_LOG);
     overwrite(log, place, new byte[] {(byte) (Files.readAllBytes(log)[(int) place] ^ 1)});
   }
 
   private void copyAsACrashLeavesIt() throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
+    crashInto(folder, copy);
+  }
+
+  private static void crashInto(Path store, Path target) throws IOException {
+    Files.createDirectories(target);
+    try (Stream<Path> files = Files.list(store)) {
       for (Path file : files.toList()) {
-        Files.copy(file, copy.resolve(file.getFileName()));
+        Files.copy(file, target.resolve(file.getFileName()));
       }
     }
   }
