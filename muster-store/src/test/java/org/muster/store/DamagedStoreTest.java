@@ -264,7 +264,8 @@ class DamagedStoreTest {
         copyAsACrashLeavesIt();
       }
     }
-    overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 2048, new byte[4096]);
+    // The new rows come after the numbers of the deleted ones, which take 16,000 bytes.
+    overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 20_000, new byte[4096]);
 
     try (SiteStore store = SiteStore.open(copy, "site");
         Snapshot snapshot = store.pin()) {
