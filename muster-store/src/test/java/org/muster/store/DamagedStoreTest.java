@@ -251,8 +251,10 @@ class DamagedStoreTest {
     }
   }
 
-  @Test
-  void suchAPageInAMoveOfRowsCostsNothing() throws Exception {
+  /** DuckDB misses it at the one alignment at which only whole words of the entry are lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void suchAPageInAMoveOfRowsCostsNothing(int alignment) throws Exception {
     long synced;
     try (SiteStore store = SiteStore.open(folder, "site")) {
       appendEqualRows(store);
@@ -265,7 +267,8 @@ class DamagedStoreTest {
       }
     }
     // The new rows come after the numbers of the deleted ones, which take 16,000 bytes.
-    overwrite(copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 20_000, new byte[4096]);
+    overwrite(
+        copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 20_000 + alignment, new byte[4096]);
 
     try (SiteStore store = SiteStore.open(copy, "site");
         Snapshot snapshot = store.pin()) {
