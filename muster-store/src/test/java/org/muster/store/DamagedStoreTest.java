@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -12,6 +13,7 @@ import static org.muster.store.SampleRows.flows;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -266,9 +269,11 @@ class DamagedStoreTest {
         copyAsACrashLeavesIt();
       }
     }
-    // The new rows come after the numbers of the deleted ones, which take 16,000 bytes.
-    overwrite(
-        copy.resolve(StoreFolder.WRITE_AHEAD_LOG), synced + 20_000 + alignment, new byte[4096]);
+    Path log = copy.resolve(StoreFolder.WRITE_AHEAD_LOG);
+    long micros = Instant.parse("2027-01-04T13:00:00Z").toEpochMilli() * 1000;
+    String time = new String(Longs.toByteArray(Long.reverseBytes(micros)), ISO_8859_1);
+    int times = Files.readString(log, ISO_8859_1).indexOf(time.repeat(1000), (int) synced);
+    overwrite(log, times + 2048 + alignment, new byte[4096]);
 
     try (SiteStore store = SiteStore.open(copy, "site");
         Snapshot snapshot = store.pin()) {
