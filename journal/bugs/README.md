@@ -49,6 +49,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
 - [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)
+- [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)

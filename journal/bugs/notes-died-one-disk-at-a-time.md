@@ -10,7 +10,7 @@
 A note at such a witness may be from its backup, so it can show a loss, but does not count as a note that is left.
 The record of a lost disk lasts until the check is over.
 A witness records which sites it knew once it had caught up after its loss, and doubts only its notes of those. So a site with an empty disk and no marks is `recovering` if most of its witnesses may have lost its note,
-while a newcomer is not. A disk with batches counts as used, though those of f9e5d496 have no edition. A note that is passed on carries its witness's doubt, and newcomers do not dilute the witnesses that have forgotten.
+while a newcomer is not. The same holds for a disk of f9e5d496, which does not record that it has been noted. A note that is passed on carries its witness's doubt, and newcomers do not dilute the witnesses that have forgotten.
 A site records that it has been noted, and is `recovering` if every member replies and none has a note. An older note clears no site whose disk is known to have gone back, or whose mark shows that the note's witness has missed a batch.
 A site whose [anchor](older-disk-counted-without-its-batches.md) shows that its machine was put back is `recovering` if even one witness has lost its disk.
 

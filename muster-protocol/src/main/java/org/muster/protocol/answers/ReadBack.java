@@ -3,21 +3,20 @@ package org.muster.protocol.answers;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.muster.core.runtime.Loop;
-import org.muster.protocol.answers.wire.ListRequest;
 
 /**
- * Reads this peer's copies from its disk for a site that is leaving. A damaged copy then no longer
- * counts as held, and is fetched from that site. The {@link Scrubber} would find it too late.
+ * Reads this peer's copies from its disk for a site that is leaving. A damaged or deleted copy then
+ * no longer counts as held, and is fetched from that site. The {@link Scrubber} would find it too
+ * late.
  */
 final class ReadBack {
   /** How long a reading serves the same site. It also bounds the work that a member can cause. */
   private static final long FRESH_MILLIS = 600_000;
-
-  private static final int PAGE = 256;
 
   private static final class Progress {
     final Set<Integer> ranges = new HashSet<>();
@@ -44,26 +43,18 @@ final class ReadBack {
       List<Integer> unread =
           ranges.stream().filter(Placement::isRange).filter(progress.ranges::add).toList();
       if (!unread.isEmpty()) {
-        progress.isReading = true;
-        read(ListRequest.newBuilder().addAllRanges(unread).build(), progress);
+        read(unread.iterator(), progress);
       }
     }
     return !progress.isReading;
   }
 
-  private void read(ListRequest request, Progress progress) {
-    replicaStore.list(
-        request,
-        PAGE,
-        page ->
-            replicaStore.digestsOf(
-                page.getLocatorsList(),
-                _ -> {
-                  progress.lastReadAt = loop.now();
-                  progress.isReading = !page.getResumeAfter().isEmpty();
-                  if (progress.isReading) {
-                    read(request.toBuilder().setAfter(page.getResumeAfter()).build(), progress);
-                  }
-                }));
+  private void read(Iterator<Integer> ranges, Progress progress) {
+    progress.lastReadAt = loop.now();
+    progress.isReading = ranges.hasNext();
+    if (progress.isReading) {
+      replicaStore.recountSurely(
+          ranges.next(), locators -> replicaStore.digestsOf(locators, _ -> read(ranges, progress)));
+    }
   }
 }

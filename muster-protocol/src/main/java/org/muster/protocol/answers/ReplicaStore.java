@@ -22,6 +22,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.muster.core.runtime.Cancellable;
@@ -51,6 +52,7 @@ final class ReplicaStore {
 
   private static final long READ_AGAIN_MILLIS = 2_000;
   private static final int MOST_READ_AGAIN = 256;
+  private static final long RECOUNT_AGAIN_MILLIS = 250;
 
   private record Waiting(Copy copy, long since, Consumer<Boolean> added) {}
 
@@ -72,6 +74,7 @@ final class ReplicaStore {
    */
   private final Set<Integer> undisturbed = new HashSet<>();
 
+  private final Set<Integer> recounting = new HashSet<>();
   private final Set<String> deleting = new HashSet<>();
 
   /** The copies that count as damaged only because the disk failed, in the order of their turns. */
@@ -213,18 +216,40 @@ final class ReplicaStore {
    * files.
    */
   void recount(int range, Consumer<List<String>> done) {
-    undisturbed.add(range);
+    tryToRecount(range, (_, locators) -> done.accept(locators));
+  }
+
+  /** The same, but it tries again while the range is being written to, or cannot be listed. */
+  void recountSurely(int range, Consumer<List<String>> done) {
+    tryToRecount(
+        range,
+        (counted, locators) -> {
+          if (counted) {
+            done.accept(locators);
+          } else {
+            loop.schedule(RECOUNT_AGAIN_MILLIS, () -> recountSurely(range, done));
+          }
+        });
+  }
+
+  private void tryToRecount(int range, BiConsumer<Boolean, List<String>> done) {
+    boolean isOnlyCount = recounting.add(range);
+    if (isOnlyCount) {
+      undisturbed.add(range);
+    }
     loop.offload(
         () -> files.locators(range),
         found -> {
           boolean isStill =
-              undisturbed.remove(range)
+              isOnlyCount
+                  && recounting.remove(range)
+                  && undisturbed.remove(range)
                   && Sets.union(writing.keySet(), deleting).stream()
                       .noneMatch(copy -> Placement.rangeOf(copy) == range);
           if (isStill && found.isPresent()) {
             inventory.recount(range, found.get());
           }
-          done.accept(withoutDamaged(found.orElse(List.of())));
+          done.accept(isStill && found.isPresent(), withoutDamaged(found.orElse(List.of())));
         });
   }
 

@@ -320,8 +320,8 @@ public final class Recovery {
           || (machineWentBack() && inquiry.isForgottenByAWitness())
           || isForgottenByAll();
     }
-    if (edition.number() == 0 && atStart.sequence() == 0) {
-      // This disk is either a newcomer's, or that of a site which has lost its whole machine.
+    if (!incarnation.getWitnessed()) {
+      // This may be a newcomer. But so looks a disk of f9e5d496, or a machine that was lost whole.
       return !witnessHadNote && inquiry.isForgottenByMostWitnesses();
     }
     // The site's own mark may have gone back with the disk, so it cannot stand in for a note.

@@ -170,6 +170,18 @@ class DeparturesTest {
     assertThat(small.fetch(successor, only)).isPresent();
   }
 
+  @Test
+  void norDoesItVouchForFilesThatHaveVanished() {
+    ReplicaPact small = new ReplicaPact(2);
+    String only = small.store(THIN);
+    String successor = small.sites().getLast();
+    small.disk(successor).delete(Copies.locator(only));
+
+    assertThat(canResign(small)).isTrue();
+    small.remove(List.of(resignation(small, THIN)));
+    assertThat(small.fetch(successor, only)).isPresent();
+  }
+
   /** It fails either when the copy is read, or when the successor has it listed. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

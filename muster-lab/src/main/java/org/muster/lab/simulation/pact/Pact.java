@@ -118,7 +118,7 @@ public final class Pact {
   /** The sites with a file for this answer, whether they are up or not. */
   public Stream<Site> holdersOf(String answerId) {
     String locator = Copies.locator(answerId);
-    return sites.stream().filter(site -> site.answersDisk().read(locator).isPresent());
+    return sites.stream().filter(site -> site.answersDisk().has(locator));
   }
 
   /** In the roster of the first sites. */
