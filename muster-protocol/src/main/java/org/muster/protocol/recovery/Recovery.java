@@ -316,8 +316,8 @@ public final class Recovery {
   private boolean mayHaveLostEveryTrace() {
     if (incarnation.getRefilling()) {
       return (ownNumber() == 0 && !foundNote)
-          || inquiry.mayHaveBeenForgotten()
-          || (machineWentBack() && inquiry.isForgottenByAWitness())
+          || inquiry.mayHaveBeenForgotten(incarnation.getWitnessed())
+          || (anchor.differsFrom(incarnation.getAnchor()) && inquiry.isForgottenByAWitness())
           || isForgottenByAll();
     }
     if (!incarnation.getWitnessed()) {
@@ -325,7 +325,7 @@ public final class Recovery {
       return !witnessHadNote && inquiry.isForgottenByMostWitnesses();
     }
     // The site's own mark may have gone back with the disk, so it cannot stand in for a note.
-    return (!witnessHadNote && inquiry.mayHaveBeenForgotten()) || isForgottenByAll();
+    return (!witnessHadNote && inquiry.mayHaveBeenForgotten(true)) || isForgottenByAll();
   }
 
   /** Those who had the site's note have departed, or have lost their disks without knowing it. */

@@ -84,11 +84,12 @@ final class WitnessInquiry {
 
   /**
    * Whether so many witnesses have lost their disks that a note may have been with them alone. If
-   * no note names them, those that have may have been the only ones.
+   * the site has had a note and none is left to name them, those that have may have been the only
+   * ones.
    */
-  boolean mayHaveBeenForgotten() {
+  boolean mayHaveBeenForgotten(boolean hasHadANote) {
     return !forgetful.isEmpty()
-        && (!hasFoundNote() || witnesses().haveWriteQuorum(forgetful::contains));
+        && ((hasHadANote && !hasFoundNote()) || witnesses().haveWriteQuorum(forgetful::contains));
   }
 
   boolean isForgottenByAWitness() {
