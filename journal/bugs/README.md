@@ -64,7 +64,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
 - **Partly fixed:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
-- **Partly fixed:** [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
 - **Partly fixed:** [A founder that had lost its disk answered as the whole pact](wiped-founder-was-the-whole-pact.md)
 - [Two `array_agg` or `string_agg` of the same rows did not line up](aggregates-out-of-step.md)
 - [An amendment that was published at a member that was behind undid an expulsion and an admission](amendment-at-a-stale-member-voided-records.md)
@@ -116,6 +115,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
+- [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
+- [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
 - [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)
 - [A sound answer failed `muster verify` once one of its signers had left or changed its key](verify-failed-after-a-signer-left.md)

@@ -1,6 +1,6 @@
 # Running totals without a fixed start were counted again, or taken from another flow
 
-**Partly fixed.** Wrong answer. Part was admitted by the author of [an earlier fix](running-totals-counted-again.md), and the rest was found
+**Fixed.** Wrong answer. Part was admitted by the author of [an earlier fix](running-totals-counted-again.md), and the rest was found
 by an independent tester of the connectors.
 
 **How it showed.** A record with neither a start nor a reason for its end counted in full each time. So did one whose stated start had moved
@@ -10,21 +10,37 @@ A long flow that followed a short one on its ports within a second lost the byte
 **Cause.** The decoder knew a flow by its exact start, and the site by the row's time, which for such records depends on when they were
 sent.
 
-**Fix.** A total without a start goes on from the last one of its addresses and ports, unless it has fallen, or comes over an hour later. If
-it might be another flow's, it is also counted as `ambiguous`. A start may move by a second if both reports have lasted over two, and are
-over a second apart. If they are under ten seconds apart, the flow must have ended, or its end must have moved by over a second. An import
-of totals without a start is refused unless it begins where the last one did, or over an hour after that ended. An imported start from a
+**Fix.** The first three mendings, whose history is below, told flows apart by the times between their reports. Each choice of limits broke
+another case. `Kinship` now goes by what the records state: interfaces, direction, flow ID, the reason for the report, and the sequence
+numbers, which show whether a message was lost (`Numbering`). A record that comes again with its sequence number is a copy. The collector
+saves which flows without a start are unfinished, so that they are not counted again however long after a crash they return. An import keeps
+a log for each direction and pair of interfaces, and notes whether it left a flow without a start unfinished. An imported start from a
 version 9 header gets the milliseconds of the flow's uptime, which tell flows apart. A start that is worked out from a duration is sought an
-hour around. If an imported total may as well be another flow, the import is refused until the operator decides.
+hour around. If an imported total may as well be another flow, the import is refused until the operator decides, or says that it is
+`ambiguous`.
 
-**Test.** `NetflowDecoderTest.totalsWithoutAStartOrAReasonAreNotCountedTwice`, `afterACrashATotalWithoutAStartIsNotCountedAgain` and
-`aLongFlowIsKnownThoughItsStartMovesALittle`, and `ImportedFlowsTest.totalsWithoutAStartMustBeImportedTogether`,
-`aStatedStartMayMoveALittle` and `aLongFlowThatFollowsAShortOneWithinASecondIsAnother`, which fail without the fix. So does
-`aFlowIsKnownThoughItsLastReportComesLongAfterItsEnd`.
+**What cannot be told.** Two pairs of histories give the very same datagrams, and need different sums.
 
-**Cost.** Reasoned, and only for exporters that send nothing but totals. Without a start or a reason, a new flow on the ports of a recent
-one is undercounted, and reported. Without a start, the first report of each flow is `ambiguous` for an hour after a crash, and consecutive
-files must be imported in one command.
+- Two records name no interface, have equal totals, and have starts 3 ms apart. They are one quiet flow whose start has moved, or one
+  connection on two interfaces.
+- A record without a start says that 1,000 bytes have passed and that the flow goes on. Datagrams are lost. Then a record says 1,200. The
+  lost ones held that flow's end and this is the next flow, or they held its further reports.
+
+So no rule can be exact for both. Muster counts nothing twice, counts the record as `ambiguous`, and raises `source_failing` for a week,
+with the fields that the exporter should add.
+
+**Test.** The cases about running totals in `NetflowDecoderTest` and `ImportedFlowsTest`, and `SourcesTest.anAmbiguousRunningTotalIsTrouble`.
+Among those that fail without the last mending are `aFlowThatTwoInterfacesReportCountsForEach`, `aFlowWhoseStartMovesIsQuietOrOftenReported`,
+`aDatagramThatArrivesTwiceAddsNothingThoughTheStartMoves`, `aTotalWithoutAStartAfterLostMessagesCountsOnceAndIsAmbiguous`,
+`aFlowWithoutAStartIsNotCountedAgainHoursAfterACrash`, `eachInterfaceHasItsOwnTotals` and
+`aFlowWithoutAStartThatAnImportLeftOpenMayGoOnHoursLater`.
+
+**Cost.** Reasoned, and only for exporters that send nothing but totals. In the two cases above, a second flow is undercounted, and reported,
+where a guess was sometimes right. An exporter that does not number its messages always seems to have lost some. One that changes a flow's
+interfaces in mid-life, against RFC 7012, has that flow counted again. Without a start, the first report of each flow is `ambiguous` for an
+hour after a crash, consecutive files must be imported in one command, and the collector writes up to 16 KB a second. An import sends a batch
+for each pair of interfaces. The totals take about twice the memory, up to 25 MB. Their saved form has changed, so the upgrade counts as a
+crash.
 
 **Attempt to break it.** A second tester found that one flow's reports from two interfaces were merged, and that hourly reports counted in
 full. Both are mended (`NetflowDecoderTest.aFlowThatTwoInterfacesReportCountsForEach` and `aFlowThatSaysThatItGoesOnMayPauseForAnHour`, and
@@ -38,28 +54,12 @@ time.
 milliseconds, a quiet flow's reports and reports five seconds apart each counted in full, and a repeated import was refused; without a start, a lost last report
 made a flow eight hours later count too little.
 
-**What came of it.** All four were caused by the mending for two interfaces and hourly reports. Either a pause of ten seconds or a moved end
-now makes two reports one flow's, where both were needed (`NetflowDecoderTest.aFlowWhoseStartMovesIsQuietOrOftenReported`). An import is
+**What came of it.** All four were caused by the mending for two interfaces and hourly reports, whose limits were then changed. An import is
 refused for a moved start only if the stored flow has one row and the same end (`ImportedFlowsTest.aStatedStartMayMoveALittle` and
-`aLastReportWithAMovedStartMayEndSoonAfterTheOneBefore`). That a flow without a start could pause for ever is undone, since a lost datagram
-is more common than an active timeout of over an hour (`NetflowDecoderTest.aFlowWhoseLastReportWasLostIsNotTakenOffOneThatComesHoursLater`).
-
-**Still open.** With an exporter that sends only running totals, two interfaces' reports of one flow, with starts that differ by up to a
-second, can count as one if they are sent ten seconds apart or end over a second apart. A quiet flow whose stated start moves counts again
-if it is reported more often than every ten seconds. So does a flow without a start after a gap between its reports, as lost datagrams make:
-of over four hours if they give a reason for their end and no duration, and otherwise, or across a crash or two import commands, of over an
-hour. If its last report is lost, a larger flow on the same ports within that time counts too little. None of these is reported.
-
-An independent tester of the connectors found these kinds of case. `NetflowDecoderTest.aFlowThatTwoInterfacesReportFarApartCountsForEach`
-and `aFlowWhoseStartMovesIsQuietAndOftenReported` show the first two. Left to try: tell flows apart by their interfaces and direction (10,
-14 and 61) rather than by times, and take the longest pause from the active timeout that an exporter states (36).
-
-An independent tester of the connectors found on a27610ec that one lost hourly report made a total count in full again, so that 40,000 bytes
-were stored as 60,000. That was a regression from cb597307. A flow that has said that it goes on is now awaited for four hours
-(`NetflowDecoderTest.aLostHourlyReportDoesNotMakeATotalCountAgain` and `aFlowThatSaysThatItGoesOnMayPauseForLong`). The cost, reasoned, is
-that a lost last report can make the next flow count too little for four hours rather than one. The tester's own case has not been run again
-on a real peer, and nobody has tried to break this mending.
+`aLastReportWithAMovedStartMayEndSoonAfterTheOneBefore`).
 
 **Another attempt**, by an independent tester, on a27610ec. Quiet flows, reports three or five seconds apart, late reports, two interfaces up to three seconds
 apart, and a lost last report were exact by collector and import. Without a start, one lost hourly report made the next count in full, and with a moving start
 the collector counted a duplicated datagram again.
+
+**What came of it.** The limits gave way to the fix above.

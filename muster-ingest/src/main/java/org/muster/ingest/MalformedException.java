@@ -11,7 +11,7 @@ public final class MalformedException extends RuntimeException {
     this.reason = reason;
   }
 
-  DropReason reason() {
+  public DropReason reason() {
     return reason;
   }
 }

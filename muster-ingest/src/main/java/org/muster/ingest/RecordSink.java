@@ -31,6 +31,9 @@ public interface RecordSink {
     row(added);
   }
 
+  /** Follows each such report, also one that adds nothing. */
+  default void reported(TotalReport report, Flow flow) {}
+
   /** Reports a valid record that gives no row, such as an alert or an exporter's options. */
   void skipped();
 

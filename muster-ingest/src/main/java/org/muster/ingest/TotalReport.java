@@ -3,15 +3,20 @@ package org.muster.ingest;
 /**
  * What is known about a report of a flow's running totals, apart from its row.
  *
- * @param exporter a hash of it
+ * @param observer a hash of the exporter, and of the interfaces and direction where it saw the flow
  * @param startAsSent the flow's start in the exporter's own terms
+ * @param singlesOut the observer has only one flow at a time with the row's addresses and ports
+ * @param ended no further report of the flow will come
  */
-public record TotalReport(long exporter, long exportMillis, Start start, long startAsSent) {
+public record TotalReport(
+    long observer,
+    long exportMillis,
+    Start start,
+    long startAsSent,
+    boolean singlesOut,
+    boolean ended) {
   /** An exporter reports a flow that goes on at least this often. */
   public static final long LONGEST_PAUSE_MILLIS = 61 * 60_000;
-
-  /** It reports one that has gone quiet no more often than this. */
-  public static final long SHORTEST_PAUSE_MILLIS = 10_000;
 
   /** A start that is worked out from an uptime can differ by this much between reports. */
   public static final long JITTER_MILLIS = 1_000;

@@ -128,6 +128,23 @@ public record Flow(
         LongMath.saturatedAdd(packets, other.packets), LongMath.saturatedAdd(bytes, other.bytes));
   }
 
+  public Flow startingAt(long millis) {
+    return new Flow(
+        millis,
+        durationMillis,
+        source,
+        destination,
+        sourcePort,
+        destinationPort,
+        protocol,
+        packets,
+        bytes,
+        tcpFlags,
+        direction,
+        reply,
+        sampling);
+  }
+
   @Override
   public Table table() {
     return Table.FLOWS;

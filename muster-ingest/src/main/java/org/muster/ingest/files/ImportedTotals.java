@@ -4,16 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.TotalReport;
 import org.muster.ingest.progress.CountedFlows;
@@ -35,6 +40,7 @@ final class ImportedTotals {
 
   private final Importer.Site site;
   private final RecordTally tally;
+  private final BiConsumer<String, MalformedException> problems;
   private final ListMultimap<String, Flow> waiting =
       MultimapBuilder.linkedHashKeys().arrayListValues().build();
 
@@ -46,9 +52,18 @@ final class ImportedTotals {
   private final Map<String, Progress.Builder> reports = new HashMap<>();
 
   private final Set<String> checked = new HashSet<>();
+
+  /** The flows without a start that have not ended, by their logs. */
+  private final SetMultimap<String, Key> open = HashMultimap.create();
+
+  /** The logs in which flows may differ by something that the site does not store. */
+  private final Set<String> mixed = new HashSet<>();
+
   private EqualRows equalRows = EqualRows.REFUSE;
 
-  ImportedTotals(Importer.Site site, RecordTally tally) {
+  ImportedTotals(
+      Importer.Site site, RecordTally tally, BiConsumer<String, MalformedException> problems) {
+    this.problems = problems;
     this.site = site;
     this.tally = tally;
   }
@@ -59,10 +74,8 @@ final class ImportedTotals {
     equalRows = choice;
     Progress.Builder mine =
         reports.computeIfAbsent(log, _ -> Progress.newBuilder().setFirstReport(record));
-    if (report.start() == TotalReport.Start.UNKNOWN
-        && checked.add(log)
-        && choice != EqualRows.STORE) {
-      checkStandsAlone(log, mine.getFirstReport(), report.exportMillis());
+    if (report.start() == TotalReport.Start.UNKNOWN && checked.add(log)) {
+      checkStandsAlone(log, mine, report.exportMillis());
     }
     mine.setReportedMillis(Math.max(mine.getReportedMillis(), report.exportMillis()));
     Flow total = CountedFlows.aligned(asDecoded, report);
@@ -72,8 +85,31 @@ final class ImportedTotals {
         before == null ? total : total.withCounts(added.packets(), added.bytes()).plus(before);
     sums.put(key, sum);
     waiting.put(log, sum);
-    if (waiting.size() == ROWS_PER_BATCH) {
+    if (waiting.size() >= ROWS_PER_BATCH) {
       send();
+    }
+  }
+
+  /** Notes a report, whether or not it adds anything. */
+  void note(TotalReport report, Flow flow) {
+    String log = CountedFlows.logOf(report);
+    if (!report.singlesOut()) {
+      mixed.add(log);
+    }
+    if (report.start() != TotalReport.Start.UNKNOWN) {
+      return;
+    }
+    // Once the set is full it stays so, since it no longer has every open flow.
+    Set<Key> flows = open.get(log);
+    if (flows.size() == FLOWS_REMEMBERED) {
+      return;
+    }
+    Key key = new Key(log, flow.timeMillis(), CountedFlows.Tuple.of(flow));
+    if (!report.ended()) {
+      flows.add(key);
+    } else if (flows.remove(key) && !waiting.containsKey(log)) {
+      // This adds nothing, but takes the news to the log's bookmark.
+      waiting.put(log, flow.withCounts(0, 0));
     }
   }
 
@@ -84,20 +120,25 @@ final class ImportedTotals {
 
   /**
    * A flow without a start gets the time of its first report. So the site can find what it has
-   * counted of it only if this import begins where the last one did.
+   * counted of it only if this import begins where the last one did. Otherwise it must begin well
+   * after that one, whose flows must have ended.
    */
-  private void checkStandsAlone(String log, long firstReport, long exportMillis)
+  private void checkStandsAlone(String log, Progress.Builder mine, long exportMillis)
       throws IOException {
     Progress last = known(log).progress();
-    if (last.getFirstReport() != firstReport
-        && last.getReportedMillis() != 0
-        && exportMillis <= last.getReportedMillis() + TotalReport.LONGEST_PAUSE_MILLIS) {
+    if (last.getFirstReport() == mine.getFirstReport() || last.getReportedMillis() == 0) {
+      return;
+    }
+    if (equalRows != EqualRows.STORE
+        && (last.getHasOpenFlows()
+            || exportMillis <= last.getReportedMillis() + TotalReport.LONGEST_PAUSE_MILLIS)) {
       throw new IOException(
           "The import was stopped, so that no byte counts twice. An exporter sends running totals"
               + " without a start, which may go on from those of an earlier import. Name the files"
               + " of that import again, and then the later ones, in order and in one command. If"
               + " the files have no flow in common with it, add --equal-rows store.");
     }
+    mine.setHasOpenFlows(last.getHasOpenFlows());
   }
 
   private KnownLog known(String name) throws IOException {
@@ -124,8 +165,26 @@ final class ImportedTotals {
                   .toProgress()
                   .setFirstReport(mine.getFirstReport())
                   .setReportedMillis(newest)
+                  .setHasOpenFlows(
+                      mine.getHasOpenFlows()
+                          || open.containsKey(name)
+                          || (newest > mine.getReportedMillis()
+                              && log.progress().getHasOpenFlows()))
                   .build()));
+      if (mixed.contains(name)) {
+        reportMovedStarts(known(name).progress().getMovedStarts());
+      }
     }
     waiting.clear();
+  }
+
+  private void reportMovedStarts(int count) {
+    for (int i = 0; i < count; i++) {
+      problems.accept(
+          "a running total",
+          new MalformedException(
+              DropReason.AMBIGUOUS,
+              "a stored flow began within a second of it, and only what it adds to that was stored"));
+    }
   }
 }

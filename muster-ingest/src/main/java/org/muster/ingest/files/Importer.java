@@ -84,7 +84,7 @@ public final class Importer implements RecordSink {
             Path.of(""), format.kindOfLog(), site, tally, ImportNotes.getDefaultInstance());
     supplements = log;
     lateRows = log;
-    totals = new ImportedTotals(site, tally);
+    totals = new ImportedTotals(site, tally, this::malformed);
   }
 
   /** Says what becomes of rows that equal stored ones, where the site cannot tell by itself. */
@@ -186,6 +186,11 @@ public final class Importer implements RecordSink {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public void reported(TotalReport report, Flow flow) {
+    totals.note(report, flow);
   }
 
   @Override

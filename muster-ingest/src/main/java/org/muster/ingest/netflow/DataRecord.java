@@ -1,5 +1,10 @@
 package org.muster.ingest.netflow;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Direction;
@@ -12,8 +17,10 @@ import org.muster.ingest.Protocols;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.TcpFlags;
 import org.muster.ingest.TotalReport;
-import org.muster.ingest.netflow.RunningTotals.FlowKey;
+import org.muster.ingest.netflow.RunningTotals.Increment;
 import org.muster.ingest.netflow.RunningTotals.Volume;
+import org.muster.ingest.netflow.SavedTotals.Reason;
+import org.muster.ingest.netflow.SavedTotals.Report;
 
 /** One record's values, and their meaning as rows. Reused from record to record. */
 @SuppressWarnings("EnumOrdinal") // An EnumMap would box every value of every record.
@@ -31,6 +38,16 @@ final class DataRecord {
 
   /** The flowEndReason of a flow that goes on. */
   private static final int ACTIVE_TIMEOUT = 2;
+
+  /** These keep the values of a flow's first packet (RFC 7012, section 5). */
+  private static final ImmutableList<Element> PLACE =
+      ImmutableList.of(
+          Element.INPUT_INTERFACE,
+          Element.OUTPUT_INTERFACE,
+          Element.FLOW_DIRECTION,
+          Element.VLAN,
+          Element.VRF,
+          Element.OBSERVATION_POINT);
 
   private final long[] values = new long[ELEMENTS];
   private final long[] highHalves = new long[ELEMENTS];
@@ -70,9 +87,12 @@ final class DataRecord {
   /**
    * Passes the record's rows to the sink. Throws {@link IllegalArgumentException} if a value is out
    * of range.
+   *
+   * @param offset where the record is in its set
    */
   void emit(
       Header header,
+      int offset,
       long bootMillis,
       @Nullable Integer sampling,
       RunningTotals totals,
@@ -97,30 +117,6 @@ final class DataRecord {
               start, source, destination, sourcePort, destinationPort, protocol, "deny", null));
       return;
     }
-    Volume volume = volume();
-    RunningTotals.Increment increment = null;
-    if (hasOnlyTotals() && !volume.isEmpty()) {
-      FlowKey key =
-          new FlowKey(
-              header.exporter(),
-              FlowTimes.startAsSent(this),
-              source,
-              destination,
-              sourcePort,
-              destinationPort,
-              protocol);
-      increment =
-          totals.increment(
-              key, times, header.exportMillis(), volume, hasEnded(), has(Element.END_REASON));
-      if (increment.added().isEmpty()) {
-        if (mayBeAnotherFlow(times)) {
-          throw namesNoFlow();
-        }
-        sink.skipped();
-        return;
-      }
-      start = increment.startMillis();
-    }
     Integer flags = smallIf(protocol == Protocols.TCP, Element.TCP_FLAGS);
     Flow flow =
         new Flow(
@@ -137,35 +133,90 @@ final class DataRecord {
             get(Element.BIFLOW_DIRECTION) == FROM_OUTSIDE_THE_PERIMETER ? Direction.INBOUND : null,
             isReply(flags),
             sampling);
-    List<Flow> rows = rowsOf(flow, volume);
-    if (increment == null) {
-      rows.forEach(sink::row);
+    Volume volume = volume();
+    if (!hasOnlyTotals() || volume.isEmpty()) {
+      rowsOf(flow, volume).forEach(sink::row);
       return;
     }
-    List<Flow> added = rowsOf(flow, increment.added());
-    TotalReport report =
+    Report report = report(header, times, flow, volume);
+    Increment increment = totals.increment(report, offset, header.stretch());
+    Flow first = flow.startingAt(increment.startMillis());
+    TotalReport about =
         new TotalReport(
-            increment.exporter(),
+            report.getExporter() ^ place(),
             header.exportMillis(),
             times.kindOfStart(this, header, bootMillis),
-            FlowTimes.startAsSent(this));
+            FlowTimes.startAsSent(this),
+            report.getPlaced() && !report.getNamed(),
+            hasEnded());
+    List<Flow> rows = rowsOf(first, volume);
+    List<Flow> added = increment.added().isEmpty() ? List.of() : rowsOf(first, increment.added());
     for (int i = 0; i < added.size(); i++) {
-      sink.runningTotal(report, rows.get(i), added.get(i));
+      sink.runningTotal(about, rows.get(i), added.get(i));
     }
-    if (!increment.added().equals(volume) && mayBeAnotherFlow(times)) {
-      throw namesNoFlow();
+    sink.reported(about, first);
+    if (increment.inDoubt()) {
+      throw new MalformedException(
+          DropReason.AMBIGUOUS,
+          "a running total may be another flow's, and only what it adds to the last was stored; "
+              + (report.hasOwnStart()
+                  ? "have the exporter send interfaces and direction, a flow ID, or deltas"
+                  : "have the exporter send each flow's start, a flow ID, or deltas"));
+    }
+    if (added.isEmpty()) {
+      sink.skipped();
     }
   }
 
-  /** Without a start or a reason for the report, a flow that goes on looks like the next one. */
-  private boolean mayBeAnotherFlow(FlowTimes times) {
-    return FlowTimes.startAsSent(this) == 0 && !has(Element.END_REASON) && !times.lasts();
+  private Report report(Header header, FlowTimes times, Flow flow, Volume totals) {
+    long exporter = RunningTotals.hashOf(header.exporter());
+    long series =
+        Hashing.farmHashFingerprint64()
+            .newHasher()
+            .putLong(exporter)
+            .putLong(place())
+            .putLong(get(Element.FLOW_ID))
+            .putBytes(flow.source().toBytes())
+            .putBytes(flow.destination().toBytes())
+            .putInt(requireNonNullElse(flow.sourcePort(), -1))
+            .putInt(requireNonNullElse(flow.destinationPort(), -1))
+            .putInt(flow.protocol())
+            .hash()
+            .asLong();
+    Report.Builder report =
+        Report.newBuilder()
+            .setSeries(series)
+            .setExporter(exporter)
+            .setPlaced(place() != 0)
+            .setNamed(get(Element.FLOW_ID) != 0)
+            .setByUptime(FlowTimes.isByUptime(this))
+            .setStartMillis(times.startMillis())
+            .setDurationMillis(requireNonNullElse(times.durationMillis(), 0))
+            .setExportMillis(header.exportMillis())
+            .setSequence(header.sequence())
+            .setReason(
+                hasEnded()
+                    ? Reason.ENDED
+                    : has(Element.END_REASON) ? Reason.GOES_ON : Reason.UNSTATED)
+            .setPackets(totals.packets())
+            .setBytes(totals.bytes())
+            .setPacketsBack(totals.packetsBack())
+            .setBytesBack(totals.bytesBack());
+    long sent = FlowTimes.startAsSent(this);
+    times
+        .ownStart(this)
+        .ifPresent(start -> report.setOwnStart(start).setStartAsSent(sent == 0 ? start : sent));
+    return report.build();
   }
 
-  private static MalformedException namesNoFlow() {
-    return new MalformedException(
-        DropReason.AMBIGUOUS,
-        "a running total has no start, so only what it adds to the last such one was stored");
+  /** Returns a hash of where the flow was seen; 0 if the record does not say. */
+  private long place() {
+    if (PLACE.stream().allMatch(element -> get(element) == 0)) {
+      return 0;
+    }
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    PLACE.forEach(element -> hasher.putLong(get(element)));
+    return hasher.hash().asLong();
   }
 
   private List<Flow> rowsOf(Flow flow, Volume volume) {

@@ -42,6 +42,12 @@ enum Element {
   END_REASON,
   BIFLOW_DIRECTION,
   INPUT_INTERFACE,
+  OUTPUT_INTERFACE,
+  FLOW_DIRECTION,
+  VLAN,
+  VRF,
+  OBSERVATION_POINT,
+  FLOW_ID,
   SAMPLER,
   SAMPLING_INTERVAL,
   PACKETS_SAMPLED,
@@ -83,6 +89,7 @@ enum Element {
       case 10 -> INPUT_INTERFACE;
       case 11, 181, 183 -> DESTINATION_PORT;
       case 12 -> DESTINATION_V4;
+      case 14 -> OUTPUT_INTERFACE;
       case 21 -> END_UPTIME;
       case 22 -> START_UPTIME;
       case 23 -> OUT_BYTES;
@@ -91,9 +98,13 @@ enum Element {
       case 28 -> DESTINATION_V6;
       case 34, 50 -> SAMPLING_INTERVAL;
       case 48, 302 -> SAMPLER;
+      case 58, 243 -> VLAN;
+      case 61 -> FLOW_DIRECTION;
       case 85 -> TOTAL_BYTES;
       case 86 -> TOTAL_PACKETS;
       case 136 -> END_REASON;
+      case 138 -> OBSERVATION_POINT;
+      case 148 -> FLOW_ID;
       case 150 -> START_SECONDS;
       case 151 -> END_SECONDS;
       case 152 -> START_MILLIS;
@@ -110,6 +121,7 @@ enum Element {
       case 299 -> REVERSE_PACKETS;
       // Cisco's ASA used its own number before there was a standard one.
       case 233, 40_005 -> FIREWALL_EVENT;
+      case 234 -> VRF;
       case 239 -> BIFLOW_DIRECTION;
       case 305 -> PACKETS_SAMPLED;
       case 306 -> PACKETS_PASSED_OVER;

@@ -1,9 +1,9 @@
 package org.muster.ingest.netflow;
 
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
-import org.muster.ingest.TotalReport;
 import org.muster.ingest.TotalReport.Start;
 
 /** When a flow ran, from whichever of the five ways of saying it the exporter uses. */
@@ -52,13 +52,17 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
         + record.get(Element.START_UPTIME);
   }
 
-  long endMillis() {
-    return startMillis + (durationMillis == null ? 0 : durationMillis);
+  /** Returns the start by the exporter's uptime or else by its clock, if the record has one. */
+  OptionalLong ownStart(DataRecord record) {
+    if (isByUptime(record)) {
+      return OptionalLong.of(record.get(Element.START_UPTIME));
+    }
+    boolean stated = startAsSent(record) != 0 || record.has(Element.START_MICROS_AGO);
+    return stated ? OptionalLong.of(startMillis) : OptionalLong.empty();
   }
 
-  /** Returns whether the flow has gone on for longer than its start can be wrong. */
-  boolean lasts() {
-    return durationMillis != null && durationMillis > 2 * TotalReport.JITTER_MILLIS;
+  static boolean isByUptime(DataRecord record) {
+    return startAsSent(record) != 0 && startAsSent(record) == record.get(Element.START_UPTIME);
   }
 
   Start kindOfStart(DataRecord record, Header header, long bootMillis) {

@@ -7,4 +7,11 @@ package org.muster.ingest.netflow;
  * @param uptimeMillis the exporter's counter when it sent the message; IPFIX has none
  * @param sampling the sampling rate, which only version 5 gives here; 0 if it is not given
  */
-record Header(Exporter exporter, int port, long exportMillis, long uptimeMillis, int sampling) {}
+record Header(
+    Exporter exporter,
+    int port,
+    long exportMillis,
+    long uptimeMillis,
+    int sampling,
+    int sequence,
+    Numbering.Stretch stretch) {}

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.netflow.Numbering.Stretch;
 import org.muster.ingest.netflow.WaitingSets.Waiting;
 import org.muster.ingest.packets.CheckedReads;
 
@@ -48,6 +49,7 @@ public final class NetflowDecoder {
   private final ExporterTemplates templates = new ExporterTemplates();
   private final SamplingRates rates = new SamplingRates();
   private final RunningTotals totals = new RunningTotals();
+  private final Numbering numbering = new Numbering();
   private final WaitingSets waiting;
   private final DataRecord record = new DataRecord();
 
@@ -82,13 +84,21 @@ public final class NetflowDecoder {
     waiting.giveUpBefore(beforeMillis);
   }
 
-  /** Returns a number that rises whenever {@link #saveTemplates} would give something new. */
+  /**
+   * Returns a number that rises whenever {@link #saveTemplates} would give a new template or rate.
+   */
   public long templateChanges() {
     return templates.changes() + rates.changes();
   }
 
+  /** Likewise, for the list of unfinished flows that it also gives. */
+  public long flowChanges() {
+    return totals.unfinishedChanges();
+  }
+
   public SavedTemplates saveTemplates() {
-    SavedTemplates.Builder saved = SavedTemplates.newBuilder();
+    SavedTemplates.Builder saved =
+        SavedTemplates.newBuilder().addAllUnfinished(totals.unfinished());
     templates.saveInto(saved);
     rates.saveInto(saved);
     return saved.build();
@@ -101,6 +111,7 @@ public final class NetflowDecoder {
       totals.restore(saved.getTotals());
     } else {
       templates.exporters().forEach(totals::forget);
+      totals.forget(saved.getUnfinishedList());
     }
   }
 
@@ -132,7 +143,14 @@ public final class NetflowDecoder {
         int present = Math.min(length, bytes.remaining());
         int sampling = fields.getShort(18) & V5_SAMPLING_MASK;
         Header header =
-            new Header(new Exporter(sender, version, 0), port, export, uptime, sampling);
+            new Header(
+                new Exporter(sender, version, 0),
+                port,
+                export,
+                uptime,
+                sampling,
+                0,
+                Stretch.UNKNOWN);
         records(header, V5_RECORD, CheckedReads.take(bytes, present), place);
         CheckedReads.skip(bytes, length - present);
       }
@@ -141,30 +159,33 @@ public final class NetflowDecoder {
         long uptime = CheckedReads.unsigned(fields, 4);
         long export = CheckedReads.unsigned(fields, 4) * 1000;
         Exporter exporter = new Exporter(sender, version, fields.getInt(12));
-        sets(new Header(exporter, port, export, uptime, 0), bytes, place, now);
+        sets(numbered(exporter, port, export, uptime, fields.getInt(8)), bytes, place, now);
       }
       case Exporter.IPFIX -> {
         ByteBuffer body = CheckedReads.take(bytes, countOrLength - 4);
         ByteBuffer fields = CheckedReads.take(body, 12);
         Exporter exporter = new Exporter(sender, version, fields.getInt(8));
-        sets(
-            new Header(exporter, port, CheckedReads.unsigned(fields, 4) * 1000, 0, 0),
-            body,
-            place,
-            now);
+        long export = CheckedReads.unsigned(fields, 4) * 1000;
+        sets(numbered(exporter, port, export, 0, fields.getInt(4)), body, place, now);
       }
       default -> throw new MalformedException(DropReason.UNKNOWN_VERSION, "version " + version);
     }
   }
 
+  private Header numbered(Exporter exporter, int port, long export, long uptime, int sequence) {
+    Stretch stretch = numbering.stretchOf(exporter, sequence, export);
+    return new Header(exporter, port, export, uptime, 0, sequence, stretch);
+  }
+
   private void sets(Header header, ByteBuffer bytes, Supplier<String> place, long now) {
     boolean ipfix = header.exporter().isIpfix();
     int templateSet = ipfix ? 2 : 0;
+    int records = 0;
     while (bytes.remaining() >= SET_HEADER_BYTES && !CheckedReads.onlyZerosRemain(bytes)) {
       // A version 9 message has no length field, and exporters get its count wrong. No set has the
       // number 9, so that value begins the next message.
       if (!ipfix && bytes.getShort(bytes.position()) == Exporter.NETFLOW_V9) {
-        return;
+        break;
       }
       int id = CheckedReads.unsigned16(bytes);
       ByteBuffer set = CheckedReads.take(bytes, CheckedReads.unsigned16(bytes) - SET_HEADER_BYTES);
@@ -172,7 +193,7 @@ public final class NetflowDecoder {
         if (id == templateSet || id == templateSet + 1) {
           templateRecords(header, set, id != templateSet, now);
         } else if (id >= Template.FIRST_ID) {
-          dataSet(header, id, set, place, now);
+          records += dataSet(header, id, set, place, now);
         } else {
           throw new MalformedException(
               DropReason.BAD_SYNTAX, "the set number " + id + " is reserved");
@@ -181,6 +202,7 @@ public final class NetflowDecoder {
         sink.malformed(place.get(), e);
       }
     }
+    numbering.note(header, records);
   }
 
   private void templateRecords(Header header, ByteBuffer set, boolean options, long now) {
@@ -199,25 +221,27 @@ public final class NetflowDecoder {
     }
   }
 
-  private void dataSet(Header header, int id, ByteBuffer set, Supplier<String> place, long now) {
+  /** Returns how many records could be read. */
+  private int dataSet(Header header, int id, ByteBuffer set, Supplier<String> place, long now) {
     Template template =
         templates.find(new ExporterTemplates.Key(header.exporter(), id), header.port());
     if (template == null) {
       waiting.add(new Waiting(header, id, ByteString.copyFrom(set), place.get(), now));
-    } else {
-      records(header, template, set, place);
+      return 0;
     }
+    return records(header, template, set, place);
   }
 
-  private void records(Header header, Template template, ByteBuffer set, Supplier<String> place) {
+  private int records(Header header, Template template, ByteBuffer set, Supplier<String> place) {
     long bootMillis = templates.bootMillis(header.exporter());
-    while (set.remaining() >= template.shortestRecord()) {
+    int count = 0;
+    for (; set.remaining() >= template.shortestRecord(); count++) {
       int start = set.position();
       try {
         template.read(set, record);
       } catch (MalformedException cutShort) {
         sink.malformed(place.get(), cutShort);
-        return;
+        break;
       }
       if (!template.options()) {
         sink.begin(
@@ -225,7 +249,7 @@ public final class NetflowDecoder {
                 header.exportMillis()
                     + " "
                     + ISO_8859_1.decode(set.slice(start, set.position() - start)));
-        emit(header, bootMillis, place);
+        emit(header, start, bootMillis, place);
         continue;
       }
       if (record.has(Element.BOOT_MILLIS)) {
@@ -234,14 +258,15 @@ public final class NetflowDecoder {
       rates.learn(header.exporter(), record);
       sink.skipped();
     }
+    return count;
   }
 
-  private void emit(Header header, long bootMillis, Supplier<String> place) {
+  private void emit(Header header, int offset, long bootMillis, Supplier<String> place) {
     try {
       if (header.sampling() != 0) {
         record.set(Element.SAMPLING_INTERVAL, header.sampling());
       }
-      record.emit(header, bootMillis, rates.of(header.exporter(), record), totals, sink);
+      record.emit(header, offset, bootMillis, rates.of(header.exporter(), record), totals, sink);
     } catch (MalformedException e) {
       sink.malformed(place.get(), e);
     } catch (IllegalArgumentException e) {

@@ -1,38 +1,49 @@
 package org.muster.ingest.netflow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static org.muster.ingest.TotalReport.JITTER_MILLIS;
 import static org.muster.ingest.TotalReport.LONGEST_PAUSE_MILLIS;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hashing;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.schema.IpAddress;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
-import org.muster.ingest.TotalReport;
+import org.muster.ingest.netflow.Numbering.Stretch;
+import org.muster.ingest.netflow.SavedTotals.Reason;
+import org.muster.ingest.netflow.SavedTotals.Report;
 
 /**
  * Turns the running totals of a flow that is reported several times into increments, so that each
  * packet counts once. It remembers the last totals of a bounded number of flows, and knows which
- * flows it may have forgotten. The next report of such a flow only says where to count from.
+ * flows it may have forgotten. The next report of such a flow only says where to count from. {@link
+ * Kinship} says which reports are of one flow.
  */
 final class RunningTotals {
   private static final int MOST_FLOWS = 65_536;
   private static final int MOST_ENDED_FLOWS = 4_096;
+  private static final int MOST_RECORDS = 65_536;
   private static final int MOST_EXPORTERS = 10_000;
   private static final int MOST_EVICTIONS_NOTED = 1 << 20;
   private static final double FALSE_EVICTIONS = 0.001;
 
-  /** A flow without a start that said that it goes on is awaited this long, as reports get lost. */
-  private static final long LONGEST_WAIT_MILLIS = 4 * LONGEST_PAUSE_MILLIS;
+  /** A report is compared with this many flows on each side of its start, so a flood is cheap. */
+  private static final int MOST_NEIGHBOURS = 8;
 
   /** Stands for the time of the exporter's next report, which its own clock must give. */
   private static final long UNTIL_NEXT_REPORT = Long.MAX_VALUE;
@@ -47,152 +58,85 @@ final class RunningTotals {
   }
 
   /**
-   * What the reports of one flow have in common.
+   * What a report adds to the earlier ones.
    *
-   * @param start the flow's start in the exporter's own terms, which do not depend on when it sends
+   * @param startMillis as the flow's first report gave it
+   * @param inDoubt the report may be another flow's, and should then have counted in full
    */
-  record FlowKey(
-      Exporter exporter,
-      long start,
-      IpAddress source,
-      IpAddress destination,
-      @Nullable Integer sourcePort,
-      @Nullable Integer destinationPort,
-      int protocol) {
+  record Increment(long startMillis, Volume added, boolean inDoubt) {}
 
-    FlowKey withoutStart() {
-      return new FlowKey(exporter, 0, source, destination, sourcePort, destinationPort, protocol);
-    }
+  private record Key(long series, long ownStart, long startAsSent) {
+    static final Comparator<Key> ORDER =
+        comparingLong(Key::series)
+            .thenComparingLong(Key::ownStart)
+            .thenComparingLong(Key::startAsSent);
 
-    long hash() {
-      return Hashing.farmHashFingerprint64()
-          .newHasher()
-          .putLong(hashOf(exporter))
-          .putLong(start)
-          .putBytes(source.toBytes())
-          .putBytes(destination.toBytes())
-          .putInt(Objects.requireNonNullElse(sourcePort, -1))
-          .putInt(Objects.requireNonNullElse(destinationPort, -1))
-          .putInt(protocol)
-          .hash()
-          .asLong();
+    static Key of(Report report) {
+      return new Key(report.getSeries(), report.getOwnStart(), report.getStartAsSent());
     }
   }
 
-  /**
-   * What a report adds to the earlier ones.
-   *
-   * @param exporter a hash of it
-   * @param startMillis as the flow's first report gave it
-   */
-  record Increment(long exporter, long startMillis, Volume added) {}
+  private record Match(Report last, Kinship kinship) {}
 
-  /** The last report of each flow, with the flow that has been silent for longest first. */
-  private final LinkedHashMap<Long, SavedTotals.Report> reported = new LinkedHashMap<>();
+  /** The last report of each flow in {@link #open} and {@link #ended}. */
+  private final NavigableMap<Key, Report> reported = new TreeMap<>(Key.ORDER);
+
+  /** The flows that may go on, with the one that has been silent for longest first. */
+  private final SequencedSet<Key> open = new LinkedHashSet<>();
+
+  /** The last flows that ended, so that a report which the end has overtaken adds nothing. */
+  private final SequencedSet<Key> ended = new LinkedHashSet<>();
+
+  /** The hashes of the last records, so that a datagram which arrives twice adds nothing. */
+  private final SequencedSet<Long> records = new LinkedHashSet<>();
 
   /** For each exporter, a time by its clock. Any flow that began before may have been forgotten. */
   private final Cache<Long, Long> forgottenBefore = forEachExporter();
 
-  /** Likewise, but only for the flows in {@link #evicted}. */
+  /** Likewise, but only for the series in {@link #evicted}. */
   private final Cache<Long, Long> evictedBefore = forEachExporter();
-
-  /** When the last flows ended, so that a report which the end has overtaken adds nothing. */
-  private final Cache<Long, Long> endedAt =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_ENDED_FLOWS).build();
-
-  /** The latest flow that has lasted some seconds, by its hash without the start. */
-  private final Map<Long, Long> lasting = new HashMap<>();
 
   private boolean held;
   private @Nullable BloomFilter<Long> evicted;
   private int evictions;
+  private long unfinishedChanges;
 
   /**
    * Returns what the totals add to the flow's last report. If any has fallen, this report is either
    * the older one and adds nothing, or the exporter has started counting again.
    *
-   * @param ended no further report will come, so the flow is forgotten
-   * @param hasReason the exporter says why it reports, so a remembered flow has said that it goes
-   *     on
+   * @param offset where the record is in its set
    * @throws MalformedException if some of the totals may have been counted, and may not
    */
-  Increment increment(
-      FlowKey key,
-      FlowTimes times,
-      long exportMillis,
-      Volume totals,
-      boolean ended,
-      boolean hasReason) {
-    long startMillis = times.startMillis();
-    long anyStart = key.withoutStart().hash();
-    long flow = flowOf(key.hash(), anyStart, times, exportMillis, ended);
-    long exporter = hashOf(key.exporter());
-    forgottenBefore.asMap().replace(exporter, UNTIL_NEXT_REPORT, exportMillis);
-    SavedTotals.Report last = reported.get(flow);
-    // Without a start or a duration, the flow may have begun at any time since it was last due.
-    long beganBy =
-        key.start() == 0 && times.durationMillis() == null
-            ? startMillis - LONGEST_PAUSE_MILLIS
-            : startMillis;
-    long awaitedSince =
-        hasReason && times.durationMillis() == null ? startMillis - LONGEST_WAIT_MILLIS : beganBy;
-    if (last != null && key.start() == 0 && awaitedSince > last.getExportMillis()) {
-      last = null;
+  Increment increment(Report next, int offset, Stretch stretch) {
+    if (isCopy(next, offset)) {
+      return new Increment(next.getStartMillis(), Volume.NONE, false);
     }
-    Volume added = last == null ? totals : since(last, totals);
-    boolean fallen =
-        added.packets < 0 || added.bytes < 0 || added.packetsBack < 0 || added.bytesBack < 0;
-    boolean overtaken =
-        last == null
-            ? !ended && exportMillis < endedAt.asMap().getOrDefault(flow, Long.MIN_VALUE)
-            : fallen && exportMillis <= last.getExportMillis();
-    if (overtaken) {
-      return new Increment(exporter, startMillis, Volume.NONE);
+    forgottenBefore.asMap().replace(next.getExporter(), UNTIL_NEXT_REPORT, next.getExportMillis());
+    Match match = match(next, stretch);
+    boolean forgotten = held || (match == null && mayBeForgotten(next));
+    boolean inDoubt = match != null && match.kinship() == Kinship.IN_DOUBT;
+    Report last = match == null ? null : match.last();
+    if (last != null && isOvertaken(next, last)) {
+      return new Increment(last.getStartMillis(), Volume.NONE, inDoubt);
     }
-    long firstStart = last == null || fallen ? startMillis : last.getStartMillis();
-    unlist(reported.remove(flow));
-    if (ended) {
-      endedAt.put(flow, exportMillis);
-    } else {
-      remember(
-          SavedTotals.Report.newBuilder()
-              .setFlow(flow)
-              .setLasting(times.lasts() ? anyStart : 0)
-              .setEndMillis(times.endMillis())
-              .setExporter(exporter)
-              .setStartMillis(firstStart)
-              .setExportMillis(exportMillis)
-              .setPackets(totals.packets)
-              .setBytes(totals.bytes)
-              .setPacketsBack(totals.packetsBack)
-              .setBytesBack(totals.bytesBack)
-              .build());
+    Report base =
+        last == null || Kinship.exceeds(last, next)
+            ? Report.newBuilder().setStartMillis(next.getStartMillis()).build()
+            : last;
+    if (!next.hasOwnStart() && (last == null) != (next.getReason() == Reason.ENDED)) {
+      unfinishedChanges++;
     }
-    if (held || (last == null && mayBeForgotten(flow, anyStart, exporter, beganBy))) {
+    if (last != null) {
+      drop(Key.of(last));
+    }
+    remember(
+        next.toBuilder().setStartMillis(base.getStartMillis()).setStretch(stretch.id()).build());
+    if (forgotten) {
       throw new MalformedException(
           DropReason.AMBIGUOUS, "a running total, of a flow whose earlier reports are not known");
     }
-    return new Increment(exporter, firstStart, fallen ? totals : added);
-  }
-
-  /**
-   * Some exporters work a flow's start out anew for each report, so that it moves a little. Two
-   * long flows that begin together, as on two interfaces, are also reported together, with one end.
-   */
-  private long flowOf(
-      long exact, long anyStart, FlowTimes times, long exportMillis, boolean ended) {
-    SavedTotals.Report near = reported.get(lasting.getOrDefault(anyStart, exact));
-    return near != null
-            && !reported.containsKey(exact)
-            && times.lasts()
-            && Math.abs(near.getStartMillis() - times.startMillis()) <= JITTER_MILLIS
-            && Math.abs(exportMillis - near.getExportMillis()) > JITTER_MILLIS
-            && (ended
-                || Math.abs(times.endMillis() - near.getEndMillis()) > JITTER_MILLIS
-                || Math.abs(exportMillis - near.getExportMillis())
-                    >= TotalReport.SHORTEST_PAUSE_MILLIS)
-        ? near.getFlow()
-        : exact;
+    return new Increment(base.getStartMillis(), since(base, next), inDoubt);
   }
 
   /** While this is set, nothing is counted. */
@@ -205,12 +149,31 @@ final class RunningTotals {
     forgottenBefore.put(hashOf(exporter), UNTIL_NEXT_REPORT);
   }
 
+  /** Likewise for flows that {@link #unfinished} has named, however late their next reports are. */
+  void forget(List<Long> unfinished) {
+    for (long series : unfinished) {
+      remember(Report.newBuilder().setSeries(series).setForgotten(true).build());
+    }
+  }
+
+  /** Returns the series of the flows that have no start, and have not ended. */
+  List<Long> unfinished() {
+    return open.stream().filter(key -> key.startAsSent() == 0).map(Key::series).toList();
+  }
+
+  /** Returns a number that rises when such a flow begins or ends. */
+  long unfinishedChanges() {
+    return unfinishedChanges;
+  }
+
   SavedTotals save() {
     dropEvictions();
-    return SavedTotals.newBuilder()
-        .addAllReports(reported.values())
-        .putAllForgottenBefore(forgottenBefore.asMap())
-        .build();
+    SavedTotals.Builder saved = SavedTotals.newBuilder();
+    for (Key key : Iterables.concat(open, ended)) {
+      // Messages are lost while the collector is stopped.
+      saved.addReports(requireNonNull(reported.get(key)).toBuilder().clearStretch());
+    }
+    return saved.putAllForgottenBefore(forgottenBefore.asMap()).build();
   }
 
   void restore(SavedTotals saved) {
@@ -218,39 +181,93 @@ final class RunningTotals {
     forgottenBefore.putAll(saved.getForgottenBeforeMap());
   }
 
-  private boolean mayBeForgotten(long flow, long anyStart, long exporter, long startMillis) {
-    return startMillis < forgottenBefore.asMap().getOrDefault(exporter, Long.MIN_VALUE)
-        || (startMillis < evictedBefore.asMap().getOrDefault(exporter, Long.MIN_VALUE)
-            && evicted != null
-            && (evicted.mightContain(flow) || evicted.mightContain(anyStart)));
+  static long hashOf(Exporter exporter) {
+    String name = exporter.sender() + " " + exporter.version() + " " + exporter.domain();
+    return Hashing.farmHashFingerprint64().hashString(name, UTF_8).asLong();
   }
 
-  private void remember(SavedTotals.Report report) {
-    reported.put(report.getFlow(), report);
-    if (report.getLasting() != 0) {
-      lasting.put(report.getLasting(), report.getFlow());
+  /** Two records that are alike differ at least in their messages' numbers, or in their places. */
+  private boolean isCopy(Report report, int offset) {
+    long hash = Hashing.farmHashFingerprint64().hashBytes(report.toByteArray()).asLong() + offset;
+    if (records.size() > MOST_RECORDS) {
+      records.removeFirst();
     }
-    if (reported.size() <= MOST_FLOWS) {
-      return;
+    return !records.add(hash);
+  }
+
+  /** Finds the flow that a report belongs to. The nearest start is the best. */
+  private @Nullable Match match(Report next, Stretch stretch) {
+    Key key = Key.of(next);
+    long reach = next.hasOwnStart() ? JITTER_MILLIS : 0;
+    Key from = new Key(key.series(), key.ownStart() - reach, Long.MIN_VALUE);
+    Key to = new Key(key.series(), key.ownStart() + reach, Long.MAX_VALUE);
+    if (from.ownStart() > to.ownStart()) {
+      throw new MalformedException(DropReason.BAD_VALUE, "the flow's start is out of range");
     }
+    return Stream.of(
+            reported.subMap(from, true, key, false).reversed(),
+            reported.subMap(key, true, to, true))
+        .flatMap(side -> side.values().stream().limit(MOST_NEIGHBOURS))
+        .filter(last -> !last.getForgotten() && last.hasOwnStart() == next.hasOwnStart())
+        .map(last -> new Match(last, Kinship.of(last, next, stretch)))
+        .filter(match -> match.kinship() != Kinship.OTHER)
+        .min(
+            comparing((Match match) -> !Kinship.haveOneStart(match.last(), next))
+                .thenComparingLong(match -> Math.abs(match.last().getOwnStart() - key.ownStart())))
+        .orElse(null);
+  }
+
+  private static boolean isOvertaken(Report next, Report last) {
+    boolean behind = Kinship.exceeds(last, next) || last.getReason() == Reason.ENDED;
+    return behind && !Kinship.isAfter(next, last);
+  }
+
+  private boolean mayBeForgotten(Report report) {
+    Report known = reported.get(Key.of(report));
+    if (known != null) {
+      return known.getForgotten();
+    }
+    // Without a start or a duration, the flow may have begun at any time since it was last due.
+    boolean timeless = !report.hasOwnStart() && report.getDurationMillis() == 0;
+    long began = report.getStartMillis() - (timeless ? LONGEST_PAUSE_MILLIS : 0);
+    long exporter = report.getExporter();
+    return began < forgottenBefore.asMap().getOrDefault(exporter, Long.MIN_VALUE)
+        || (evicted != null
+            && evicted.mightContain(report.getSeries())
+            && ((timeless && report.getReason() != Reason.UNSTATED)
+                || began < evictedBefore.asMap().getOrDefault(exporter, Long.MIN_VALUE)));
+  }
+
+  private void remember(Report report) {
+    Key key = Key.of(report);
+    drop(key);
+    reported.put(key, report);
+    (report.getReason() == Reason.ENDED ? ended : open).add(key);
+    if (ended.size() > MOST_ENDED_FLOWS) {
+      drop(ended.getFirst());
+    }
+    if (open.size() > MOST_FLOWS) {
+      evict(requireNonNull(reported.remove(open.removeFirst())));
+    }
+  }
+
+  private void drop(Key key) {
+    reported.remove(key);
+    open.remove(key);
+    ended.remove(key);
+  }
+
+  private void evict(Report oldest) {
     if (evictions == MOST_EVICTIONS_NOTED) {
       dropEvictions();
     }
     if (evicted == null) {
       evicted = BloomFilter.create(Funnels.longFunnel(), MOST_EVICTIONS_NOTED, FALSE_EVICTIONS);
     }
-    SavedTotals.Report oldest = reported.pollFirstEntry().getValue();
-    unlist(oldest);
-    evicted.put(oldest.getLasting() != 0 ? oldest.getLasting() : oldest.getFlow());
+    evicted.put(oldest.getSeries());
     evictions++;
     long began = Math.min(oldest.getStartMillis(), oldest.getExportMillis());
     evictedBefore.asMap().merge(oldest.getExporter(), began + JITTER_MILLIS, Math::max);
-  }
-
-  private void unlist(SavedTotals.@Nullable Report report) {
-    if (report != null) {
-      lasting.remove(report.getLasting(), report.getFlow());
-    }
   }
 
   private void dropEvictions() {
@@ -262,17 +279,12 @@ final class RunningTotals {
     evictions = 0;
   }
 
-  private static Volume since(SavedTotals.Report last, Volume totals) {
+  private static Volume since(Report last, Report next) {
     return new Volume(
-        totals.packets - last.getPackets(),
-        totals.bytes - last.getBytes(),
-        totals.packetsBack - last.getPacketsBack(),
-        totals.bytesBack - last.getBytesBack());
-  }
-
-  private static long hashOf(Exporter exporter) {
-    String name = exporter.sender() + " " + exporter.version() + " " + exporter.domain();
-    return Hashing.farmHashFingerprint64().hashString(name, UTF_8).asLong();
+        next.getPackets() - last.getPackets(),
+        next.getBytes() - last.getBytes(),
+        next.getPacketsBack() - last.getPacketsBack(),
+        next.getBytesBack() - last.getBytesBack());
   }
 
   private static Cache<Long, Long> forEachExporter() {

@@ -5,6 +5,7 @@ import static org.muster.ingest.TotalReport.JITTER_MILLIS;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Row;
 import org.muster.ingest.TotalReport;
 import org.muster.ingest.progress.ImportNotes.EqualRows;
+import org.muster.store.Bookmark;
 import org.muster.store.EarlierRows;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
@@ -29,9 +31,9 @@ import org.muster.store.StoreException;
 /**
  * Turns the running totals that an import sends into increments.
  *
- * <p>Each exporter's totals are a log of their own. What has been counted of a flow is the sum of
- * that log's rows with the flow's addresses, ports and start. So files may come in any order, by
- * any number of commands, and more than once.
+ * <p>An exporter's totals are a log of their own for each direction and pair of interfaces. What
+ * has been counted of a flow is the sum of that log's rows with the flow's addresses, ports and
+ * start. So files may come in any order, by any number of commands, and more than once.
  */
 public final class CountedFlows {
   private static final String EXACT_STARTS = KnownLog.PREFIX + "totals:";
@@ -71,6 +73,8 @@ public final class CountedFlows {
   /** The flows that have several rows. The later ones' reports may have stated other starts. */
   private final Set<List<Object>> continued = new HashSet<>();
 
+  private int movedStarts;
+
   CountedFlows(String log) {
     this.log = log;
   }
@@ -84,7 +88,7 @@ public final class CountedFlows {
           case ROUGH -> ROUGH_STARTS;
           case BY_HEADER -> ALIGNED_STARTS;
         };
-    return kind + HexFormat.of().toHexDigits(report.exporter());
+    return kind + HexFormat.of().toHexDigits(report.observer());
   }
 
   /**
@@ -94,7 +98,7 @@ public final class CountedFlows {
   public static Flow aligned(Flow total, TotalReport report) {
     long start = total.timeMillis();
     return report.start() == TotalReport.Start.BY_HEADER
-        ? startingAt(start + Math.floorMod(report.startAsSent() - start, 1_000), total)
+        ? total.startingAt(start + Math.floorMod(report.startAsSent() - start, 1_000))
         : total;
   }
 
@@ -129,7 +133,10 @@ public final class CountedFlows {
               .sorted(Comparator.comparingLong(part -> apart(part, total)));
       List<Flow> parts =
           settle((log.startsWith(EXACT_STARTS) ? near.limit(1) : near).toList(), total, choice);
-      Flow added = parts.isEmpty() ? total : startingAt(parts.getFirst().timeMillis(), total);
+      Flow added = parts.isEmpty() ? total : total.startingAt(parts.getFirst().timeMillis());
+      if (log.startsWith(EXACT_STARTS) && apart(added, total) > 0 && choice == EqualRows.REFUSE) {
+        movedStarts++;
+      }
       for (Flow part : parts) {
         added =
             added.withCounts(
@@ -145,6 +152,14 @@ public final class CountedFlows {
       }
     }
     return increments;
+  }
+
+  /** Adds to a batch's bookmark what the import should tell the operator about its increments. */
+  Bookmark noteIn(Bookmark bookmark) throws IOException {
+    Progress progress = new KnownLog(log, bookmark.position()).progress();
+    Bookmark noted =
+        KnownLog.UNNAMED.movedTo(progress.toBuilder().setMovedStarts(movedStarts).build());
+    return new Bookmark(log, noted.position(), bookmark.replaces());
   }
 
   /** Keeps those parts, of which the nearest is first, that are sure or that the operator wants. */
@@ -236,23 +251,6 @@ public final class CountedFlows {
 
   private static boolean lasts(Flow flow) {
     return flow.durationMillis() != null && duration(flow) > 2 * JITTER_MILLIS;
-  }
-
-  private static Flow startingAt(long millis, Flow flow) {
-    return new Flow(
-        millis,
-        flow.durationMillis(),
-        flow.source(),
-        flow.destination(),
-        flow.sourcePort(),
-        flow.destinationPort(),
-        flow.protocol(),
-        flow.packets(),
-        flow.bytes(),
-        flow.tcpFlags(),
-        flow.direction(),
-        flow.reply(),
-        flow.sampling());
   }
 
   private static long duration(Flow flow) {

@@ -77,11 +77,12 @@ public record ImportedBatch(LogBatch batch, ImportNotes notes) {
       return batch;
     }
     List<Row> rows = ImmutableList.copyOf(batch.rows());
-    List<? extends Row> rest =
-        batch.table() == Table.FLOWS && CountedFlows.isLogOfTotals(bookmark.source())
-            ? new CountedFlows(bookmark.source()).increments(rows, notes.getEqualRows(), store)
-            : withoutCopies(rows, bookmark, store);
-    return new LogBatch(batch.table(), rest, batch.key(), bookmark);
+    if (batch.table() == Table.FLOWS && CountedFlows.isLogOfTotals(bookmark.source())) {
+      CountedFlows counted = new CountedFlows(bookmark.source());
+      List<? extends Row> increments = counted.increments(rows, notes.getEqualRows(), store);
+      return new LogBatch(batch.table(), increments, batch.key(), counted.noteIn(bookmark));
+    }
+    return new LogBatch(batch.table(), withoutCopies(rows, bookmark, store), batch.key(), bookmark);
   }
 
   private List<Row> withoutCopies(List<Row> rows, Bookmark bookmark, SiteStore store)

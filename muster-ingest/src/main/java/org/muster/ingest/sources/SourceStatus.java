@@ -6,6 +6,7 @@ import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordTally;
 import org.muster.store.Receipt;
@@ -22,11 +23,14 @@ public final class SourceStatus {
   /** How long a source may be silent, and for how long malformed records count against it. */
   private static final Duration PERIOD = Duration.ofMinutes(10);
 
+  private static final Duration DOUBT_IS_REPORTED_FOR = Duration.ofDays(7);
+
   private final String name;
   private final boolean continuous;
   private final Ticker ticker;
   private final RecordTally tally = new RecordTally();
   private volatile @Nullable String trouble;
+  private volatile boolean reportsDoubts;
   private @Nullable String missing;
   private long missingUntilNanos;
   private long storedAtNanos;
@@ -122,6 +126,14 @@ public final class SourceStatus {
     if (Long.bitCount(count) == 1) {
       LOG.warn("{}: {}; {} such so far", name, RecordTally.describe(place, problem), count);
     }
+    if (reportsDoubts && problem.reason() == DropReason.AMBIGUOUS) {
+      missing("some were ambiguous: " + problem.getMessage(), DOUBT_IS_REPORTED_FOR);
+    }
+  }
+
+  /** Makes an ambiguous record trouble. The source's problems of that kind must quote no input. */
+  void reportDoubts() {
+    reportsDoubts = true;
   }
 
   void failing(Exception cause) {

@@ -8,7 +8,9 @@ import java.net.BindException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.muster.core.runtime.Disk;
 import org.muster.ingest.files.LogFormat;
@@ -27,6 +29,7 @@ public final class Sources implements Closeable {
 
   private final SiteStore store;
   private final List<Path> followed;
+  private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
   private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
 
@@ -67,12 +70,15 @@ public final class Sources implements Closeable {
 
   /** Collects NetFlow v5, v9 and IPFIX over UDP. */
   public void collectFlows(ListeningAddress listener, Disk templates) throws IOException {
-    String file = "port-" + listener.address().getPort();
+    NetflowCollector collector =
+        collectors.computeIfAbsent(
+            listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
     listen(
         "netflow " + listener,
-        (queue, name) ->
-            new DatagramReceiver(
-                listener, name, queue, new NetflowCollector(queue, templates, file)));
+        (queue, name) -> {
+          queue.status().reportDoubts();
+          return new DatagramReceiver(listener, name, queue, collector.handlerFor(queue));
+        });
   }
 
   /** Collects sFlow v5 over UDP. The clock gives each sample its time. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.ingest.DropReason;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.progress.ImportNotes.EqualRows;
@@ -32,6 +33,7 @@ class ImportedFlowsTest {
   private static final int BYTES = 1;
   private static final int TOTAL_BYTES = 85;
   private static final int SOURCE = 8;
+  private static final int INTERFACE = 10;
   private static final int DESTINATION = 12;
   private static final int END_UPTIME = 21;
   private static final int START_UPTIME = 22;
@@ -47,6 +49,10 @@ class ImportedFlowsTest {
   @TempDir Path folder;
   private EqualRows equalRows = EqualRows.REFUSE;
   private SiteStore store;
+  private int sequence;
+
+  /** How many records the imports have called ambiguous, and the test has not asked about. */
+  private long ambiguous;
 
   @BeforeEach
   void open() throws IOException {
@@ -56,6 +62,7 @@ class ImportedFlowsTest {
   @AfterEach
   void close() {
     store.close();
+    assertThat(ambiguous).isZero();
   }
 
   /** Each word is one command, and each of its digits a file. */
@@ -86,7 +93,8 @@ class ImportedFlowsTest {
   @Test
   void shortFlowsBetweenTheSamePortsAreAllCountedOnce() throws Exception {
     byte[] first = total(0, 5_000, 5_010, 60, ENDED);
-    byte[] file = Bytes.concat(first, first, total(0, 5_400, 5_410, 60, ENDED));
+    byte[] alike = total(0, 5_000, 5_010, 60, ENDED);
+    byte[] file = Bytes.concat(first, alike, alike, total(0, 5_400, 5_410, 60, ENDED));
     load(file);
     load(file, file);
     load(total(0, 6_100, 6_110, 60, ENDED));
@@ -123,8 +131,10 @@ class ImportedFlowsTest {
   @Test
   void aStatedStartMayMoveALittle() throws Exception {
     for (int report : new int[] {0, 1, 1, 0, 2}) {
-      int[] values = {BOOT_SECONDS + report % 2, BOOT_SECONDS + 60 + 60 * report, 1_000 + report};
-      load(record(0, new int[] {START_SECONDS, END_SECONDS, TOTAL_BYTES}, values));
+      int[] values = {
+        BOOT_SECONDS + report % 2, BOOT_SECONDS + 60 + 60 * report, 1_000 + report, 1
+      };
+      load(record(0, new int[] {START_SECONDS, END_SECONDS, TOTAL_BYTES, INTERFACE}, values));
     }
     assertThat(bytes()).isEqualTo(1_002);
   }
@@ -158,6 +168,36 @@ class ImportedFlowsTest {
     load(record(0, elements, BOOT_SECONDS, BOOT_SECONDS + 60, 1_000));
     load(record(0, elements, BOOT_SECONDS + 1, BOOT_SECONDS + 64, 1_100));
     assertThat(bytes()).isEqualTo(1_100);
+    // Without interfaces, it may also be another interface's flow.
+    assertThat(ambiguous--).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0 1 2 3", "3 2 1 0", "0123 0123", "01 2 3", "1 02 3"})
+  void eachInterfaceHasItsOwnTotals(String commands) throws Exception {
+    int[] elements = {INTERFACE, START_SECONDS, END_SECONDS, TOTAL_BYTES};
+    byte[][] files = new byte[4][];
+    for (int i = 0; i < files.length; i++) {
+      int end = 60 + 30 * i;
+      files[i] = record(end * 1_000, elements, 1 + i % 2, BOOT_SECONDS, BOOT_SECONDS + end, end);
+    }
+    for (String command : commands.split(" ", -1)) {
+      load(command.chars().mapToObj(digit -> files[digit - '0']).toArray(byte[][]::new));
+    }
+    assertThat(bytes()).isEqualTo(120 + 150);
+  }
+
+  @Test
+  void aFlowWithoutAStartThatAnImportLeftOpenMayGoOnHoursLater() throws Exception {
+    int[] elements = {TOTAL_BYTES, END_REASON};
+    byte[] first = record(300_000, elements, 1_000, GOES_ON);
+    byte[] second = record(20_000_000, elements, 1_200, GOES_ON);
+    byte[] end = record(20_015_000, elements, 1_200, ENDED);
+    load(first);
+    assertThatThrownBy(() -> load(second)).hasMessageContaining("in one command");
+    load(first, second, end);
+    load(record(40_000_000, elements, 5_000, ENDED));
+    assertThat(bytes()).isEqualTo(6_200);
   }
 
   @Test
@@ -187,7 +227,7 @@ class ImportedFlowsTest {
   }
 
   /** A template and a record, with two addresses and these elements. */
-  private static byte[] record(int uptime, int[] elements, int... values) {
+  private byte[] record(int uptime, int[] elements, int... values) {
     int[] fields = Ints.concat(new int[] {SOURCE, DESTINATION}, elements);
     int[] template =
         Ints.concat(
@@ -197,13 +237,12 @@ class ImportedFlowsTest {
         0, uptime, Bytes.concat(set(0, template), set(256, Ints.concat(new int[] {1, 2}, values))));
   }
 
-  private static byte[] total(int exporter, int start, int end, int bytes, int reason) {
+  private byte[] total(int exporter, int start, int end, int bytes, int reason) {
     return report(TOTAL_BYTES, exporter, start, end, bytes, reason);
   }
 
   /** A template and a record, which are sent at the end. The times are uptimes. */
-  private static byte[] report(
-      int counter, int exporter, int start, int end, int bytes, int reason) {
+  private byte[] report(int counter, int exporter, int start, int end, int bytes, int reason) {
     IntStream fields =
         IntStream.of(SOURCE, DESTINATION, START_UPTIME, END_UPTIME, counter, END_REASON)
             .map(element -> element << 16 | 4);
@@ -212,9 +251,9 @@ class ImportedFlowsTest {
         exporter, end, Bytes.concat(template, set(256, 1, 2, start, end, bytes, reason)));
   }
 
-  private static byte[] message(int exporter, int uptime, byte[] sets) {
+  private byte[] message(int exporter, int uptime, byte[] sets) {
     return Bytes.concat(
-        words(9 << 16 | 2, uptime, BOOT_SECONDS + uptime / 1_000, 0, exporter), sets);
+        words(9 << 16 | 2, uptime, BOOT_SECONDS + uptime / 1_000, sequence++, exporter), sets);
   }
 
   private static byte[] set(int id, int... words) {
@@ -234,7 +273,8 @@ class ImportedFlowsTest {
       importer.read(Files.write(folder.resolve("capture"), file), Findings.OPTIONS);
     }
     importer.finish();
-    assertThat(importer.tally().malformed()).isEmpty();
+    assertThat(importer.tally().malformed().keySet()).isSubsetOf(DropReason.AMBIGUOUS);
+    ambiguous += importer.tally().malformedInAll();
   }
 
   private long bytes() throws Exception {

@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Direction;
 import org.muster.core.schema.Flow;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 
 /** What the sample files do not show, in IPFIX messages that are made for the purpose. */
@@ -24,12 +24,16 @@ class NetflowDecoderTest {
   private static final int SOURCE = 8;
   private static final int INTERFACE = 10;
   private static final int DESTINATION = 12;
+  private static final int OUTPUT_INTERFACE = 14;
   private static final int SAMPLING_INTERVAL = 34;
+  private static final int FLOW_DIRECTION = 61;
   private static final int TOTAL_BYTES = 85;
   private static final int END_REASON = 136;
+  private static final int FLOW_ID = 148;
   private static final int DOMAIN = 149;
   private static final int START_SECONDS = 150;
   private static final int END_SECONDS = 151;
+  private static final int DURATION = 161;
   private static final int FIREWALL_EVENT = 233;
   private static final int BIFLOW_DIRECTION = 239;
   private static final int SELECTOR = 302;
@@ -41,6 +45,7 @@ class NetflowDecoderTest {
   private final Findings found = new Findings();
   private NetflowDecoder decoder = new NetflowDecoder(found);
   private int exportSeconds = START + 60;
+  private int sequence;
 
   @Test
   void runningTotalsCountEachByteOnce() {
@@ -112,7 +117,7 @@ class NetflowDecoderTest {
 
   @Test
   void totalsWithoutAStartOrAReasonAreNotCountedTwice() {
-    for (int[] report : new int[][] {{100, 60}, {250, 60}, {40, 7_200}, {70, 60}}) {
+    for (int[] report : new int[][] {{100, 60}, {250, 60}, {40, 18_000}, {70, 60}}) {
       flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, report[0]));
       exportSeconds += report[1];
     }
@@ -132,51 +137,84 @@ class NetflowDecoderTest {
   @Test
   void aLongFlowIsKnownThoughItsStartMovesALittle() {
     for (int report = 0; report < 4; report++) {
-      int start = START + report % 2;
-      flow(Map.of(START_SECONDS, start, END_SECONDS, exportSeconds, TOTAL_BYTES, 1000 + report));
+      report(report % 2, exportSeconds - START, 1000 + report, Map.of(INTERFACE, 1));
       exportSeconds += 60;
       restartFrom(decoder.saveAll());
     }
     assertThat(flows().map(Flow::bytes)).containsExactly(1000L, 1L, 1L, 1L);
   }
 
-  @Test
-  void aFlowThatTwoInterfacesReportCountsForEach() {
-    for (int side = 0; side < 2; side++) {
-      flow(Map.of(START_SECONDS, START + side, END_SECONDS, START + 60, TOTAL_BYTES, 1000));
-      exportSeconds += 2;
+  @ParameterizedTest
+  @ValueSource(ints = {INTERFACE, OUTPUT_INTERFACE, FLOW_DIRECTION, FLOW_ID})
+  void aFlowThatTwoInterfacesReportCountsForEach(int element) {
+    int pairs = 0;
+    for (int pause : new int[] {0, 2, 15}) {
+      for (int later = 0; later < 2; later++, pairs++) {
+        for (int report = 0; report < 4; report++) {
+          int side = report % 2;
+          Map<Integer, Integer> fields = Map.of(element, side, SOURCE, 100 + pairs);
+          report(side * later, exportSeconds - START, 1000 + 1000 * (report / 2), fields);
+          exportSeconds += side == 0 ? pause : 60;
+        }
+      }
     }
+    assertThat(flows().map(Flow::bytes)).hasSize(4 * pairs).containsOnly(1000L);
+  }
+
+  @Test
+  void twoFlowsThatAreReportedTogetherNeedNoInterfaces() {
+    report(0, 60, 1000, Map.of());
+    report(1, 60, 1000, Map.of());
     assertThat(flows().map(Flow::bytes)).containsExactly(1000L, 1000L);
   }
 
-  @Test
-  @ExpectedFailure("totals-without-a-start-counted-again")
-  void aFlowThatTwoInterfacesReportFarApartCountsForEach() {
-    for (int side = 0; side < 2; side++) {
-      flow(Map.of(START_SECONDS, START + side, END_SECONDS, START + 60, TOTAL_BYTES, 1000));
-      exportSeconds += 15;
-    }
-    assertThat(found.sum(Flow::bytes)).isEqualTo(2000);
+  /** These may be one quiet flow whose start has moved, or the flows of two interfaces. */
+  @ParameterizedTest(name = "{0} seconds apart, with starts {1} and ends {2} apart")
+  @CsvSource({"2, 1, 0", "5, 1, 0", "15, 1, 0", "60, 1, 0", "2, 1, 2", "0, 0, 0"})
+  void withoutInterfacesReportsThatMayBeOfOneFlowCountOnceAndAreAmbiguous(
+      int pause, int moved, int later) {
+    report(0, 60, 1000, Map.of());
+    exportSeconds += pause;
+    report(moved, 60 + later, 1000 + later, Map.of());
+    assertAmbiguous(1000 + later);
   }
 
   @ParameterizedTest(name = "every {0} seconds, and its end moves by {1}")
-  @CsvSource({"60, 0", "5, 5"})
-  void aFlowWhoseStartMovesIsQuietOrOftenReported(int pause, int later) {
-    reportTwiceWithAMovedStart(pause, later);
+  @CsvSource({"60, 0, 10", "5, 5, 10", "5, 0, 10", "2, 0, 10", "0, 0, 148"})
+  void aFlowWhoseStartMovesIsQuietOrOftenReported(int pause, int later, int element) {
+    report(0, 60, 1000, Map.of(element, 1));
+    exportSeconds += pause;
+    report(1, 60 + later, 1000 + later, Map.of(element, 1));
+    assertThat(flows().mapToLong(Flow::bytes).sum()).isEqualTo(1000 + later);
   }
 
   @Test
-  @ExpectedFailure("totals-without-a-start-counted-again")
-  void aFlowWhoseStartMovesIsQuietAndOftenReported() {
-    reportTwiceWithAMovedStart(5, 0);
+  void aFlowWhoseStartMovesMayHaveHadOnePacketAtItsFirstReport() {
+    report(0, 0, 60, Map.of(INTERFACE, 1, END_REASON, 2));
+    exportSeconds += 60;
+    report(1, 100, 1000, Map.of(INTERFACE, 1, END_REASON, 3));
+    assertThat(flows().map(Flow::bytes)).containsExactly(60L, 940L);
   }
 
-  private void reportTwiceWithAMovedStart(int pause, int later) {
-    flow(Map.of(START_SECONDS, START, END_SECONDS, START + 60, TOTAL_BYTES, 1000));
-    exportSeconds += pause;
-    int total = 1000 + later;
-    flow(Map.of(START_SECONDS, START + 1, END_SECONDS, START + 60 + later, TOTAL_BYTES, total));
-    assertThat(found.sum(Flow::bytes)).isEqualTo(total);
+  @ParameterizedTest
+  @ValueSource(strings = {"0 0 1 1 2 2", "0 1 2 2 1 0", "2 2", "2 0 1 2"})
+  void aDatagramThatArrivesTwiceAddsNothingThoughTheStartMoves(String arrivals) {
+    for (String arrival : arrivals.split(" ", -1)) {
+      int number = Integer.parseInt(arrival);
+      sequence = number;
+      exportSeconds = START + 60 + 60 * number;
+      Map<Integer, Integer> fields = Map.of(INTERFACE, 1, END_REASON, number == 2 ? 3 : 2);
+      report(number % 2, exportSeconds - START, 1000 + number, fields);
+    }
+    assertThat(flows().mapToLong(Flow::bytes).sum()).isEqualTo(1002);
+  }
+
+  /** Sends a total, with its start and its end in seconds after {@link #START}. */
+  private void report(int start, int end, int total, Map<Integer, Integer> more) {
+    Map<Integer, Integer> fields = new HashMap<>(more);
+    fields.putAll(
+        Map.of(START_SECONDS, START + start, END_SECONDS, START + end, TOTAL_BYTES, total));
+    flow(fields);
   }
 
   @Test
@@ -196,7 +234,7 @@ class NetflowDecoderTest {
 
   @Test
   void aFlowThatSaysThatItGoesOnMayPauseForLong() {
-    reportWithoutAStartEvery(7_200);
+    reportWithoutAStartEvery(18 * 3_600);
   }
 
   private void reportWithoutAStartEvery(int seconds) {
@@ -210,9 +248,59 @@ class NetflowDecoderTest {
   @Test
   void aFlowWhoseLastReportWasLostIsNotTakenOffOneThatComesHoursLater() {
     flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, 1000, END_REASON, 2));
+    sequence++;
+    exportSeconds += 60;
+    send(true, Map.of(DOMAIN, 0));
     exportSeconds += 8 * 3_600;
     flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, 1200, END_REASON, 3));
     assertThat(flows().map(Flow::bytes)).containsExactly(1000L, 1200L);
+  }
+
+  /** The lost message may have had the flow's end, or a report that it goes on. */
+  @ParameterizedTest(name = "{0} minutes, and the reason is in element {1}")
+  @CsvSource({"2, 136", "480, 136", "120, 0", "480, 0"})
+  void aTotalWithoutAStartAfterLostMessagesCountsOnceAndIsAmbiguous(int minutes, int reason) {
+    flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, 1000, reason, 2));
+    sequence++;
+    exportSeconds += 60 * minutes;
+    flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, 1200, reason, 2));
+    assertAmbiguous(1200);
+  }
+
+  @Test
+  void aFlowIdTellsFlowsWithoutAStartApartWhateverIsLost() {
+    for (int[] report : new int[][] {{1, 1000}, {2, 1200}, {1, 1100}}) {
+      flow(Map.of(START_SECONDS, 0, FLOW_ID, report[0], TOTAL_BYTES, report[1]));
+      sequence++;
+      exportSeconds += 8 * 3_600;
+    }
+    assertThat(flows().map(Flow::bytes)).containsExactly(1000L, 1200L, 100L);
+  }
+
+  @Test
+  void aQuietFlowThatHasOnlyADurationIsNotCountedAgain() {
+    for (int report = 0; report < 2; report++, exportSeconds += 60) {
+      flow(Map.of(START_SECONDS, 0, DURATION, 10_000, TOTAL_BYTES, 1000));
+    }
+    assertAmbiguous(1000);
+  }
+
+  @Test
+  void aFlowWithoutAStartIsNotCountedAgainHoursAfterACrash() {
+    flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, 1000, END_REASON, 2));
+    restartFrom(decoder.saveTemplates());
+    restartFrom(decoder.saveTemplates());
+    flow(Map.of(SOURCE, 7, START_SECONDS, exportSeconds, TOTAL_BYTES, 1));
+    for (int total = 2000; total <= 2100; total += 100) {
+      exportSeconds += 2 * 3_600;
+      flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, total, END_REASON, 2));
+    }
+    assertAmbiguous(1000 + 1 + 100);
+  }
+
+  private void assertAmbiguous(long bytes) {
+    assertThat(found.sum(Flow::bytes)).isEqualTo(bytes);
+    assertThat(found.problems).singleElement().asString().endsWith("(ambiguous)");
   }
 
   @Test
@@ -294,7 +382,8 @@ class NetflowDecoderTest {
   private void send(boolean options, Map<Integer, Integer> fields) {
     int count = fields.size();
     ByteBuffer message = ByteBuffer.allocate(200);
-    message.putShort((short) 10).putShort((short) 0).putInt(exportSeconds).putLong(0);
+    message.putShort((short) 10).putShort((short) 0).putInt(exportSeconds);
+    message.putInt(sequence++).putInt(0);
     message.putShort((short) (options ? 3 : 2)).putShort((short) ((options ? 10 : 8) + 4 * count));
     message.putShort((short) 256).putShort((short) count);
     if (options) {

@@ -17,6 +17,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
@@ -35,7 +36,9 @@ import org.muster.ingest.RecordTally;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
 import org.muster.runtime.files.FileDisk;
+import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
 
 @Timeout(60)
 class SourcesTest {
@@ -81,6 +84,40 @@ class SourcesTest {
     sources.collectFlows(new ListeningAddress(address, List.of()), templates);
     send(sample("ipfix/ipfix_test_openbsd_pflow_data.dat"));
     await(() -> count(store, Table.FLOWS) == 29 + 26);
+  }
+
+  @Test
+  void anAmbiguousRunningTotalIsTrouble() throws Exception {
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    send(total(0, 1_000));
+    send(total(0, 1_200));
+    await(() -> tally().stored() == 2 && tally().malformedInAll() == 1);
+    await(() -> sources.statuses().getFirst().trouble().orElse("").contains("may be missing"));
+  }
+
+  @Test
+  void twoCollectorsOnOnePortKeepTheirRunningTotalsAcrossARestart() throws Exception {
+    for (int round = 1; round <= 2; round++) {
+      sources = new Sources(store);
+      for (int host = 1; host <= 2; host++) {
+        address = new InetSocketAddress("127.0.0." + host, address.getPort());
+        sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+        send(total(0x6b39_0000 + 100 * host, 1_000 * round));
+        await(() -> sources.statuses().getLast().tally().stored() == 1);
+      }
+      sources.close();
+    }
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "sum(bytes)", Table.FLOWS)).containsExactly("4000");
+    }
+  }
+
+  /** IPFIX with a template and a record: two addresses, a start in seconds, and a running total. */
+  private static byte[] total(int start, int bytes) {
+    String head =
+        "000a003c6b3a00000000000000000000000200180100000400080004000c00040096000400550004"
+            + "010000140000000100000002";
+    return HexFormat.of().parseHex(head + "%08x%08x".formatted(start, bytes));
   }
 
   @Test

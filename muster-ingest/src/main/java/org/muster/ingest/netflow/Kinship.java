@@ -1,0 +1,150 @@
+package org.muster.ingest.netflow;
+
+import static org.muster.ingest.TotalReport.JITTER_MILLIS;
+import static org.muster.ingest.TotalReport.LONGEST_PAUSE_MILLIS;
+
+import org.muster.ingest.netflow.Numbering.Stretch;
+import org.muster.ingest.netflow.SavedTotals.Reason;
+import org.muster.ingest.netflow.SavedTotals.Report;
+
+/**
+ * Whether two reports of running totals are of one flow. They have the same exporter, addresses and
+ * ports, and the same interfaces, direction and flow ID as far as they state those.
+ */
+enum Kinship {
+  SAME,
+
+  /** One flow could have given these very records, and so could two. They count as one. */
+  IN_DOUBT,
+
+  OTHER;
+
+  /** A flow is over if this long has passed with no report of it, and with no message lost. */
+  private static final long LONGEST_WAIT_MILLIS = 4 * LONGEST_PAUSE_MILLIS;
+
+  /**
+   * Compares a new report with an earlier one, whose start differs by a second at most.
+   *
+   * @param stretch that of the new report
+   */
+  static Kinship of(Report last, Report next, Stretch stretch) {
+    if (last.getReason() == Reason.ENDED) {
+      return afterTheEnd(last, next);
+    }
+    if (!next.hasOwnStart()) {
+      return withoutAStart(last, next, stretch);
+    }
+    if (!haveOneStart(last, next)) {
+      return withAMovedStart(last, next);
+    }
+    // Without a reason, the end will not show that there were two.
+    boolean twins =
+        next.getReason() == Reason.UNSTATED && areSentTogether(last, next) && areEqual(last, next);
+    return twins && !next.getNamed() ? IN_DOUBT : SAME;
+  }
+
+  static boolean haveOneStart(Report one, Report other) {
+    return one.getStartAsSent() == other.getStartAsSent();
+  }
+
+  /** Returns whether any of the first report's totals is above the second's. */
+  static boolean exceeds(Report one, Report other) {
+    return one.getPackets() > other.getPackets()
+        || one.getBytes() > other.getBytes()
+        || one.getPacketsBack() > other.getPacketsBack()
+        || one.getBytesBack() > other.getBytesBack();
+  }
+
+  /** Returns whether the first report is known to have been sent after the second. */
+  static boolean isAfter(Report one, Report other) {
+    return one.getExportMillis() == other.getExportMillis()
+        ? one.getSequence() - other.getSequence() > 0 || one.getReason() == Reason.ENDED
+        : one.getExportMillis() > other.getExportMillis();
+  }
+
+  /** Only a report that the end has overtaken, or a repeat of the end, is still that flow's. */
+  private static Kinship afterTheEnd(Report last, Report next) {
+    boolean oneStart = haveOneStart(last, next);
+    if (next.getReason() != Reason.ENDED && !isAfter(next, last)) {
+      return !exceeds(next, last) && (oneStart || overlap(last, next)) ? SAME : OTHER;
+    }
+    if (!next.hasOwnStart() || !oneStart || exceeds(last, next)) {
+      return OTHER;
+    }
+    if (next.getNamed()) {
+      return SAME;
+    }
+    return next.getPlaced() && lasts(last) && !areSentTogether(last, next) ? IN_DOUBT : OTHER;
+  }
+
+  /**
+   * Some exporters work a flow's start out anew for each report, so that it moves a little. But two
+   * interfaces also see one connection begin at slightly different times.
+   */
+  private static Kinship withAMovedStart(Report last, Report next) {
+    if (exceeds(last, next) && isAfter(next, last)) {
+      return OTHER;
+    }
+    if (next.getNamed()) {
+      return SAME;
+    }
+    boolean goesOn = last.getReason() == Reason.GOES_ON;
+    boolean apart = Math.abs(next.getExportMillis() - last.getExportMillis()) > JITTER_MILLIS;
+    // An exporter adds a packet to a flow that it still holds, and begins no other.
+    boolean wasHeld =
+        last.getExportMillis() - next.getStartMillis() > 2 * JITTER_MILLIS
+            && (goesOn || (apart && !next.getByUptime()));
+    boolean overlap = overlap(last, next);
+    if (areSentTogether(last, next) || !(overlap || wasHeld)) {
+      return OTHER;
+    }
+    boolean sure =
+        next.getPlaced() && (overlap || goesOn) && (apart || last.getReason() != next.getReason());
+    return sure ? SAME : IN_DOUBT;
+  }
+
+  /** The next flow on the same ports looks like the last one, unless the end of that is known. */
+  private static Kinship withoutAStart(Report last, Report next, Stretch stretch) {
+    boolean shorter = next.getDurationMillis() < last.getDurationMillis();
+    if ((exceeds(last, next) || shorter) && isAfter(next, last)) {
+      return OTHER;
+    }
+    // A start that is worked out from a duration is late by as long as the flow has been idle.
+    long beganAfter = next.getStartMillis() - last.getExportMillis();
+    boolean noneLost = last.getStretch() == stretch.id();
+    if (next.getNamed()
+        || (lasts(next) && beganAfter <= 0)
+        || (noneLost && last.getReason() == Reason.GOES_ON)) {
+      return SAME;
+    }
+    long heardFor =
+        next.getExportMillis() - Math.max(stretch.sinceMillis(), last.getExportMillis());
+    boolean young =
+        next.getDurationMillis() > 0 && beganAfter > LONGEST_PAUSE_MILLIS && !areEqual(last, next);
+    return young || heardFor > LONGEST_WAIT_MILLIS ? OTHER : IN_DOUBT;
+  }
+
+  /** An exporter does not say the same of one flow twice in a second. */
+  private static boolean areSentTogether(Report one, Report other) {
+    return one.getExportMillis() == other.getExportMillis()
+        && one.getReason() == other.getReason()
+        && Math.abs(end(one) - end(other)) <= JITTER_MILLIS;
+  }
+
+  private static boolean areEqual(Report one, Report other) {
+    return !exceeds(one, other) && !exceeds(other, one);
+  }
+
+  private static boolean overlap(Report one, Report other) {
+    return Math.max(one.getOwnStart(), other.getOwnStart()) < Math.min(end(one), end(other));
+  }
+
+  /** Returns whether the flow has gone on for longer than its start can be wrong. */
+  private static boolean lasts(Report report) {
+    return report.getDurationMillis() > 2 * JITTER_MILLIS;
+  }
+
+  private static long end(Report report) {
+    return report.getOwnStart() + report.getDurationMillis();
+  }
+}
