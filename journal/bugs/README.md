@@ -41,6 +41,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A rotated file was skipped if it began like an archive from before the first start](later-file-taken-for-an-old-archive.md)
 - [Whole files of a followed log passed by with no report](missed-files-not-reported.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
+- [A quote at the start of a tab-separated value swallowed the lines up to the next](quote-in-tsv-swallowed-lines.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
@@ -70,10 +71,12 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [An archive whose last blocks were zeros gave thousands of false rows](archive-of-zeros-gave-false-rows.md)
 - [A file passed for a new log when its first rows had changed](archive-passed-for-a-new-log.md)
 - [Without a UTF-8 locale, `muster query` asked another question than it was given](argument-misread-without-a-locale.md)
+- [A blocklist's line with several networks kept only the first](blocklist-line-kept-one-network.md)
 - [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
 - [A correlated subquery counted 0, or its outer row vanished, if it read an inexact measure](correlated-subquery-lost-its-outer-row.md)
+- [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
 - [A damaged archive gave wrong rows before its checksum failed](damaged-archive-gave-wrong-rows.md)
 - [A demand for coverage was dropped without a word](demand-for-coverage-dropped.md)
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
@@ -85,6 +88,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A group of 2^31 rows or more vanished from the answer](group-of-two-billion-rows-vanished.md)
 - [A line that was imported before its end was written was stored again, or stopped all later imports](half-written-line-imported-twice.md)
 - [The average of intervals could be a microsecond off](interval-quotient-a-microsecond-off.md)
+- [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - [A NetFlow capture was stored twice when an earlier capture's data had waited for its template](late-template-stored-a-capture-twice.md)
 - [Members with no role in a question could hide an address under a leased filter](leased-filter-hid-addresses.md)
 - [A file of indicators lost addresses without a note](list-lost-indicators-without-a-note.md)
@@ -113,7 +117,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A standing question missed new keys that were renamed or selected with a star](standing-question-missed-renamed-keys.md)
 - [Sums and averages of intervals counted the days of NULL rows](sum-of-intervals-counted-null-rows.md)
 - [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
+- [Repeated messages counted once, and three other forms of log gave wrong rows](syslog-wrappers-were-misread.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
+- [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
 - [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
 - [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)

@@ -15,10 +15,11 @@ line that begins twice is in doubt.
 **Test.** `ChangedFilesTest.aCutLineDoesNotSwallowTheNext` and `aPieceOfAStoredLineIsJoinedToAnotherProgramsLine`, and three lines of
 `LineParsersTest`, which fail without the fix.
 
-**Cost.** Reasoned: one more search of each line. Without zeros, a line that is cut within its syslog header or its rule's prefix is not
-noticed, and lends those to the next.
+**Cost.** Reasoned: one more search of each line.
 
 **Attempt to break it**, by an independent tester, on 8635c537. Lines of six formats were cut at every place and joined to the next. With zeros between them the
 next line was always stored rightly, and no row mixed two packets' addresses or ports. Without zeros, a cut in the header still gave the next line a wrong time,
 a piece that was joined to another program's line could give a row with a missing or shortened port, and a whole MikroTik line whose prefix held ": in:" was
 dropped.
+
+**What came of it.** Those three have [a file of their own](cut-header-gave-the-next-line-its-time.md).

@@ -19,7 +19,7 @@ site subtracts what it has stored of each flow from that exporter (`CountedFlows
 
 **Cost.** Reasoned: after a crash, or the upgrade, one report is lost for each flow that was open at an exporter which
 sends only totals. The saved totals take up to 4 MB, and the filter 2 MB of memory in a flood. Each imported batch of totals takes a query.
-Two flows of one exporter with the same addresses, ports and start count as one if they are in different files.
+Two flows of one exporter with the same addresses, ports and start count as one if different commands import them.
 
 **Attempt to break it.** The decoder and the importer were run on other messages, and three things broke. A report that its flow's last one had
 overtaken counted in full (`aTotalThatItsFlowsEndHasOvertakenAddsNothing`). So did each report of a flow without a start, where the reason for the

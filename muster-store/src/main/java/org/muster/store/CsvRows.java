@@ -4,10 +4,12 @@ import com.google.common.collect.AbstractIterator;
 import java.io.InputStream;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
+import org.muster.core.schema.Timestamps;
 
 /**
  * The rows of RFC 4180 text, parsed as they are asked for. A bad header, or quoting that leaves the
@@ -16,13 +18,19 @@ import org.muster.core.schema.RowText;
 public final class CsvRows extends AbstractIterator<Row> {
 
   private final @Nullable Table table;
+  private final Function<String, Long> times;
   private final Consumer<BadRowException> badRows;
   private final CsvRecords records;
   private @Nullable RowText text;
   private List<String> lastFields = List.of();
 
-  private CsvRows(@Nullable Table table, InputStream csv, Consumer<BadRowException> badRows) {
+  private CsvRows(
+      @Nullable Table table,
+      InputStream csv,
+      Function<String, Long> times,
+      Consumer<BadRowException> badRows) {
     this.table = table;
+    this.times = times;
     this.badRows = badRows;
     records = new CsvRecords(csv, ',');
   }
@@ -32,14 +40,20 @@ public final class CsvRows extends AbstractIterator<Row> {
     return new CsvRows(
         table,
         csv,
+        Timestamps::parse,
         bad -> {
           throw bad;
         });
   }
 
-  /** Tells the table by the header, and goes on after a bad row. */
-  public static CsvRows tolerant(InputStream csv, Consumer<BadRowException> badRows) {
-    return new CsvRows(null, csv, badRows);
+  /**
+   * Tells the table by the header, and goes on after a bad row.
+   *
+   * @param times reads a time, as milliseconds since 1970
+   */
+  public static CsvRows tolerant(
+      InputStream csv, Function<String, Long> times, Consumer<BadRowException> badRows) {
+    return new CsvRows(null, csv, times, badRows);
   }
 
   /** The text of the last row that was read. */
@@ -56,7 +70,7 @@ public final class CsvRows extends AbstractIterator<Row> {
       }
       try {
         lastFields = fields;
-        return text.parse(fields);
+        return text.parse(fields, times);
       } catch (IllegalArgumentException e) {
         badRows.accept(new BadRowException(records.line(), e.getMessage()));
       }

@@ -89,13 +89,16 @@ public final class RowText {
     };
   }
 
-  public Row parse(List<String> fields) {
+  /**
+   * @param times reads a time, as milliseconds since 1970
+   */
+  public Row parse(List<String> fields, Function<String, Long> times) {
     checkArgument(fields.size() == width, "%s fields, but the header has %s", fields.size(), width);
     Cursor next = new Cursor(fields);
     return switch (table) {
       case FLOWS ->
           new Flow(
-              next.required(Timestamps::parse),
+              next.required(times),
               next.nullable(RowText::integer),
               next.required(IpAddress::parse),
               next.required(IpAddress::parse),
@@ -110,7 +113,7 @@ public final class RowText {
               next.nullable(RowText::integer));
       case FIREWALL ->
           new FirewallEvent(
-              next.required(Timestamps::parse),
+              next.required(times),
               next.required(IpAddress::parse),
               next.required(IpAddress::parse),
               next.nullable(RowText::integer),
@@ -123,7 +126,7 @@ public final class RowText {
           new BlockedNetwork(
               next.required(IpNetwork::parse),
               next.nullable(Function.identity()),
-              next.nullable(Timestamps::parse));
+              next.nullable(times));
       case SITES, UNRECOGNIZED -> throw new AssertionError(table);
     };
   }

@@ -38,6 +38,14 @@ final class ImportedTotals {
 
   private record Key(String log, long startMillis, CountedFlows.Tuple tuple) {}
 
+  /**
+   * What the reports with one key add up to.
+   *
+   * @param file the number of the last report's file
+   * @param records the hashes of the reports that were sent in the same second as the last
+   */
+  private record Sum(Flow flow, int file, long exportMillis, Set<Long> records) {}
+
   private final Importer.Site site;
   private final RecordTally tally;
   private final BiConsumer<String, MalformedException> problems;
@@ -45,7 +53,7 @@ final class ImportedTotals {
       MultimapBuilder.linkedHashKeys().arrayListValues().build();
 
   /** Two flows may have one start, and a counter may begin again. The site is sent their sum. */
-  private final Cache<Key, Flow> sums =
+  private final Cache<Key, Sum> sums =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(FLOWS_REMEMBERED).build();
 
   /** For each log, how this import began it, and how far it has got. */
@@ -59,6 +67,7 @@ final class ImportedTotals {
   /** The logs in which flows may differ by something that the site does not store. */
   private final Set<String> mixed = new HashSet<>();
 
+  private int file;
   private EqualRows equalRows = EqualRows.REFUSE;
 
   ImportedTotals(
@@ -80,10 +89,19 @@ final class ImportedTotals {
     mine.setReportedMillis(Math.max(mine.getReportedMillis(), report.exportMillis()));
     Flow total = CountedFlows.aligned(asDecoded, report);
     Key key = new Key(log, total.timeMillis(), CountedFlows.Tuple.of(total));
-    Flow before = sums.getIfPresent(key);
-    Flow sum =
-        before == null ? total : total.withCounts(added.packets(), added.bytes()).plus(before);
-    sums.put(key, sum);
+    Sum before = sums.getIfPresent(key);
+    Flow sum = total;
+    Set<Long> records = new HashSet<>();
+    if (before != null) {
+      boolean sameSecond = before.exportMillis() == report.exportMillis();
+      // Another file may repeat this one. But a second's reports may also lie in two files.
+      if (before.file() == file || (sameSecond && !before.records().contains(record))) {
+        sum = total.withCounts(added.packets(), added.bytes()).plus(before.flow());
+        records = sameSecond ? before.records() : records;
+      }
+    }
+    records.add(record);
+    sums.put(key, new Sum(sum, file, report.exportMillis(), records));
     waiting.put(log, sum);
     if (waiting.size() >= ROWS_PER_BATCH) {
       send();
@@ -115,7 +133,7 @@ final class ImportedTotals {
 
   void finishFile() throws IOException {
     send();
-    sums.invalidateAll();
+    file++;
   }
 
   /**

@@ -21,6 +21,7 @@ import org.muster.ingest.lines.DelimitedText;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
+import org.muster.ingest.lines.TimeValues;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.packets.PcapFile;
 import org.muster.ingest.sflow.SflowDecoder;
@@ -159,6 +160,7 @@ public final class LogFiles {
     CsvRows rows =
         CsvRows.tolerant(
             in,
+            time -> TimeValues.isoMillis(time, options.clock().getZone()),
             bad ->
                 sink.malformed(
                     name + ":" + bad.line(),

@@ -1,6 +1,7 @@
 package org.muster.ingest.lines;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +10,8 @@ import java.util.regex.Pattern;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 
 /** Plain lists of addresses and networks, netsets, and DROP lists as text or as JSON lines. */
@@ -20,6 +23,7 @@ public final class BlocklistParser extends LineParser {
       Pattern.compile(
           "(?<first>[\\p{XDigit}.:]++)(?<joint>\\s*+(?:[-\u2013,/]|to|\\.\\.)?+\\s*+)"
               + "(?<second>[\\p{XDigit}.:]++)[\\s,]*+(?<third>\\d*+)");
+  private static final Splitter WORDS = Splitter.onPattern("[^\\w.:]++|\\.\\.");
   private static final Pattern SPACED_LENGTH = Pattern.compile("^([^\\s/]++)\\s*+/\\s*+(?=\\d)");
 
   private final String listName;
@@ -47,6 +51,7 @@ public final class BlocklistParser extends LineParser {
   private static List<IpNetwork> networks(String entry) {
     Matcher pair = TWO_ADDRESSES.matcher(entry);
     if (pair.lookingAt() && InetAddresses.isInetAddress(pair.group("second"))) {
+      checkHasNoAddress(entry.substring(pair.end("second")));
       IpAddress first = IpAddress.parse(pair.group("first"));
       IpAddress second = IpAddress.parse(pair.group("second"));
       return pair.group("joint").isBlank() || pair.group("joint").matches(".*[,/].*")
@@ -55,7 +60,15 @@ public final class BlocklistParser extends LineParser {
     }
     String joined = SPACED_LENGTH.matcher(entry).replaceFirst("$1/");
     int end = END_OF_NETWORK.indexIn(joined);
+    checkHasNoAddress(end < 0 ? "" : joined.substring(end));
     return List.of(IpNetwork.parseMasking(end < 0 ? joined : joined.substring(0, end)));
+  }
+
+  private static void checkHasNoAddress(String rest) {
+    if (WORDS.splitToStream(rest).anyMatch(InetAddresses::isInetAddress)) {
+      throw new MalformedException(
+          DropReason.BAD_SYNTAX, "several networks on one line; give each a line of its own");
+    }
   }
 
   private void parseJson(Fields fields, RecordSink sink) {

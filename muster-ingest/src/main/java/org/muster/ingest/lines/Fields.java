@@ -43,7 +43,13 @@ interface Fields {
   }
 
   static Fields of(JsonNode object) {
-    return name -> object.hasNonNull(name) ? object.get(name).asText() : null;
+    return name -> object.hasNonNull(name) ? textOf(object.get(name)) : null;
+  }
+
+  /** Returns a value's text. A decimal has no exponent, unless it would be absurdly long. */
+  static String textOf(JsonNode value) {
+    boolean plain = value.isBigDecimal() && Math.abs((long) value.decimalValue().scale()) <= 30;
+    return plain ? value.decimalValue().toPlainString() : value.asText("");
   }
 
   /** The named groups of a match. */

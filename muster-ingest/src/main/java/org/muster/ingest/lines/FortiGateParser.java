@@ -19,6 +19,11 @@ import org.muster.ingest.RecordSink;
 /** The traffic log of a FortiGate, in its default format of key=value pairs. */
 public final class FortiGateParser extends LineParser {
   private static final Pattern LOG_ID = Pattern.compile("logid=\"\\d");
+
+  /** Versions before 5.6 leave out the quotes, so a stranger's text can hold this too. */
+  private static final Pattern ANY_LOG_ID = Pattern.compile("logid=\"?\\d");
+
+  private static final Pattern DATE = Pattern.compile("date=\"?\\d{4}-");
   private static final Pattern PAIR =
       Pattern.compile("\\b(\\w++)=(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\\s,]*+))");
 
@@ -51,7 +56,7 @@ public final class FortiGateParser extends LineParser {
 
   @Override
   void parse(String line, RecordSink sink) {
-    Fields fields = pairs(line);
+    Fields fields = pairs(line.substring(start(line)));
     if (!"traffic".equals(fields.find("type"))
         || SyslogTag.isQuotedByAProcess(
             line.substring(0, line.lastIndexOf(' ', line.indexOf('=')) + 1))
@@ -131,11 +136,31 @@ public final class FortiGateParser extends LineParser {
     return OWN_ROLES.contains(from) && to.equals("wan") ? Direction.OUTBOUND : null;
   }
 
+  /**
+   * Returns where the last date before the log ID is. The times follow it, and an earlier date is
+   * that of a line which was cut.
+   */
+  private static int start(String line) {
+    Matcher id = ANY_LOG_ID.matcher(line);
+    Matcher date = DATE.matcher(line).region(0, id.find() ? id.start() : 0);
+    int start = 0;
+    while (date.find()) {
+      start = date.start();
+    }
+    return start;
+  }
+
   /** Reads the pairs. Text within quotes, which a client may have chosen, is never a pair. */
   private static Fields pairs(String line) {
     Map<String, String> values = new HashMap<>();
     for (Matcher pair = PAIR.matcher(line); pair.find(); ) {
-      values.putIfAbsent(pair.group(1), pair.group(pair.group(2) == null ? 3 : 2));
+      String value = pair.group(pair.group(2) == null ? 3 : 2);
+      boolean again = values.putIfAbsent(pair.group(1), value) != null;
+      // A quote that was cut ends at the next line's first, and that line's text follows at once.
+      boolean runsOn = pair.end() < line.length() && " ,".indexOf(line.charAt(pair.end())) < 0;
+      if ((again && pair.group(1).equals("logid")) || (runsOn && DATE.matcher(value).find())) {
+        throw new MalformedException(DropReason.TRUNCATED, "a line is cut, and joined to the next");
+      }
     }
     return name -> Strings.emptyToNull(values.get(name));
   }

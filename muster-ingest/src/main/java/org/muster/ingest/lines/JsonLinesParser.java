@@ -1,6 +1,9 @@
 package org.muster.ingest.lines;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.RecordSink;
 
@@ -20,15 +23,16 @@ public final class JsonLinesParser extends LineParser {
 
   /**
    * Finds a value by a path with dots. Elasticsearch treats {@code {"a.b": 1}} and {@code {"a":
-   * {"b": 1}}} alike, so each dot may or may not lead into an object.
+   * {"b": 1}}} alike, so each dot may or may not lead into an object. The values of a list are
+   * joined by commas.
    */
   private static @Nullable String find(JsonNode object, String path) {
     JsonNode value = object.path(path);
     if (value.isValueNode()) {
-      return value.isNull() ? "" : value.asText();
+      return Fields.textOf(value);
     }
-    if (value.isArray() && value.size() == 1) {
-      return value.get(0).asText("");
+    if (value.isArray() && !value.isEmpty()) {
+      return Streams.stream(value).map(Fields::textOf).collect(joining(","));
     }
     for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
       String found = find(object.path(path.substring(0, dot)), path.substring(dot + 1));

@@ -17,6 +17,22 @@ public abstract class LineParser {
   private static final Pattern SYSLOG_TIME =
       Pattern.compile("(?:\\d{4}-\\d\\d-\\d\\dT|[A-Z][a-z]{2} [ \\d]\\d )\\d\\d:\\d\\d:\\d\\d");
 
+  /** The structured data of RFC 5424, whose brackets look like those of a rule's prefix. */
+  private static final Pattern STRUCTURED_DATA =
+      Pattern.compile(
+          "<\\d{1,3}>1 (?:\\S++ ){5}((?:\\[[^\\s=\\]]++(?: [^\\s=]++=\"(?:[^\"\\\\]++|\\\\.)*+\")++])++)");
+
+  /** How rsyslog writes further copies of a message, and how other daemons do. */
+  private static final Pattern REPEATS =
+      Pattern.compile("message repeated (\\d{1,9}) times: \\[ ?");
+
+  private static final Pattern BARE_REPEATS = Pattern.compile("last message repeated \\d");
+
+  /** One line gives no more rows than this, so that a sender cannot fill the site with a few. */
+  private static final int MOST_REPEATS = 1_000;
+
+  private volatile boolean lastWasAMessage;
+
   /** Gives the sink the line's rows, or its problem. Never throws on account of the line. */
   public final void accept(String line, Supplier<String> place, RecordSink sink) {
     if (line.length() > LineReader.MAX_LINE_BYTES) {
@@ -31,7 +47,7 @@ public abstract class LineParser {
             new MalformedException(DropReason.TRUNCATED, "a line is cut, and joined to the next"));
       }
       if (!whole.isBlank()) {
-        reportingProblems(() -> parse(whole, sink), place, sink);
+        reportingProblems(() -> unwrap(whole, sink), place, sink);
       }
     }
   }
@@ -52,19 +68,77 @@ public abstract class LineParser {
       return line;
     }
     int first = mark.start();
-    if (!mark.find()) {
-      return line;
+    int second = SyslogHeaders.before(line, mark.end());
+    if (second > 0) {
+      // What follows another program's tag may be a stranger's text, and so may a second mark.
+      String piece = line.substring(0, Math.min(first, second + 1));
+      return isForeign(piece) || mark.find() ? "" : line.substring(second);
     }
     String preamble = line.substring(0, first);
+    if (!mark.find()) {
+      int other = SyslogHeaders.next(line, first, line.length());
+      return other > 0
+              && !SyslogTag.isQuotedByAProcess(preamble)
+              && mayBeCut(line.substring(0, other))
+          ? ""
+          : line;
+    }
     if (SyslogTag.isQuotedByAProcess(preamble)) {
       return line;
     }
     Matcher time = SYSLOG_TIME.matcher(line).region(first, mark.start());
-    boolean trusted =
-        !quotesStrangers()
-            && !SyslogTag.isQuotedByAProgram(preamble)
-            && !SyslogTag.mayBeQuoted(preamble);
+    boolean trusted = !quotesStrangers() && !isForeign(preamble);
     return trusted && time.find() && !mark.find() ? line.substring(time.start()) : "";
+  }
+
+  private static boolean isForeign(String start) {
+    return SyslogTag.isQuotedByAProcess(start)
+        || SyslogTag.isQuotedByAProgram(start)
+        || SyslogTag.mayBeQuoted(start);
+  }
+
+  /** Parses a line without what a syslog daemon has put round the firewall's message. */
+  private void unwrap(String line, RecordSink sink) {
+    Pattern pattern = mark();
+    if (pattern == null) {
+      parse(line, sink);
+      return;
+    }
+    Matcher mark = pattern.matcher(line);
+    boolean followsAMessage = lastWasAMessage;
+    if (!mark.find()) {
+      if (followsAMessage && BARE_REPEATS.matcher(line).find()) {
+        throw new MalformedException(
+            DropReason.AMBIGUOUS, "repeats without their text; have the daemon write each message");
+      }
+      lastWasAMessage = false;
+      parse(line, sink);
+      return;
+    }
+    lastWasAMessage = true;
+    StringBuilder bare = new StringBuilder(line);
+    int times = 1;
+    Matcher data = STRUCTURED_DATA.matcher(line).region(0, mark.end());
+    int message = data.lookingAt() ? data.end() : 0;
+    int repeats = line.indexOf("message repeated ", message);
+    Matcher wrapper = REPEATS.matcher(line).region(Math.max(0, repeats), line.length());
+    if (repeats >= 0 && repeats <= mark.end() && wrapper.lookingAt()) {
+      if (!line.stripTrailing().endsWith("]")) {
+        throw new MalformedException(DropReason.TRUNCATED, "a repeated message has no end");
+      }
+      times = Integer.parseInt(wrapper.group(1));
+      bare.deleteCharAt(line.lastIndexOf(']')).delete(repeats, wrapper.end());
+    }
+    if (message > 0) {
+      bare.replace(data.start(1), message, "-");
+    }
+    for (int i = 0; i < Math.min(times, MOST_REPEATS); i++) {
+      parse(bare.toString(), sink);
+    }
+    if (times > MOST_REPEATS) {
+      throw new MalformedException(
+          DropReason.TOO_LONG, "of " + times + " repeats, " + MOST_REPEATS + " were stored");
+    }
   }
 
   /** Returns what a message has just once; null if two joined lines cannot pass for one. */

@@ -14,8 +14,14 @@ import org.muster.ingest.RecordSink;
  * prefix that the rule's author chose.
  */
 public final class MikroTikParser extends LineParser {
-  private static final Pattern INTERFACE = Pattern.compile(": in:");
-  private static final Pattern CHAIN = Pattern.compile("(?<![^ >])([^\\s>]{1,100}): in:");
+  /**
+   * A rule's prefix may have these characters too. The message's own are the last before "proto".
+   */
+  private static final Pattern INTERFACE =
+      Pattern.compile(": in:(?!(?:(?!, proto ).){0,300}?: in:)");
+
+  private static final Pattern CHAIN =
+      Pattern.compile("(?<![^ >])([^\\s>]{1,100})" + INTERFACE.pattern());
 
   /**
    * What precedes the prefix: the log's topics if they are sent, or else a time and the router's

@@ -27,9 +27,13 @@ record NetfilterPrefix(String rule) {
       Pattern.compile(
           "(?:.*?(?:kernel(?::|(?: -)+)|ulogd\\[\\d+]:) *)?(?:.*?\\[ *\\d+\\.\\d+] *)?");
 
-  /** It is anchored and its parts are bounded, so that no line can make it slow. */
+  /**
+   * It is anchored and its parts are bounded, so that no line can make it slow. The first form is
+   * that of dmesg, which names no host.
+   */
   private static final Pattern TIME_AND_HOST =
-      Pattern.compile("^.{0,100}?:\\d\\d\\S{0,40}+ \\S{1,255}+ ");
+      Pattern.compile(
+          "^(?:\\S{19},\\d{6}[-+]\\S{4,5} |.{0,100}?:\\d\\d\\S{0,40}+ (?:(?=\\[)|\\S{1,255}+ ))");
 
   /** UniFi writes {@code [WAN_IN-D-2001]}, and EdgeOS and VyOS write {@code [WAN_IN-2001-D]}. */
   private static final Pattern MARKED =

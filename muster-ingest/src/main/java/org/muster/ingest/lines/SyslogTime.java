@@ -18,7 +18,10 @@ final class SyslogTime {
   private static final String TIME = "\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?";
   private static final Pattern ISO =
       Pattern.compile(
-          PRIORITY + "(\\d{4}-\\d\\d-\\d\\d[T ]" + TIME + "(?:Z|[-+]\\d\\d(?::?\\d\\d)?)?)");
+          PRIORITY
+              + "(\\d{4}-\\d\\d-\\d\\d[T ]"
+              + TIME
+              + "(?:,\\d{1,9})?(?:Z|[-+]\\d\\d(?::?\\d\\d)?)?)");
 
   /**
    * Cisco may add a year and a zone. Only UTC is recognised, as other abbreviations are ambiguous.
@@ -45,7 +48,7 @@ final class SyslogTime {
   long millis(String line) {
     Matcher iso = ISO.matcher(line);
     if (iso.lookingAt()) {
-      return ofField(iso.group(1));
+      return ofField(iso.group(1).replace(',', '.'));
     }
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {

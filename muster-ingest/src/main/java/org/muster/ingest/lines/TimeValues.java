@@ -10,9 +10,10 @@ import java.util.regex.Pattern;
 import org.muster.core.schema.Timestamps;
 
 /** A time in a field of its own, in one of the forms that databases and collectors export. */
-final class TimeValues {
+public final class TimeValues {
   private static final Pattern NUMBER = Pattern.compile("\\d{1,19}(?:\\.\\d{1,9})?");
-  private static final Pattern LOCAL = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ][\\d:.]{5,18}");
+  private static final Pattern LOCAL =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[Tt ][\\d:.]{5,18})?");
 
   /** As seconds, this is the year 5138. As milliseconds, it is 1973. */
   private static final BigDecimal TOO_MANY_SECONDS = BigDecimal.TEN.pow(11);
@@ -27,6 +28,11 @@ final class TimeValues {
    */
   static long millis(String text, ZoneId zone) {
     return millis(text, local -> local.atZone(zone).toInstant().toEpochMilli());
+  }
+
+  /** Likewise, but takes only ISO 8601. */
+  public static long isoMillis(String text, ZoneId zone) {
+    return LOCAL.matcher(text).matches() ? millis(text, zone) : Timestamps.parse(text);
   }
 
   /**

@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,22 @@ final class ExporterTemplates {
    */
   private record PortKey(Key key, int port) {}
 
+  /**
+   * When an exporter started; 0 if that is not known.
+   *
+   * @param stretch the messages among which it said so
+   */
+  record Boot(long millis, Numbering.Stretch stretch) {
+    static final Boot UNKNOWN = new Boot(0, Numbering.Stretch.UNKNOWN);
+  }
+
   private final Cache<PortKey, Template> templates =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MOST_TEMPLATE_BYTES)
           .<PortKey, Template>weigher((_, template) -> OVERHEAD_BYTES + template.record().size())
           .build();
-  private final Cache<Exporter, Long> bootMillis =
+  private final Cache<Exporter, Boot> boots =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_EXPORTERS).build();
   private long changes;
 
@@ -55,13 +65,18 @@ final class ExporterTemplates {
     return templates.asMap().keySet().stream().map(known -> known.key().exporter());
   }
 
-  long bootMillis(Exporter exporter) {
-    Long millis = bootMillis.getIfPresent(exporter);
-    return millis == null ? 0 : millis;
+  Boot boot(Exporter exporter) {
+    return Objects.requireNonNullElse(boots.getIfPresent(exporter), Boot.UNKNOWN);
   }
 
-  void noteBoot(Exporter exporter, long millis) {
-    bootMillis.put(exporter, millis);
+  void noteBoot(Exporter exporter, Boot boot) {
+    if (!exporter.isIpfix()) {
+      return;
+    }
+    if (boot.millis() != boot(exporter).millis()) {
+      changes++;
+    }
+    boots.put(exporter, boot);
   }
 
   long changes() {
@@ -81,6 +96,15 @@ final class ExporterTemplates {
                     .setPort(known.port())
                     .setOptions(template.options())
                     .setRecord(template.record()));
+    boots
+        .asMap()
+        .forEach(
+            (exporter, boot) ->
+                saved
+                    .addBootsBuilder()
+                    .setSender(exporter.sender())
+                    .setDomain(exporter.domain())
+                    .setMillis(boot.millis()));
   }
 
   void restore(SavedTemplates saved) {
@@ -90,6 +114,11 @@ final class ExporterTemplates {
           Template.parse(
               entry.getRecord().asReadOnlyByteBuffer(), exporter.isIpfix(), entry.getOptions());
       remember(new PortKey(new Key(exporter, template.id()), entry.getPort()), template);
+    }
+    for (SavedTemplates.Boot boot : saved.getBootsList()) {
+      noteBoot(
+          new Exporter(boot.getSender(), Exporter.IPFIX, boot.getDomain()),
+          new Boot(boot.getMillis(), Numbering.Stretch.UNKNOWN));
     }
   }
 }

@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
+import org.muster.ingest.TotalReport;
 import org.muster.ingest.TotalReport.Start;
 
 /** When a flow ran, from whichever of the five ways of saying it the exporter uses. */
@@ -42,6 +43,14 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
     long event = record.get(Element.EVENT_MILLIS);
     long end = event != 0 ? event : header.exportMillis();
     return new FlowTimes(end - record.get(Element.DURATION_MILLIS), statedDuration(record));
+  }
+
+  /** Returns whether a boot time puts the flow's last packet near enough to its export. */
+  static boolean fits(DataRecord record, Header header, long bootMillis) {
+    long last =
+        record.get(record.has(Element.END_UPTIME) ? Element.END_UPTIME : Element.START_UPTIME);
+    long idle = (int) (header.exportMillis() - bootMillis - last);
+    return Math.abs(idle) <= TotalReport.LONGEST_PAUSE_MILLIS;
   }
 
   /** A value that is the same in every report of one flow; 0 if the record has none. */

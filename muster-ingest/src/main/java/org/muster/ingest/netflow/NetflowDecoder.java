@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.netflow.ExporterTemplates.Boot;
 import org.muster.ingest.netflow.Numbering.Stretch;
 import org.muster.ingest.netflow.WaitingSets.Waiting;
 import org.muster.ingest.packets.CheckedReads;
@@ -85,7 +86,8 @@ public final class NetflowDecoder {
   }
 
   /**
-   * Returns a number that rises whenever {@link #saveTemplates} would give a new template or rate.
+   * Returns a number that rises whenever {@link #saveTemplates} would give a new template, rate or
+   * boot time.
    */
   public long templateChanges() {
     return templates.changes() + rates.changes();
@@ -233,7 +235,7 @@ public final class NetflowDecoder {
   }
 
   private int records(Header header, Template template, ByteBuffer set, Supplier<String> place) {
-    long bootMillis = templates.bootMillis(header.exporter());
+    Boot boot = templates.boot(header.exporter());
     int count = 0;
     for (; set.remaining() >= template.shortestRecord(); count++) {
       int start = set.position();
@@ -249,11 +251,16 @@ public final class NetflowDecoder {
                 header.exportMillis()
                     + " "
                     + ISO_8859_1.decode(set.slice(start, set.position() - start)));
-        emit(header, start, bootMillis, place);
+        // The exporter may have restarted where messages are missing.
+        boolean holds =
+            boot.stretch().equals(header.stretch())
+                || FlowTimes.fits(record, header, boot.millis());
+        emit(header, start, holds ? boot.millis() : 0, place);
         continue;
       }
       if (record.has(Element.BOOT_MILLIS)) {
-        templates.noteBoot(header.exporter(), record.get(Element.BOOT_MILLIS));
+        templates.noteBoot(
+            header.exporter(), new Boot(record.get(Element.BOOT_MILLIS), header.stretch()));
       }
       rates.learn(header.exporter(), record);
       sink.skipped();

@@ -156,7 +156,9 @@ final class FollowedFile implements Closeable {
     List<Long> records = new ArrayList<>();
     long limit = log().offset() + BYTES_PER_BATCH;
     boolean atEnd = false;
-    for (int lines = 0; !atEnd && lines < LINES_PER_BATCH && log().offset() < limit; lines++) {
+    for (int lines = 0;
+        !atEnd && Math.max(lines, rows.size() / 2) < LINES_PER_BATCH && log().offset() < limit;
+        lines++) {
       Line line = reading.next(ending, others);
       atEnd = line == null;
       if (line != null && isNew(line)) {

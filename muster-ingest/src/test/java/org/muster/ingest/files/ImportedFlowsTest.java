@@ -188,6 +188,15 @@ class ImportedFlowsTest {
   }
 
   @Test
+  void twoFlowsOfOneSecondMayLieInTwoFiles() throws Exception {
+    int[] elements = {TOTAL_BYTES, END_REASON};
+    byte[][] files = {record(0, elements, 1_000, ENDED), record(0, elements, 2_000, ENDED)};
+    load(files);
+    load(files);
+    assertThat(bytes()).isEqualTo(3_000);
+  }
+
+  @Test
   void aFlowWithoutAStartThatAnImportLeftOpenMayGoOnHoursLater() throws Exception {
     int[] elements = {TOTAL_BYTES, END_REASON};
     byte[] first = record(300_000, elements, 1_000, GOES_ON);

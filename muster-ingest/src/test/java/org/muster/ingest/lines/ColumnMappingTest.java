@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
 import org.muster.ingest.files.LogFormat;
 
@@ -79,6 +80,52 @@ class ColumnMappingTest {
             "1970-01-01T00:00:01.000Z,::1,::2,,,1,reject,,",
             "1970-01-01T00:00:01.000Z,::1,::2,,,1,allow,,");
     assertThat(found.problems).singleElement().asString().endsWith("(no_verdict)");
+  }
+
+  @Test
+  void aQuoteInATabSeparatedValueSwallowsNoLine() throws IOException {
+    String text =
+        """
+        ts,src_ip,dst_ip,note,proto,bytes
+        1,::1,::2,"Mozilla,1,1
+        1,::1,::2,"Mozilla" 5,1,2
+        1,::1,::2,panel 15",1,3
+        1,"::1",::2,"a,b",1,4
+        1,::1,::2,"two
+        lines",1,5
+        1,::1,::2,"cut
+        1,::1,::2,"",1,"6"
+        """;
+    Findings found = read(LogFormat.CSV, "ts=ts", text.replace(',', '\t'));
+    assertThat(found.rows).map(row -> ((Flow) row).bytes()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+    assertThat(found.problems).singleElement().asString().startsWith("input:8:");
+  }
+
+  @Test
+  void theTimeZoneAppliesWithoutAMapping() throws IOException {
+    String text =
+        """
+        ts,src_ip,dst_ip,proto,action
+        2027-01-04 10:00:00,::1,::2,1,drop
+        2027-01-04T10:00:00Z,::1,::2,1,drop
+        2027-01-04,::1,::2,1,drop
+        """;
+    LineOptions options =
+        new LineOptions(Findings.OPTIONS.clock().withZone(ZoneId.of("Europe/Paris")), null);
+    Path file = Files.writeString(folder.resolve("input"), text);
+    assertThat(Findings.of(LogFormat.CSV, options, file.toString()).lines())
+        .map(row -> row.substring(8, 13))
+        .containsExactly("04T09", "04T10", "03T23");
+  }
+
+  @Test
+  void aVerdictMayBeInAListAndATimeMayEndInZeros() throws IOException {
+    Findings found =
+        read(
+            LogFormat.JSONL,
+            "action=type,src_ip=:::1,dst_ip=:::2,proto=:1",
+            "{\"ts\": 1799056800.0, \"bytes\": 5, \"type\": [\"connection\", \"denied\"]}\n");
+    assertThat(found.lines()).containsExactly("2027-01-04T10:00:00.000Z,::1,::2,,,1,deny,,");
   }
 
   @Test

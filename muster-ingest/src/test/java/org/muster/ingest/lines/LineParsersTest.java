@@ -146,6 +146,58 @@ class LineParsersTest {
     assertThat(kept).isPositive();
   }
 
+  /** In each line, # stands for a digit that tells the two apart. */
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      ufw | Jan  1 0#:00:00 fw kernel: [12.34] [DROP #] IN=a OUT= SRC=::# DST=::9 PROTO=TCP SPT=#1 DPT=#2 SYN
+      ufw | 2027-01-01T0#:00:00.50+01:00 fw kernel: DROP # IN=a OUT= SRC=::# DST=::9 PROTO=TCP SPT=#1 DPT=#2 SYN
+      pf | <134>1 2027-01-01T0#:00:00Z fw filterlog 12 - [meta id="1"] #,,,,em0,match,block,in,4,0x0,,64,1,0,none,6,tcp,60,10.0.0.#,10.0.0.9,#1,#2,0,S
+      pf | Jan  1 0#:00:00 fw filterlog[12]: #,,,,em0,match,block,in,4,0x0,,64,1,0,none,6,tcp,60,10.0.0.#,10.0.0.9,#1,#2,0,S
+      mikrotik | 2027-01-01T0#:00:00Z gw firewall,info drop # input: in:WAN out:LAN, proto TCP (SYN), 10.0.0.#:1->10.0.0.9:#2, len 60
+      asa | Jan 01 2027 0#:00:00 fw : %ASA-4-106023: Deny tcp src a:10.0.0.#/1 dst b:10.0.0.9/#2 by access-group "in#" [0x0, 0x0]
+      asa | 2027-01-01T0#:00:00Z fw %ASA-2-106006: Deny inbound UDP from 10.0.0.#/1 to 10.0.0.9/# on interface a
+      fortigate | date=2027-01-01 time=0#:00:00 devname="fw" eventtime=179900000# logid="0000000013" type="traffic" srcip=::# dstip=::9 dstport=#2 proto=6 action="deny" rcvdpkt=0 x=1
+      fortigate | date=2027-01-01 time=0#:00:00 logid=0000000013 type=traffic srcip=::# srcintf="port" dstip=1::# proto=1 action=deny policyid=# rcvdpkt=0 x=1
+      proxmox | 0 6 HOST-# 01/Jan/2027:0#:00:00 +0000 DROP: IN=a SRC=::# DST=::9 PROTO=TCP SPT=#1 DPT=#2 SYN
+      """)
+  void aLineThatIsCutAnywhereAndJoinedToTheNextGivesNoFalseRow(String format, String form) {
+    String first = form.replace('#', '1');
+    String second = form.replace('#', '2');
+    List<String> firstRows = parsed(format, first).lines();
+    List<String> secondRows = parsed(format, second).lines();
+    assertThat(secondRows).hasSize(1);
+    String other = second.replaceFirst(" (fw|gw) .*", " $1 kernel: eth0 is up");
+    for (int length = 1; length < first.length(); length++) {
+      String piece = first.substring(0, length);
+      Findings joined = parsed(format, piece + second);
+      if (!joined.lines().equals(secondRows)) {
+        assertThat(joined.lines()).as(piece).isEmpty();
+        assertThat(joined.problems).as(piece).isNotEmpty();
+      }
+      if (!other.equals(second)) {
+        assertThat(parsed(format, piece + other).lines()).as(piece).isIn(List.of(), firstRows);
+      }
+    }
+  }
+
+  @Test
+  void repeatsWithoutTheirTextAreReportedAfterAFirewallsMessage() {
+    String repeats = "Jan  1 01:00:00 fw last message repeated 3 times";
+    String packet = "Jan  1 01:00:00 fw kernel: IN= OUT= SRC=::1 DST=::2 PROTO=47";
+    Findings found = parsed("ufw", packet, repeats, "Jan  1 01:00:00 fw kernel: up", repeats);
+    assertThat(found.problems).singleElement().asString().endsWith("(ambiguous)");
+  }
+
+  private static Findings parsed(String format, String... lines) {
+    Findings found = new Findings();
+    LineParser parser = LogFormat.named(format).newParser("log", Findings.OPTIONS);
+    Stream.of(lines).forEach(line -> parser.accept(line, () -> "here", found));
+    return found;
+  }
+
   /** In Paris, 02:00 to 03:00 comes twice on that day: at 00:00 and at 01:00 in UTC. */
   @ParameterizedTest(name = "{0} at {1}: {2}")
   @CsvSource({

@@ -25,6 +25,8 @@ class NetflowDecoderTest {
   private static final int INTERFACE = 10;
   private static final int DESTINATION = 12;
   private static final int OUTPUT_INTERFACE = 14;
+  private static final int END_UPTIME = 21;
+  private static final int START_UPTIME = 22;
   private static final int SAMPLING_INTERVAL = 34;
   private static final int FLOW_DIRECTION = 61;
   private static final int TOTAL_BYTES = 85;
@@ -301,6 +303,18 @@ class NetflowDecoderTest {
   private void assertAmbiguous(long bytes) {
     assertThat(found.sum(Flow::bytes)).isEqualTo(bytes);
     assertThat(found.problems).singleElement().asString().endsWith("(ambiguous)");
+  }
+
+  @Test
+  void anExportersBootTimeIsKeptAcrossARestartUntilItsFlowsContradictIt() {
+    long boot = 1_000L * (START - 5 * 86_400);
+    decoder.decode("router", 1, "test", message(3, 257 << 16 | 1, 1 << 16 | 160, 8 << 16), 0);
+    decoder.decode("router", 1, "test", message(257, (int) (boot >> 32), (int) boot), 0);
+    restartFrom(decoder.saveTemplates());
+    for (int uptime : new int[] {5 * 86_400_000 - 240_000, 40_000}) {
+      flow(Map.of(START_SECONDS, 0, START_UPTIME, uptime, END_UPTIME, uptime + 1_000, BYTES, 1));
+    }
+    assertThat(flows().map(flow -> flow.timeMillis() / 1_000 - START)).containsExactly(-240L, 59L);
   }
 
   @Test

@@ -1,0 +1,74 @@
+package org.muster.ingest.lines;
+
+import com.google.common.collect.ImmutableList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Finds where a syslog line begins inside another that was cut. One writer gives all its lines one
+ * form of header, so a time in another form is a relayed header, or part of the message.
+ */
+final class SyslogHeaders {
+  private static final String CLOCK = "\\d\\d:\\d\\d:\\d\\d";
+  private static final ImmutableList<Pattern> FORMS =
+      Stream.of(
+              "[A-Z][a-z]{2} {1,2}\\d{1,2} " + CLOCK,
+              "[A-Z][a-z]{2} {1,2}\\d{1,2} \\d{4} " + CLOCK,
+              "\\d{4}-\\d\\d-\\d\\d[T ]" + CLOCK)
+          .flatMap(time -> Stream.of("<\\d{1,3}>(?:1 |: ?)?" + time, time))
+          .map(Pattern::compile)
+          .collect(ImmutableList.toImmutableList());
+
+  /** A time and a host, and nothing more. */
+  private static final Pattern RELAY = Pattern.compile(".{0,40}?" + CLOCK + "\\S*+ (\\S++) ");
+
+  /** No time with its priority is longer. */
+  private static final int LONGEST_TIME = 30;
+
+  private SyslogHeaders() {}
+
+  /** Returns where a second line begins before the given place, or -1. */
+  static int before(String line, int end) {
+    int start = next(line, 1, end);
+    if (start < 0) {
+      return afterACutTime(line, end);
+    }
+    // A relay puts its own time before a header that it does not understand, and a name for the
+    // host.
+    Matcher relay = RELAY.matcher(line).region(0, start);
+    Matcher inner = RELAY.matcher(line).region(start, line.length());
+    boolean relayed =
+        relay.matches() && !(inner.lookingAt() && inner.group(1).equals(relay.group(1)));
+    return relayed ? next(line, start + 1, end) : start;
+  }
+
+  /** Returns where the line's own form of header comes again between two places, or -1. */
+  static int next(String line, int from, int to) {
+    for (Pattern form : FORMS) {
+      Matcher header = form.matcher(line);
+      if (header.lookingAt()) {
+        return from <= to && header.region(from, to).find() ? header.start() : -1;
+      }
+    }
+    return -1;
+  }
+
+  @SuppressWarnings("JdkObsolete") // hitEnd() says whether more input could make a match.
+  private static int afterACutTime(String line, int end) {
+    if (FORMS.stream().anyMatch(form -> form.matcher(line).lookingAt())) {
+      return -1;
+    }
+    for (int start = 1; start < Math.min(end, LONGEST_TIME); start++) {
+      for (Pattern form : FORMS) {
+        Matcher piece = form.matcher(line).region(0, start);
+        if (!piece.lookingAt()
+            && piece.hitEnd()
+            && form.matcher(line).region(start, end).lookingAt()) {
+          return start;
+        }
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,119 @@
+package org.muster.ingest.lines;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.muster.store.BadRowException;
+import org.muster.store.CsvRecords;
+
+/**
+ * Splits text whose writer may or may not quote values, as with tabs. ClickHouse writes a quote in
+ * a value as it is, and pandas as CSV does. So a line with as many fields as the header is a
+ * record, whatever quotes it has, and only other lines are read as CSV.
+ */
+final class TabbedRecords implements DelimitedText.Records {
+  private static final CharMatcher QUOTE = CharMatcher.is('"');
+
+  private final LineReader reader;
+  private final char separator;
+  private final Deque<String> ahead = new ArrayDeque<>();
+  private boolean ended;
+  private int width;
+  private long linesRead;
+  private long line;
+
+  TabbedRecords(InputStream in, char separator) {
+    reader = new LineReader(in);
+    this.separator = separator;
+  }
+
+  @Override
+  public @Nullable List<String> next() throws IOException {
+    while ("".equals(peek())) {
+      take();
+    }
+    if (peek() == null) {
+      return null;
+    }
+    String text = take();
+    line = linesRead;
+    if (text.length() > LineReader.MAX_LINE_BYTES) {
+      throw new IOException("line " + line + " is longer than 1 MB");
+    }
+    if (width == 0) {
+      List<String> header = quoted(text);
+      width = header.size();
+      return header;
+    }
+    List<String> fields = split(text);
+    if (fields.size() == width) {
+      return fields.stream().map(TabbedRecords::unquoted).toList();
+    }
+    StringBuilder record = new StringBuilder(text);
+    int quotes = QUOTE.countIn(text);
+    while (quotes % 2 == 1 && record.length() < LineReader.MAX_LINE_BYTES && nextIsNoRecord()) {
+      String more = take();
+      quotes += QUOTE.countIn(more);
+      record.append('\n').append(more);
+    }
+    try {
+      return quoted(record.toString());
+    } catch (BadRowException e) {
+      return fields; // It is then reported for its number of fields.
+    }
+  }
+
+  @Override
+  public long line() {
+    return line;
+  }
+
+  private boolean nextIsNoRecord() throws IOException {
+    String next = peek();
+    return next != null && split(next).size() != width;
+  }
+
+  private List<String> split(String text) {
+    return Splitter.on(separator).splitToList(text);
+  }
+
+  private List<String> quoted(String text) {
+    CsvRecords records = new CsvRecords(new ByteArrayInputStream(text.getBytes(UTF_8)), separator);
+    List<String> fields = Objects.requireNonNullElse(records.next(), List.of());
+    return records.next() == null ? fields : List.of(text);
+  }
+
+  private static String unquoted(String value) {
+    if (value.length() < 2 || !value.startsWith("\"") || !value.endsWith("\"")) {
+      return value;
+    }
+    String inside = value.substring(1, value.length() - 1);
+    return QUOTE.matchesAnyOf(inside.replace("\"\"", "")) ? value : inside.replace("\"\"", "\"");
+  }
+
+  private String take() {
+    linesRead++;
+    return ahead.removeFirst();
+  }
+
+  private @Nullable String peek() throws IOException {
+    if (ahead.isEmpty() && !ended) {
+      String next = reader.next();
+      ended = next == null;
+      next = ended ? reader.rest() : next;
+      if (next != null) {
+        Splitter.on('\r').split(next).forEach(ahead::add);
+      }
+    }
+    return ahead.peekFirst();
+  }
+}
