@@ -54,9 +54,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Wrong answers
 
-- **Open:** [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
-- **Open:** [A double that rounds to zero loses its minus sign](rounded-double-lost-the-sign-of-zero.md)
-- **Open:** [A torn batch is kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
 - **Open:** [A restored copy that runs beside the real site takes that site out of answers, and can give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
@@ -98,6 +95,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
+- [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
+- [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
 - [An answer left out a site that had resigned and was admitted again](readmitted-site-was-not-named.md)
@@ -105,6 +104,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A captured group that was repeated with `+` gave another text](repeated-group-captured-other-text.md)
 - [A member whose clock was set right while it ran stored a repeated batch twice](repeated-key-stored-twice-after-clock-was-set.md)
 - [A replay showed other rows than the site had sent, and did not say so](replay-showed-other-rows.md)
+- [A double that rounds to zero loses its minus sign](rounded-double-lost-the-sign-of-zero.md)
 - [A restart counted every long NetFlow or IPFIX flow again in full](running-totals-counted-again.md)
 - [Saved running totals went stale after a start on a full disk](saved-totals-went-stale.md)
 - [A second power cut within one file's life stored lines twice](second-power-cut-stored-lines-twice.md)
@@ -115,12 +115,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The parser's stand-ins were taken for the real thing](stand-ins-taken-for-the-real-thing.md)
 - [A standing question missed a new port from a list, and a key that differed after its ninth digit](standing-question-missed-new-keys.md)
 - [A standing question missed new keys that were renamed or selected with a star](standing-question-missed-renamed-keys.md)
+- [A driver read a stored answer with the columns of an earlier one](stored-answer-read-with-earlier-columns.md)
 - [Sums and averages of intervals counted the days of NULL rows](sum-of-intervals-counted-null-rows.md)
 - [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
 - [Repeated messages counted once, and three other forms of log gave wrong rows](syslog-wrappers-were-misread.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
 - [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
+- [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
 - [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
 - [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.clients.ClientMemory;
+import org.muster.peer.postgres.PreparedStatements.Description;
 import org.muster.peer.postgres.PreparedStatements.Prepared;
 import org.muster.peer.postgres.statement.Interpreter;
-import org.muster.peer.postgres.statement.ParameterLiterals;
 import org.muster.peer.postgres.statement.Parameters;
 import org.muster.peer.postgres.statement.Result;
 import org.muster.peer.postgres.statement.SqlText;
@@ -78,7 +78,7 @@ final class QueryProtocol {
     }
     try {
       switch (type) {
-        case 'Q' -> query(message.text());
+        case 'Q' -> query(message.sql());
         case 'P' -> parse(message);
         case 'B' -> bind(message);
         case 'D' -> describe(message.character(), message.text());
@@ -121,7 +121,7 @@ final class QueryProtocol {
     long bytes = 2L * sql.length() + parts.stream().mapToLong(SqlText::bytes).sum();
     for (SqlText statement : parts) {
       makeRoom(bytes);
-      Portal portal = new Portal(statement, List.of(), Formats.TEXT, bytes);
+      Portal portal = new Portal(statement, List.of(), Formats.TEXT, bytes, new Description());
       try {
         if (!portal.result().fields().isEmpty()) {
           output.fields(portal.result().fields(), Formats.TEXT);
@@ -135,7 +135,7 @@ final class QueryProtocol {
 
   private void parse(Incoming message) throws IOException, SqlError {
     String name = message.text();
-    List<SqlText> parts = statementsOf(message.text());
+    List<SqlText> parts = statementsOf(message.sql());
     if (parts.size() > 1) {
       throw new SqlError(State.INVALID_QUERY, "Only one statement can be prepared at a time.");
     }
@@ -147,7 +147,7 @@ final class QueryProtocol {
     for (int count = statement.parameterCount(); types.size() < count; ) {
       types.add(0);
     }
-    statements.put(name, new Prepared(statement.toString(), types));
+    statements.put(name, new Prepared(statement.toString(), types, new Description()));
     output.signal(Signal.PARSED);
   }
 
@@ -175,28 +175,33 @@ final class QueryProtocol {
     List<String> literals = parameters.literals(statement, interpreter);
     memory.awaitClient();
     portals.put(
-        name, new Portal(statement.bind(literals), parameters.lists(), message.formats(), 0));
+        name,
+        new Portal(
+            statement.bind(literals),
+            parameters.lists(),
+            message.formats(),
+            0,
+            prepared.description()));
     output.signal(Signal.BOUND);
   }
 
   private void describe(char kind, String name) throws IOException, SqlError {
     if (kind == 'P') {
       // Execute follows at once, so the question is asked now rather than planned twice.
-      Portal portal = portal(name);
-      sendFields(portal.statement.isEmpty() ? List.of() : portal.result().fields(), portal.formats);
+      portal(name).describe();
       return;
     }
     Prepared prepared = statements.get(name);
     makeRoom(BYTES_PER_CHARACTER * prepared.sql().length());
-    SqlText statement =
-        new SqlText(prepared.sql())
-            .bind(prepared.types().stream().map(ParameterLiterals::nullOf).toList());
-    makeRoom(statement.bytes());
     memory.awaitPeer();
+    SqlText statement =
+        Parameters.withNulls(new SqlText(prepared.sql()), prepared.types(), interpreter);
+    makeRoom(statement.bytes());
     List<ResultColumn> fields = statement.isEmpty() ? List.of() : interpreter.describe(statement);
     memory.awaitClient();
     output.parameterTypes(
         prepared.types().stream().map(type -> type == 0 ? ValueType.TEXT.oid() : type).toList());
+    prepared.description().set(fields);
     sendFields(fields, Formats.TEXT);
   }
 
@@ -237,6 +242,8 @@ final class QueryProtocol {
     private final List<AttachedList> lists;
     private final Formats formats;
     private final long bytesOfRequest;
+    private final Description description;
+    private boolean isDescribed;
     private @Nullable Result result;
     private long bytesOfResult;
     private int sent;
@@ -244,7 +251,13 @@ final class QueryProtocol {
     /**
      * @param bytesOfRequest what a simple query holds while this, one of its statements, runs
      */
-    Portal(SqlText statement, List<AttachedList> lists, Formats formats, long bytesOfRequest) {
+    Portal(
+        SqlText statement,
+        List<AttachedList> lists,
+        Formats formats,
+        long bytesOfRequest,
+        Description description) {
+      this.description = description;
       this.bytesOfRequest = bytesOfRequest;
       this.lists = lists;
       this.statement = statement;
@@ -277,6 +290,13 @@ final class QueryProtocol {
       return result;
     }
 
+    void describe() throws IOException, SqlError {
+      List<ResultColumn> fields = statement.isEmpty() ? List.of() : result().fields();
+      isDescribed = true;
+      description.set(fields);
+      sendFields(fields, formats);
+    }
+
     /** Sends up to so many rows. A limit of 0 sends all that are left. */
     void execute(int limit) throws IOException, SqlError {
       if (statement.isEmpty()) {
@@ -284,6 +304,9 @@ final class QueryProtocol {
         return;
       }
       Result whole = result();
+      if (!isDescribed) {
+        description.check(whole.fields());
+      }
       int count = Math.min(whole.rows().size() - sent, limit > 0 ? limit : Integer.MAX_VALUE);
       for (int index = 0; index < count; index++) {
         memory.awaitClient();

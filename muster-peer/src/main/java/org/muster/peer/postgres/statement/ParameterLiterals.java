@@ -1,10 +1,9 @@
 package org.muster.peer.postgres.statement;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.postgres.wire.BinaryValues;
+import org.muster.peer.postgres.wire.ClientText;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
@@ -13,11 +12,11 @@ import org.muster.peer.postgres.wire.ValueType;
  * Writes a parameter as SQL. Its value is always inside quotes, so it can never become syntax, and
  * the answer's stored text shows what was really asked.
  */
-public final class ParameterLiterals {
+final class ParameterLiterals {
   private ParameterLiterals() {}
 
   static String textOf(int oid, byte[] value, boolean binary) throws SqlError {
-    String text = binary ? decode(oid, value) : new String(value, UTF_8);
+    String text = binary ? decode(oid, value) : ClientText.decode(value);
     if (text.indexOf('\0') >= 0) {
       throw new SqlError(State.INVALID_VALUE, "A parameter holds a zero byte.");
     }
@@ -28,7 +27,7 @@ public final class ParameterLiterals {
     return text == null ? nullOf(oid) : typed(SqlText.quote(text), oid);
   }
 
-  public static String nullOf(int oid) {
+  static String nullOf(int oid) {
     return typed("NULL", oid);
   }
 
@@ -36,7 +35,7 @@ public final class ParameterLiterals {
    * Gives a literal its type. Text stays untyped, so that a driver's string can be compared with an
    * address or a time.
    */
-  private static String typed(String literal, int oid) {
+  static String typed(String literal, int oid) {
     return ValueType.withOid(oid)
         .flatMap(ParameterLiterals::castTarget)
         .map(type -> "CAST(" + literal + " AS " + type + ")")
