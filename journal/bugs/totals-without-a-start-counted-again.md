@@ -14,7 +14,7 @@ sent.
 another case. `Kinship` now goes by what the records state: interfaces, direction, flow ID, the reason for the report, and the sequence
 numbers, which show whether a message was lost (`Numbering`). A record that comes again with its sequence number is a copy. The collector
 saves which flows without a start are unfinished, so that they are not counted again however long after a crash they return. An import keeps
-a log for each direction and pair of interfaces, and notes whether it left a flow without a start unfinished. An imported start from a
+a log for each direction and pair of interfaces, and notes whether it left a flow open that its start will not identify. An imported start from a
 version 9 header gets the milliseconds of the flow's uptime, which tell flows apart. A start that is worked out from a duration is sought an
 hour around. If an imported total may as well be another flow, the import is refused until the operator decides, or says that it is
 `ambiguous`.

@@ -31,7 +31,7 @@ public interface RecordSink {
     row(added);
   }
 
-  /** Follows each such report, also one that adds nothing. */
+  /** Follows for each direction of such a report, also if it adds nothing. */
   default void reported(TotalReport report, Flow flow) {}
 
   /** Reports a valid record that gives no row, such as an alert or an exporter's options. */

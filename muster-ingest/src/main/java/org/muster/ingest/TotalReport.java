@@ -6,7 +6,7 @@ package org.muster.ingest;
  * @param observer a hash of the exporter, and of the interfaces and direction where it saw the flow
  * @param startAsSent the flow's start in the exporter's own terms
  * @param singlesOut the observer has only one flow at a time with the row's addresses and ports
- * @param ended no further report of the flow will come
+ * @param elusive the flow may go on, and its next report may give it a start that hides the link
  */
 public record TotalReport(
     long observer,
@@ -14,7 +14,7 @@ public record TotalReport(
     Start start,
     long startAsSent,
     boolean singlesOut,
-    boolean ended) {
+    boolean elusive) {
   /** An exporter reports a flow that goes on at least this often. */
   public static final long LONGEST_PAUSE_MILLIS = 61 * 60_000;
 

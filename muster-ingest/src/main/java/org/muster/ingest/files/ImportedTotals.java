@@ -61,7 +61,7 @@ final class ImportedTotals {
 
   private final Set<String> checked = new HashSet<>();
 
-  /** The flows without a start that have not ended, by their logs. */
+  /** The elusive flows that have not ended, by their logs. */
   private final SetMultimap<String, Key> open = HashMultimap.create();
 
   /** The logs in which flows may differ by something that the site does not store. */
@@ -103,6 +103,7 @@ final class ImportedTotals {
     records.add(record);
     sums.put(key, new Sum(sum, file, report.exportMillis(), records));
     waiting.put(log, sum);
+    note(report, total);
     if (waiting.size() >= ROWS_PER_BATCH) {
       send();
     }
@@ -114,18 +115,17 @@ final class ImportedTotals {
     if (!report.singlesOut()) {
       mixed.add(log);
     }
-    if (report.start() != TotalReport.Start.UNKNOWN) {
-      return;
-    }
     // Once the set is full it stays so, since it no longer has every open flow.
     Set<Key> flows = open.get(log);
     if (flows.size() == FLOWS_REMEMBERED) {
       return;
     }
     Key key = new Key(log, flow.timeMillis(), CountedFlows.Tuple.of(flow));
-    if (!report.ended()) {
+    if (report.elusive()) {
       flows.add(key);
-    } else if (flows.remove(key) && !waiting.containsKey(log)) {
+    } else if (flows.remove(key)
+        && report.start() == TotalReport.Start.UNKNOWN
+        && !waiting.containsKey(log)) {
       // This adds nothing, but takes the news to the log's bookmark.
       waiting.put(log, flow.withCounts(0, 0));
     }
@@ -170,7 +170,13 @@ final class ImportedTotals {
       Trail trail = new Trail(log.progress());
       Upload upload =
           new Upload(
-              Table.FLOWS, site, tally, ImportNotes.newBuilder().setEqualRows(equalRows).build());
+              Table.FLOWS,
+              site,
+              tally,
+              ImportNotes.newBuilder()
+                  .setEqualRows(equalRows)
+                  .setMixed(mixed.contains(name))
+                  .build());
       for (Flow total : waiting.get(name)) {
         trail.add(0, total);
         upload.add(total);
@@ -189,20 +195,18 @@ final class ImportedTotals {
                           || (newest > mine.getReportedMillis()
                               && log.progress().getHasOpenFlows()))
                   .build()));
-      if (mixed.contains(name)) {
-        reportMovedStarts(known(name).progress().getMovedStarts());
-      }
+      reportAmbiguous(known(name).progress().getAmbiguous());
     }
     waiting.clear();
   }
 
-  private void reportMovedStarts(int count) {
+  private void reportAmbiguous(int count) {
     for (int i = 0; i < count; i++) {
       problems.accept(
           "a running total",
           new MalformedException(
               DropReason.AMBIGUOUS,
-              "a stored flow began within a second of it, and only what it adds to that was stored"));
+              "it may be another flow than a stored one, and only what it adds to that was stored"));
     }
   }
 }

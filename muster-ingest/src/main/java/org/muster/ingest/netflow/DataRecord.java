@@ -148,13 +148,13 @@ final class DataRecord {
             times.kindOfStart(this, header, bootMillis),
             FlowTimes.startAsSent(this),
             report.getPlaced() && !report.getNamed(),
-            hasEnded());
+            !hasEnded() && times.isElusive(this, header, bootMillis));
     List<Flow> rows = rowsOf(first, volume);
     List<Flow> added = increment.added().isEmpty() ? List.of() : rowsOf(first, increment.added());
     for (int i = 0; i < added.size(); i++) {
       sink.runningTotal(about, rows.get(i), added.get(i));
     }
-    sink.reported(about, first);
+    rows.forEach(row -> sink.reported(about, row));
     if (increment.inDoubt()) {
       throw new MalformedException(
           DropReason.AMBIGUOUS,

@@ -74,6 +74,19 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
     return startAsSent(record) != 0 && startAsSent(record) == record.get(Element.START_UPTIME);
   }
 
+  /**
+   * Returns whether the start depends on when the record was sent, or may move by more than the
+   * flow has lasted.
+   */
+  boolean isElusive(DataRecord record, Header header, long bootMillis) {
+    if (isByUptime(record)) {
+      return header.exporter().isIpfix() && bootMillis == 0 && !record.has(Element.BOOT_MILLIS);
+    }
+    return ownStart(record).isEmpty()
+        || durationMillis == null
+        || durationMillis <= 2 * TotalReport.JITTER_MILLIS;
+  }
+
   Start kindOfStart(DataRecord record, Header header, long bootMillis) {
     if (startAsSent(record) != record.get(Element.START_UPTIME)) {
       return Start.STATED;

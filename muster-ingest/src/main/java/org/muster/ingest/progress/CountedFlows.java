@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,7 +27,6 @@ import org.muster.ingest.progress.ImportNotes.EqualRows;
 import org.muster.store.Bookmark;
 import org.muster.store.EarlierRows;
 import org.muster.store.SiteStore;
-import org.muster.store.StoreException;
 
 /**
  * Turns the running totals that an import sends into increments.
@@ -73,10 +73,19 @@ public final class CountedFlows {
   /** The flows that have several rows. The later ones' reports may have stated other starts. */
   private final Set<List<Object>> continued = new HashSet<>();
 
-  private int movedStarts;
+  /** The starts of rows from another command, where that or this one has left a flow open. */
+  private final Set<Long> openStarts = new HashSet<>();
 
-  CountedFlows(String log) {
-    this.log = log;
+  private final Bookmark bookmark;
+  private final Progress progress;
+  private final ImportNotes notes;
+  private int ambiguous;
+
+  CountedFlows(Bookmark bookmark, ImportNotes notes) throws IOException {
+    this.bookmark = bookmark;
+    this.notes = notes;
+    log = bookmark.source();
+    progress = progressOf(bookmark);
   }
 
   /** Names the log of an exporter's totals. */
@@ -106,7 +115,8 @@ public final class CountedFlows {
     return Stream.of(EXACT_STARTS, ROUGH_STARTS, ALIGNED_STARTS).anyMatch(log::startsWith);
   }
 
-  List<Flow> increments(List<Row> totals, EqualRows choice, SiteStore store) throws StoreException {
+  List<Flow> increments(List<Row> totals, SiteStore store) throws IOException {
+    EqualRows choice = notes.getEqualRows();
     totals.forEach(total -> counted.putIfAbsent(Tuple.of((Flow) total), new TreeMap<>()));
     EarlierRows stored = EarlierRows.oldOrOf(store, log);
     SetMultimap<Long, Long> startsByBatch = HashMultimap.create();
@@ -117,11 +127,14 @@ public final class CountedFlows {
           count((Flow) row);
           startsByBatch.put(batch, Trail.timeOf(row));
         });
-    stored
-        .batches(startsByBatch.keySet())
-        .forEach(
-            (number, batch) ->
-                oldStarts.addAll(batch.bookmark() == null ? startsByBatch.get(number) : Set.of()));
+    for (var batch : stored.batches(startsByBatch.keySet()).entrySet()) {
+      Bookmark theirs = batch.getValue().bookmark();
+      if (theirs == null) {
+        oldStarts.addAll(startsByBatch.get(batch.getKey()));
+      } else if (mayShareOpenFlows(progressOf(theirs))) {
+        openStarts.addAll(startsByBatch.get(batch.getKey()));
+      }
+    }
     List<Flow> increments = new ArrayList<>();
     Set<List<Object>> begunHere = new HashSet<>();
     for (Row row : totals) {
@@ -134,8 +147,8 @@ public final class CountedFlows {
       List<Flow> parts =
           settle((log.startsWith(EXACT_STARTS) ? near.limit(1) : near).toList(), total, choice);
       Flow added = parts.isEmpty() ? total : total.startingAt(parts.getFirst().timeMillis());
-      if (log.startsWith(EXACT_STARTS) && apart(added, total) > 0 && choice == EqualRows.REFUSE) {
-        movedStarts++;
+      if (choice == EqualRows.REFUSE && !parts.isEmpty() && isAmbiguous(parts.getFirst(), total)) {
+        ambiguous++;
       }
       for (Flow part : parts) {
         added =
@@ -154,12 +167,24 @@ public final class CountedFlows {
     return increments;
   }
 
-  /** Adds to a batch's bookmark what the import should tell the operator about its increments. */
-  Bookmark noteIn(Bookmark bookmark) throws IOException {
-    Progress progress = new KnownLog(log, bookmark.position()).progress();
-    Bookmark noted =
-        KnownLog.UNNAMED.movedTo(progress.toBuilder().setMovedStarts(movedStarts).build());
+  /** Returns the batch's bookmark, with what the import should tell the operator. */
+  Bookmark bookmark() {
+    Bookmark noted = KnownLog.UNNAMED.movedTo(progress.toBuilder().setAmbiguous(ambiguous).build());
     return new Bookmark(log, noted.position(), bookmark.replaces());
+  }
+
+  private static Progress progressOf(Bookmark bookmark) throws IOException {
+    return new KnownLog(bookmark.source(), bookmark.position()).progress();
+  }
+
+  private boolean mayShareOpenFlows(Progress theirs) {
+    return theirs.getFirstReport() != progress.getFirstReport()
+        && (theirs.getHasOpenFlows() || progress.getHasOpenFlows());
+  }
+
+  private boolean isAmbiguous(Flow part, Flow total) {
+    return !areOneFlow(part, total)
+        || (notes.getMixed() && log.startsWith(EXACT_STARTS) && apart(part, total) > 0);
   }
 
   /** Keeps those parts, of which the nearest is first, that are sure or that the operator wants. */
@@ -214,13 +239,22 @@ public final class CountedFlows {
   private List<Flow> partsOf(Flow total) {
     long start = total.timeMillis();
     long reach = reachMillis();
-    return counted
-        .getOrDefault(Tuple.of(total), new TreeMap<>())
-        .subMap(start - reach, true, start + reach, true)
-        .values()
-        .stream()
-        .filter(part -> areOneFlow(part, total))
-        .toList();
+    Collection<Flow> near =
+        counted
+            .getOrDefault(Tuple.of(total), new TreeMap<>())
+            .subMap(start - reach, true, start + reach, true)
+            .values();
+    List<Flow> parts = near.stream().filter(part -> areOneFlow(part, total)).toList();
+    return parts.isEmpty()
+        ? near.stream()
+            .filter(part -> openStarts.contains(part.timeMillis()))
+            .filter(part -> mayGrowInto(part, total) || mayGrowInto(total, part))
+            .toList()
+        : parts;
+  }
+
+  private static boolean mayGrowInto(Flow one, Flow other) {
+    return one.bytes() <= other.bytes() && duration(one) <= duration(other);
   }
 
   /** One exporter does not have two such flows at once, but short ones may follow each other. */

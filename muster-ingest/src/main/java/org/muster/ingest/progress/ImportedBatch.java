@@ -78,9 +78,9 @@ public record ImportedBatch(LogBatch batch, ImportNotes notes) {
     }
     List<Row> rows = ImmutableList.copyOf(batch.rows());
     if (batch.table() == Table.FLOWS && CountedFlows.isLogOfTotals(bookmark.source())) {
-      CountedFlows counted = new CountedFlows(bookmark.source());
-      List<? extends Row> increments = counted.increments(rows, notes.getEqualRows(), store);
-      return new LogBatch(batch.table(), increments, batch.key(), counted.noteIn(bookmark));
+      CountedFlows counted = new CountedFlows(bookmark, notes);
+      List<? extends Row> increments = counted.increments(rows, store);
+      return new LogBatch(batch.table(), increments, batch.key(), counted.bookmark());
     }
     return new LogBatch(batch.table(), withoutCopies(rows, bookmark, store), batch.key(), bookmark);
   }

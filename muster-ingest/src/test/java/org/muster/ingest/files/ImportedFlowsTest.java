@@ -187,6 +187,27 @@ class ImportedFlowsTest {
     assertThat(bytes()).isEqualTo(120 + 150);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFlowWhoseStartMovesMayHaveHadOnePacketAtItsFirstReport(boolean inOrder) throws Exception {
+    int[] elements = {INTERFACE, START_SECONDS, END_SECONDS, TOTAL_BYTES, END_REASON};
+    byte[] first = record(60_000, elements, 1, BOOT_SECONDS, BOOT_SECONDS, 60, GOES_ON);
+    byte[] last = record(120_000, elements, 1, BOOT_SECONDS + 1, BOOT_SECONDS + 100, 1_000, ENDED);
+    load(inOrder ? first : last);
+    load(inOrder ? last : first);
+    assertThat(bytes()).isEqualTo(1_000);
+    assertThat(ambiguous--).isOne();
+  }
+
+  @Test
+  void aQuietFlowThatHasOnlyADurationIsNotCountedAgain() throws Exception {
+    for (int minute = 1; minute <= 2; minute++) {
+      load(record(60_000 * minute, new int[] {DURATION, TOTAL_BYTES}, 10_000, 1_000));
+    }
+    assertThat(bytes()).isEqualTo(1_000);
+    assertThat(ambiguous--).isOne();
+  }
+
   @Test
   void twoFlowsOfOneSecondMayLieInTwoFiles() throws Exception {
     int[] elements = {TOTAL_BYTES, END_REASON};
