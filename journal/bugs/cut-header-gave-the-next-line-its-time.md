@@ -9,7 +9,7 @@ FortiGate before 5.6 gave one row of both. A MikroTik line whose prefix held `: 
 **Cause.** A cut was known only by two of what a message has once. For MikroTik that mark could be in a prefix, and an old FortiGate has none.
 
 **Fix.** `SyslogHeaders` looks for the line's own form of header a second time. If that is before the message, the line is read from there,
-unless another program's tag precedes it, since a stranger may then have written it. If it is inside the message, the piece gives a row only
+unless another program's tag precedes it, since a stranger may then have written it. If any program's header is inside the message, the piece gives a row only
 if its values are plainly whole. Otherwise the line is counted as `truncated`. A FortiGate's pairs are read from the last date before the log
 ID, and a second log ID is a cut. MikroTik's mark is the last `: in:` before the protocol.
 

@@ -1,6 +1,6 @@
 # IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter
 
-**Fixed.** Wrong answer. It was found by an independent tester of the connectors.
+**Partly fixed.** Wrong answer. It was found by an independent tester of the connectors.
 
 **How it showed.** After a restart of the peer, a flow that began 300 seconds ago was dated one second ago. After a reboot of an exporter whose
 first datagram was lost, flows were dated five days early. Both lasted until the next options record.
@@ -12,5 +12,10 @@ export. Any other flow is taken to have ended when it was sent, as for an export
 
 **Test.** `NetflowDecoderTest.anExportersBootTimeIsKeptAcrossARestartUntilItsFlowsContradictIt`, which fails without the fix.
 
-**Cost.** Reasoned. Until the next options record, a rebooted exporter's flows are late by as long as they had been idle, or early by up to an hour if
-it had last booted within that hour. Nothing in their records gives the true time.
+**Cost.** Reasoned: a flow that is exported over an hour after its end, and after a lost message, is dated as if it had just ended.
+
+**Still open.** If an IPFIX exporter gives uptimes, reboots, and its new boot time is lost on the way, its flows are dated wrongly until its next
+options record. They are late by as long as they had been idle, or early by up to an hour if it had last booted within that hour. This is not reported.
+
+`NetflowDecoderTest.aFlowThatComesBeforeItsExportersNewBootTimeIsDatedByThat` shows it. Nothing in such a record gives its true time. It could
+be held back until the options come, but that can take half an hour, in which no answer would have it and a crash would lose it.

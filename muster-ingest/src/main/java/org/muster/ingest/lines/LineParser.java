@@ -76,7 +76,7 @@ public abstract class LineParser {
     }
     String preamble = line.substring(0, first);
     if (!mark.find()) {
-      int other = SyslogHeaders.next(line, first, line.length());
+      int other = SyslogHeaders.after(line, first);
       return other > 0
               && !SyslogTag.isQuotedByAProcess(preamble)
               && mayBeCut(line.substring(0, other))

@@ -23,6 +23,13 @@ final class SyslogHeaders {
   /** A time and a host, and nothing more. */
   private static final Pattern RELAY = Pattern.compile(".{0,40}?" + CLOCK + "\\S*+ (\\S++) ");
 
+  /** A time of any form, a host and a program's tag. */
+  private static final Pattern ANY_HEADER =
+      Pattern.compile(
+          "(?:[A-Z][a-z]{2} [ \\d]\\d |\\d{4}-\\d\\d-\\d\\dT)"
+              + CLOCK
+              + "\\S{0,16}+ [\\w.-]{1,255}+ [\\w./\\[\\]-]{1,80}+: ");
+
   /** No time with its priority is longer. */
   private static final int LONGEST_TIME = 30;
 
@@ -43,8 +50,15 @@ final class SyslogHeaders {
     return relayed ? next(line, start + 1, end) : start;
   }
 
+  /** Returns where any program's line begins after the given place, or -1. */
+  static int after(String line, int from) {
+    Matcher any = ANY_HEADER.matcher(line);
+    int own = next(line, from, line.length());
+    return own < 0 && any.find(from) ? any.start() : own;
+  }
+
   /** Returns where the line's own form of header comes again between two places, or -1. */
-  static int next(String line, int from, int to) {
+  private static int next(String line, int from, int to) {
     for (Pattern form : FORMS) {
       Matcher header = form.matcher(line);
       if (header.lookingAt()) {

@@ -169,7 +169,8 @@ class LineParsersTest {
     List<String> firstRows = parsed(format, first).lines();
     List<String> secondRows = parsed(format, second).lines();
     assertThat(secondRows).hasSize(1);
-    String other = second.replaceFirst(" (fw|gw) .*", " $1 kernel: eth0 is up");
+    String other = "Jan  1 03:00:00 fw kernel: eth0 is up";
+    String otherOfItsForm = second.replaceFirst(" (fw|gw) .*", " $1 kernel: eth0 is up");
     for (int length = 1; length < first.length(); length++) {
       String piece = first.substring(0, length);
       Findings joined = parsed(format, piece + second);
@@ -177,8 +178,11 @@ class LineParsersTest {
         assertThat(joined.lines()).as(piece).isEmpty();
         assertThat(joined.problems).as(piece).isNotEmpty();
       }
-      if (!other.equals(second)) {
-        assertThat(parsed(format, piece + other).lines()).as(piece).isIn(List.of(), firstRows);
+      assertThat(parsed(format, piece + other).lines()).as(piece).isIn(List.of(), firstRows);
+      if (!otherOfItsForm.equals(second)) {
+        assertThat(parsed(format, piece + otherOfItsForm).lines())
+            .as(piece)
+            .isIn(List.of(), firstRows);
       }
     }
   }

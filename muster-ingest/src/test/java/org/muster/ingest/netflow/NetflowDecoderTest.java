@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Direction;
 import org.muster.core.schema.Flow;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 
 /** What the sample files do not show, in IPFIX messages that are made for the purpose. */
@@ -307,14 +308,27 @@ class NetflowDecoderTest {
 
   @Test
   void anExportersBootTimeIsKeptAcrossARestartUntilItsFlowsContradictIt() {
-    long boot = 1_000L * (START - 5 * 86_400);
-    decoder.decode("router", 1, "test", message(3, 257 << 16 | 1, 1 << 16 | 160, 8 << 16), 0);
-    decoder.decode("router", 1, "test", message(257, (int) (boot >> 32), (int) boot), 0);
+    announceBoot(START - 5 * 86_400);
     restartFrom(decoder.saveTemplates());
     for (int uptime : new int[] {5 * 86_400_000 - 240_000, 40_000}) {
       flow(Map.of(START_SECONDS, 0, START_UPTIME, uptime, END_UPTIME, uptime + 1_000, BYTES, 1));
     }
     assertThat(flows().map(flow -> flow.timeMillis() / 1_000 - START)).containsExactly(-240L, 59L);
+  }
+
+  @Test
+  @ExpectedFailure("ipfix-boot-time-was-forgotten-or-stale")
+  void aFlowThatComesBeforeItsExportersNewBootTimeIsDatedByThat() {
+    announceBoot(START - 5 * 86_400);
+    flow(Map.of(START_SECONDS, 0, START_UPTIME, 40_000, END_UPTIME, 41_000, BYTES, 1));
+    announceBoot(START);
+    assertThat(flows().map(flow -> flow.timeMillis() / 1_000 - START)).containsExactly(40L);
+  }
+
+  private void announceBoot(int seconds) {
+    long millis = 1_000L * seconds;
+    decoder.decode("router", 1, "test", message(3, 257 << 16 | 1, 1 << 16 | 160, 8 << 16), 0);
+    decoder.decode("router", 1, "test", message(257, (int) (millis >> 32), (int) millis), 0);
   }
 
   @Test
