@@ -58,6 +58,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
 - **Partly fixed:** [An import stored its rows twice when it was run again on a grown file, or with another option](import-run-again-stored-twice.md)
+- **Partly fixed:** [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
@@ -85,7 +86,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A group of 2^31 rows or more vanished from the answer](group-of-two-billion-rows-vanished.md)
 - [A line that was imported before its end was written was stored again, or stopped all later imports](half-written-line-imported-twice.md)
 - [The average of intervals could be a microsecond off](interval-quotient-a-microsecond-off.md)
-- [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - [A NetFlow capture was stored twice when an earlier capture's data had waited for its template](late-template-stored-a-capture-twice.md)
 - [Members with no role in a question could hide an address under a leased filter](leased-filter-hid-addresses.md)
 - [A file of indicators lost addresses without a note](list-lost-indicators-without-a-note.md)
