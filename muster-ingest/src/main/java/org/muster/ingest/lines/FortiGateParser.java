@@ -64,6 +64,10 @@ public final class FortiGateParser extends LineParser {
       sink.skipped();
       return;
     }
+    int other = SyslogHeaders.after(line, Math.max(1, line.indexOf("logid=")));
+    if (other > 0 && mayBeCut(line.substring(0, other))) {
+      throw joined();
+    }
     String action = fields.text("action");
     switch (action) {
       case "deny" -> sink.row(denial(fields));
@@ -159,7 +163,7 @@ public final class FortiGateParser extends LineParser {
       // A quote that was cut ends at the next line's first, and that line's text follows at once.
       boolean runsOn = pair.end() < line.length() && " ,".indexOf(line.charAt(pair.end())) < 0;
       if ((again && pair.group(1).equals("logid")) || (runsOn && DATE.matcher(value).find())) {
-        throw new MalformedException(DropReason.TRUNCATED, "a line is cut, and joined to the next");
+        throw joined();
       }
     }
     return name -> Strings.emptyToNull(values.get(name));

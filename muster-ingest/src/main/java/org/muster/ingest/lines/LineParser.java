@@ -42,9 +42,7 @@ public abstract class LineParser {
       sink.begin(() -> line);
       String whole = withoutPiece(line);
       if (whole.length() < line.length()) {
-        sink.malformed(
-            place.get(),
-            new MalformedException(DropReason.TRUNCATED, "a line is cut, and joined to the next"));
+        sink.malformed(place.get(), joined());
       }
       if (!whole.isBlank()) {
         reportingProblems(() -> unwrap(whole, sink), place, sink);
@@ -89,6 +87,10 @@ public abstract class LineParser {
     Matcher time = SYSLOG_TIME.matcher(line).region(first, mark.start());
     boolean trusted = !quotesStrangers() && !isForeign(preamble);
     return trusted && time.find() && !mark.find() ? line.substring(time.start()) : "";
+  }
+
+  static MalformedException joined() {
+    return new MalformedException(DropReason.TRUNCATED, "a line is cut, and joined to the next");
   }
 
   private static boolean isForeign(String start) {
