@@ -139,6 +139,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A statement that met DuckDB's limit on memory could abort the process](full-database-aborted-the-process.md)
 - [Once logs had filled the disk, dropping them did not let batches in again](full-disk-stayed-full.md)
 - [After heavy questions, an idle site failed light ones with "Failed to register scalar function"](functions-were-added-again-for-each-connection.md)
+- [A hostile line in a file of indicators stalled the HTTP port](hostile-indicator-stalled-the-http-port.md)
 - [Storing an answer that was within the limits ended the asking peer, or other sites' peers](large-answers-filled-the-heap.md)
 - [A few large request bodies exhausted the heap](large-bodies-exhausted-the-heap.md)
 - [A short LIKE never ended, and a few of them stopped the pact](like-never-ended.md)
@@ -149,6 +150,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One question took gigabytes of native memory at every site](long-texts-took-gigabytes.md)
 - [One question with many exchanges killed every peer](many-exchanges-filled-the-heap.md)
 - [A nested CASE of under 1 kB took the asked peer's memory](nested-case-took-the-askers-memory.md)
+- [A question of 566 bytes ended the asked peer](nested-cubes-killed-the-asker.md)
 - [Forty nested groups kept DuckDB planning for good](nested-groups-doubled-the-planning.md)
 - [One address without a token shut the HTTP and PostgreSQL ports](one-address-shut-the-client-ports.md)
 - [A surge of ordinary questions ended a busy site, because the rows that waited for its link had no bound](outgoing-rows-filled-the-heap.md)
@@ -156,6 +158,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Rows that went through a relay were sent again and again, which filled its heap and its link](relay-multiplied-rows.md)
 - [A batch that failed during a compaction could end the peer with SIGSEGV](reopening-crashed-beside-compaction.md)
 - [A short regular expression exhausted the heap of every site](repeats-hid-in-a-character-class.md)
+- [A run of operators held a planning thread for minutes](run-of-operators-held-the-parser.md)
 - [Host names that did not resolve stalled healthy peers](silent-name-servers-stalled-peers.md)
 - [After a stop, the limit on size spared the records of as long a time](size-limit-waited-after-a-stop.md)
 - [One site whose disk stalled made its cell-mates' questions fail](stalled-disk-failed-its-cells-questions.md)
@@ -215,6 +218,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)
+- [After a site's restart, a standing question missed changes for an hour](standing-question-silent-after-a-return.md)
 - [A peer that had just started on a busy machine replied over a second after the deadline](starting-peer-replied-late.md)
 - [A site that was still starting never got credit for rows of over 1 MB](starting-site-got-no-credit.md)
 - [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)

@@ -22,7 +22,9 @@ import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Parser;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Request;
+import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.QueryTree;
+import org.muster.sql.tree.TreeMemory;
 
 /** Turns SQL into a distributed plan. Safe to share between threads. */
 public final class Planner {
@@ -73,28 +75,36 @@ public final class Planner {
       PassPlanner passes) {
     try (PlanningMemory.Share share = memory.share()) {
       Request request = Request.of(sql);
-      QueryTree query =
-          Optimizer.prepare(
-              QueryBinder.bind(Parser.parse(request.query(), share::add), asOf, attachments));
-      Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
-      var question = new PassPlanner.Question(query, plan, estimator, asOf);
-      Function<Plan, List<String>> explain =
-          each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
-      return switch (request.kind()) {
-        case RUN -> passes.first(question, Planner::checked, each -> each);
-        case EXPLAIN ->
-            new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
-        case EXPLAIN_ANALYZE ->
-            passes.first(
-                question,
-                Planner::checked,
-                each -> Explanation.analyzing(each, explain.apply(each)));
-      };
+      Syntax statement = Parser.parse(request.query(), share::add);
+      return TreeMemory.chargeTo(
+          share::add,
+          () -> firstPass(statement, request.kind(), attachments, asOf, estimator, passes));
     } catch (Rejection rejection) {
       throw invalid(sql, rejection);
     } catch (StackOverflowError e) {
       throw invalid(sql, new Rejection(TOO_DEEP));
     }
+  }
+
+  private Pass firstPass(
+      Syntax statement,
+      Request.Kind kind,
+      Attachments attachments,
+      Instant asOf,
+      CostEstimator estimator,
+      PassPlanner passes) {
+    QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
+    Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
+    var question = new PassPlanner.Question(query, plan, estimator, asOf);
+    Function<Plan, List<String>> explain =
+        each -> Explanation.of(each, estimator.estimate(each, asOf), engines);
+    return switch (kind) {
+      case RUN -> passes.first(question, Planner::checked, each -> each);
+      case EXPLAIN -> new Pass.Plain(listing(passes.explain(question, Planner::checked, explain)));
+      case EXPLAIN_ANALYZE ->
+          passes.first(
+              question, Planner::checked, each -> Explanation.analyzing(each, explain.apply(each)));
+    };
   }
 
   private static Plan listing(List<String> texts) {

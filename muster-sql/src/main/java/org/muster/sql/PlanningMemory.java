@@ -29,7 +29,7 @@ final class PlanningMemory {
     void add(long more) {
       if (bytes + more > mostBytes) {
         throw new Rejection(
-            "the statement is too long for this peer's memory; attach its values as a list");
+            "the statement is too long for this peer's memory; simplify it, or attach its values as a list");
       }
       bytes += more;
       if (taken.addAndGet(more) > (bytes > SMALL_BYTES ? mostBytes : mostBytes * 3 / 2)) {

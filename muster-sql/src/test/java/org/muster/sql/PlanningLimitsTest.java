@@ -63,6 +63,32 @@ final class PlanningLimitsTest {
         .hasMessageContaining("too long for this peer's memory");
   }
 
+  static Stream<String> soMustTheTreeThatAShortStatementGrowsInto() {
+    String keys = "src_ip, dst_ip, src_port, dst_port, proto";
+    String cubes = "flows";
+    for (int level = 0; level < 3; level++) {
+      cubes = "(SELECT %1$s FROM %2$s GROUP BY CUBE (%1$s)) t".formatted(keys, cubes);
+    }
+    String fiftyUses = " SELECT * FROM w" + " UNION ALL SELECT * FROM w".repeat(49);
+    return Stream.of(
+        "SELECT count(*) FROM " + cubes,
+        "WITH w AS (SELECT 1 FROM flows WHERE proto IN (" + "1, ".repeat(4_000) + "1))" + fiftyUses,
+        "WITH w AS (SELECT * FROM generate_series(1, 20000) g)" + fiftyUses);
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource
+  void soMustTheTreeThatAShortStatementGrowsInto(String sql) {
+    aTreeMustFitThePlannersMemory(sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+", "/*", "+-", "<-"})
+  void aRunOfOperatorsIsNotGivenToTheParser(String mark) {
+    assertThatThrownBy(() -> plan("SELECT 1 " + mark.repeat(5_000) + "1"))
+        .hasMessageMatching("(?s).*(operator too long|unterminated /\\* comment)");
+  }
+
   @Test
   void longStatementsShareThePlannersMemoryAndLeaveRoomForShortOnes() {
     PlanningMemory memory = new PlanningMemory(8 << 20);

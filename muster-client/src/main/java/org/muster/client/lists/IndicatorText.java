@@ -13,7 +13,7 @@ final class IndicatorText {
   private static final Pattern DEFANGED_DOT =
       Pattern.compile("(?i) ?[\\[({](?:\\.|dot)[\\])}] ?|\\\\\\.");
   private static final Pattern DEFANGED_OTHER = Pattern.compile("\\[(:|::|://|/)]");
-  private static final Pattern URL = Pattern.compile("(?i)[a-z]++://(?:[^/?#]*@)?([^/?#]++).*");
+  private static final Pattern URL = Pattern.compile("(?is)[a-z]++://(?:[^/?#]*@)?([^/?#]++).*");
   private static final Pattern WITH_PORT =
       Pattern.compile("([0-9.]++)[:|][0-9]++|\\[([^\\]]++)](?::[0-9]++)?");
   private static final Pattern PLAIN =

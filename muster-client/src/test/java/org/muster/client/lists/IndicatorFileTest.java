@@ -40,6 +40,13 @@ class IndicatorFileTest {
     assertThat(file.summary()).isEqualTo("1 row of (ip inet)");
   }
 
+  /** With a line separator in its path, the match once failed, and was tried again at each @. */
+  @Test
+  void aUrlIsReadInOnePass() {
+    assertThat(IndicatorText.addressIn("http://" + "a@".repeat(10_000) + "192.0.2.1/\u2028y"))
+        .contains("192.0.2.1");
+  }
+
   @Test
   void aFileFromExcelIsReadInItsEncoding(@TempDir Path folder) throws IOException {
     IndicatorFile file =

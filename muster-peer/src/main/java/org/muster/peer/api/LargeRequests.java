@@ -18,11 +18,16 @@ public record LargeRequests(Executor threads) {
 
   /** Serves a short request at once, and a longer one in its turn. */
   public void serve(Routes.Call call, Routes.Endpoint endpoint) throws HttpException, IOException {
-    Exchange exchange = call.exchange();
-    if (exchange.bodyLength() <= SHORT_BYTES) {
+    if (call.exchange().bodyLength() <= SHORT_BYTES) {
       endpoint.serve(call);
-      return;
+    } else {
+      serveInTurn(call, endpoint);
     }
+  }
+
+  /** For a request whose length does not bound its work. */
+  public void serveInTurn(Routes.Call call, Routes.Endpoint endpoint) throws HttpException {
+    Exchange exchange = call.exchange();
     try {
       threads.execute(
           () -> {

@@ -34,7 +34,7 @@ public final class ListCalls {
         "POST /v1/lists",
         Right.ASK,
         LargeRequests.MAX_BYTES,
-        call -> large.serve(call, ListCalls::parseInTurn));
+        call -> large.serveInTurn(call, ListCalls::parseInTurn));
   }
 
   private static void parseInTurn(Routes.Call call) throws HttpException, IOException {

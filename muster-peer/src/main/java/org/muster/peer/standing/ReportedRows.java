@@ -1,6 +1,7 @@
 package org.muster.peer.standing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
@@ -14,9 +15,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 
 /**
@@ -28,7 +32,8 @@ import org.muster.client.Answer;
  *
  * <ul>
  *   <li>Changed values are news if the answer covers the same sites as the one that they were last
- *       seen in. Otherwise they are news only if a number has grown by more than a quarter.
+ *       seen in, or as the fullest one, or if they have changed between two answers in a row over
+ *       the same sites. Otherwise they are news only if a number has grown by more than a quarter.
  *   <li>A row that has gone is remembered while a site that may have held it is missing, so it is
  *       not news when that site returns.
  * </ul>
@@ -73,8 +78,15 @@ record ReportedRows(
    * @param digest a hash of the rows, whatever their order
    * @param totals the number of rows, and then the sum of each column's numbers
    * @param seenAtMillis when an answer last had this key
+   * @param fullest the answer with the most sites among those that had these values
+   * @param latest the answer that last had this key. Earlier builds saved neither of the two
    */
-  record Values(long digest, List<Double> totals, long seenAtMillis) {
+  record Values(
+      long digest,
+      List<Double> totals,
+      long seenAtMillis,
+      @Nullable Sighting fullest,
+      @Nullable Sighting latest) {
     boolean hasClearlyOutgrown(Values earlier) {
       return IntStream.range(0, totals.size())
           .anyMatch(
@@ -84,8 +96,31 @@ record ReportedRows(
               });
     }
 
-    Values seenAt(long millis) {
-      return new Values(digest, totals, millis);
+    /** What to remember after an answer has had those values, which were not reported. */
+    Values after(Values seen) {
+      Sighting sighting = requireNonNull(seen.latest);
+      boolean isFullest =
+          sighting.digest() == digest
+              && (fullest == null || sighting.missing() <= fullest.missing());
+      return new Values(
+          digest, totals, seen.seenAtMillis, isFullest ? sighting : fullest, sighting);
+    }
+
+    boolean differsOverTheSameSites(Values earlier) {
+      Sighting sighting = requireNonNull(latest);
+      return sighting.contradicts(earlier.fullest) || sighting.contradicts(earlier.latest);
+    }
+  }
+
+  /**
+   * What one answer had for a key.
+   *
+   * @param sites a hash of the sites that it lacked
+   * @param missing their number
+   */
+  record Sighting(long digest, long sites, int missing) {
+    boolean contradicts(@Nullable Sighting other) {
+      return other != null && sites == other.sites && digest != other.digest;
     }
   }
 
@@ -128,6 +163,13 @@ record ReportedRows(
                     Collectors.toList()));
     Set<String> missing =
         answer.manifest().missing().stream().map(Answer.Missing::site).collect(Collectors.toSet());
+    long sites = Hashing.sha256().hashString(new TreeSet<>(missing).toString(), UTF_8).asLong();
+    Function<List<List<JsonNode>>, Values> valuesOf =
+        rows -> {
+          long digest = rows.stream().mapToLong(row -> hash(row, isRounded)).sum();
+          Sighting sighting = new Sighting(digest, sites, missing.size());
+          return new Values(digest, totalsOf(rows), now, sighting, sighting);
+        };
     boolean isSameQuestion =
         sql.equals(answer.sql())
             && columns.equals(answer.columns())
@@ -153,21 +195,25 @@ record ReportedRows(
           }
           continue;
         }
-        Values values = valuesOf(rows, isRounded, now);
-        if (values.digest() == reported.digest() || settings.onlyNew()) {
+        Values values = valuesOf.apply(rows);
+        if (values.digest() == reported.digest()) {
+          latest.rows().put(known.getKey(), reported.after(values));
+        } else if (settings.onlyNew()) {
           latest.rows().put(known.getKey(), values);
-        } else if (hasSameSites || values.hasClearlyOutgrown(reported)) {
+        } else if (hasSameSites
+            || values.differsOverTheSameSites(reported)
+            || values.hasClearlyOutgrown(reported)) {
           latest.rows().put(known.getKey(), values);
           changed.addAll(rows);
         } else {
-          held.rows().put(known.getKey(), reported.seenAt(now));
+          held.rows().put(known.getKey(), reported.after(values));
         }
       }
       if (!held.rows().isEmpty()) {
         next.add(held);
       }
     }
-    unknown.forEach((key, rows) -> latest.rows().put(key, valuesOf(rows, isRounded, now)));
+    unknown.forEach((key, rows) -> latest.rows().put(key, valuesOf.apply(rows)));
     Set<List<JsonNode>> changedRows = new HashSet<>(changed);
     return new News(
         unknown.values().stream().flatMap(List::stream).toList(),
@@ -193,15 +239,14 @@ record ReportedRows(
     return !VALUE_TYPES.contains(type) && !type.endsWith("[]");
   }
 
-  private static Values valuesOf(List<List<JsonNode>> rows, IntPredicate isRounded, long now) {
+  private static List<Double> totalsOf(List<List<JsonNode>> rows) {
     double[] totals = new double[1 + rows.getFirst().size()];
     totals[0] = rows.size();
     for (int column = 0; column < rows.getFirst().size(); column++) {
       int at = column;
       totals[1 + at] = rows.stream().mapToDouble(row -> row.get(at).doubleValue()).sum();
     }
-    long digest = rows.stream().mapToLong(row -> hash(row, isRounded)).sum();
-    return new Values(digest, Doubles.asList(totals), now);
+    return Doubles.asList(totals);
   }
 
   private static long hash(List<JsonNode> values, IntPredicate isRounded) {

@@ -47,6 +47,22 @@ class ReportedRowsTest {
   }
 
   @Test
+  void aSiteThatHasReturnedExplainsNoChange() throws IOException {
+    news("['a', 100, 1]");
+    assertThat(news("['a', 100, 1]", "x")).isEqualTo(NOTHING);
+    assertThat(news("['a', 107, 1]")).isEqualTo("[] [a]");
+    assertThat(news("['a', 1, 1]")).isEqualTo("[] [a]");
+  }
+
+  @Test
+  void aSiteThatStaysAwayExplainsOnlyOneChange() throws IOException {
+    news("['a', 100, 1]");
+    assertThat(news("['a', 90, 1]", "x")).isEqualTo(NOTHING);
+    assertThat(news("['a', 90, 1]", "x")).isEqualTo(NOTHING);
+    assertThat(news("['a', 1, 1]", "x")).isEqualTo("[] [a]");
+  }
+
+  @Test
   void churnHidesNeitherANewRowNorClearGrowthHoweverSlow() throws IOException {
     news("['a', 100, 1]");
     assertThat(news("['a', 115, 1], ['b', 1, 1]", "x")).isEqualTo("[b] []");

@@ -13,6 +13,7 @@ import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
+import org.muster.sql.tree.TreeMemory;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.tree.Variety;
 import org.muster.sql.typing.Conversions;
@@ -133,6 +134,7 @@ final class ConstantTables {
 
   static QueryTree table(List<List<Term>> untyped, List<String> names) {
     int count = untyped.getFirst().size();
+    TreeMemory.addTerms((long) count * untyped.size());
     if (count > MAX_ROWS) {
       throw new Rejection("a list has at most " + MAX_ROWS + " rows");
     }

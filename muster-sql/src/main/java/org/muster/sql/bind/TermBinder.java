@@ -14,6 +14,7 @@ import org.muster.sql.tree.Folding;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.TreeMemory;
 import org.muster.sql.tree.Variable;
 import org.muster.sql.typing.Conversions;
 
@@ -67,6 +68,7 @@ final class TermBinder {
   }
 
   Term bind(Syntax syntax) {
+    TreeMemory.addTerms(1);
     boolean mayHaveHadZonedTimes = scope.statement().mayHaveZonedTimes();
     Term term = bindByClass(syntax);
     Zones.note(syntax, term, this, mayHaveHadZonedTimes);

@@ -24,6 +24,9 @@ public final class Parser {
 
   private static final long BYTES_OF_A_LEXEME = 100;
 
+  private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
+  private static final int LONGEST_OPERATOR = 63;
+
   private static final String SERIALIZE =
       "SELECT json_serialize_sql(?::VARCHAR, skip_null := true)";
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -47,6 +50,7 @@ public final class Parser {
       throw new Rejection("the statement holds a NUL character");
     }
     reserve.accept(Lexeme.split(sql).stream().mapToLong(each -> bytesFor(each, sql)).sum());
+    rejectLongOperators(sql);
     String plain = PlainSpelling.of(sql);
     SourceText source = SourceText.of(plain);
     reserve.accept(BYTES_OF_A_NODE * ParserCopies.count(source.text()));
@@ -59,6 +63,27 @@ public final class Parser {
       throw new Rejection("send exactly one SELECT statement");
     }
     return statements.getFirst().child("node");
+  }
+
+  /**
+   * The parser reads the rest of a run of operator characters again for each token in it, and
+   * nothing can stop it meanwhile. It is given no finished comment, where the same would hold.
+   */
+  private static void rejectLongOperators(String sql) {
+    int run = 0;
+    for (Lexeme lexeme : Lexeme.split(sql)) {
+      int start = lexeme.start();
+      if (lexeme.kind() == Lexeme.Kind.UNFINISHED && sql.startsWith("/*", start)) {
+        throw new Rejection("unterminated /* comment", SourceText.offset(sql, start));
+      }
+      run =
+          OPERATOR_CHARACTERS.indexOf(sql.charAt(start)) >= 0 && lexeme.kind() == Lexeme.Kind.SYMBOL
+              ? run + 1
+              : 0;
+      if (run > LONGEST_OPERATOR) {
+        throw new Rejection("operator too long", SourceText.offset(sql, start));
+      }
+    }
   }
 
   private static long bytesFor(Lexeme lexeme, String sql) {

@@ -25,6 +25,11 @@ public final class Nodes {
     Node over =
         node.mapInputs(input -> copy(input, renamed, newColumn))
             .mapTerms(term -> term.substitute(renamed));
+    TreeMemory.addTerms(
+        1
+            + over.terms().stream()
+                .mapToLong(term -> term instanceof Apply call ? call.size() : 1)
+                .sum());
     UnaryOperator<Variable> rename = column -> renamed.computeIfAbsent(column, newColumn);
     return switch (over) {
       case Node.Scan scan -> new Node.Scan(scan.table(), mapKeys(scan.columns(), rename));

@@ -7,6 +7,7 @@ public final class Variable implements Term {
   private final Variety variety;
 
   public Variable(String name, SqlType type, Variety variety) {
+    TreeMemory.addColumn();
     this.name = name;
     this.type = type;
     this.variety = variety;
