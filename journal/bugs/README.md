@@ -42,6 +42,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Whole files of a followed log passed by with no report](missed-files-not-reported.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
 - [One failed reading made a peer forget a sound copy, and its resignation left that behind](passing-read-error-forgot-copies.md)
+- [A quote at the start of a tab-separated value swallowed the lines up to the next](quote-in-tsv-swallowed-lines.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
@@ -60,21 +61,23 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
 - **Partly fixed:** [An import stored its rows twice when it was run again on a grown file, or with another option](import-run-again-stored-twice.md)
+- **Partly fixed:** [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
 - **Partly fixed:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
-- **Partly fixed:** [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
 - **Partly fixed:** [A founder that had lost its disk answered as the whole pact](wiped-founder-was-the-whole-pact.md)
 - [Two `array_agg` or `string_agg` of the same rows did not line up](aggregates-out-of-step.md)
 - [An amendment that was published at a member that was behind undid an expulsion and an admission](amendment-at-a-stale-member-voided-records.md)
 - [An archive whose last blocks were zeros gave thousands of false rows](archive-of-zeros-gave-false-rows.md)
 - [A file passed for a new log when its first rows had changed](archive-passed-for-a-new-log.md)
 - [Without a UTF-8 locale, `muster query` asked another question than it was given](argument-misread-without-a-locale.md)
+- [A blocklist's line with several networks kept only the first](blocklist-line-kept-one-network.md)
 - [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
 - [A correlated subquery counted 0, or its outer row vanished, if it read an inexact measure](correlated-subquery-lost-its-outer-row.md)
+- [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
 - [A damaged archive gave wrong rows before its checksum failed](damaged-archive-gave-wrong-rows.md)
 - [A demand for coverage was dropped without a word](demand-for-coverage-dropped.md)
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
@@ -118,9 +121,13 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A driver read a stored answer with the columns of an earlier one](stored-answer-read-with-earlier-columns.md)
 - [Sums and averages of intervals counted the days of NULL rows](sum-of-intervals-counted-null-rows.md)
 - [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
+- [Repeated messages counted once, and three other forms of log gave wrong rows](syslog-wrappers-were-misread.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
+- [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
 - [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
+- [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
+- [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
 - [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)
 - [A sound answer failed `muster verify` once one of its signers had left or changed its key](verify-failed-after-a-signer-left.md)
@@ -142,6 +149,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A statement that met DuckDB's limit on memory could abort the process](full-database-aborted-the-process.md)
 - [Once logs had filled the disk, dropping them did not let batches in again](full-disk-stayed-full.md)
 - [After heavy questions, an idle site failed light ones with "Failed to register scalar function"](functions-were-added-again-for-each-connection.md)
+- [A hostile line in a file of indicators stalled the HTTP port](hostile-indicator-stalled-the-http-port.md)
 - [Storing an answer that was within the limits ended the asking peer, or other sites' peers](large-answers-filled-the-heap.md)
 - [A few large request bodies exhausted the heap](large-bodies-exhausted-the-heap.md)
 - [A short LIKE never ended, and a few of them stopped the pact](like-never-ended.md)
@@ -152,6 +160,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One question took gigabytes of native memory at every site](long-texts-took-gigabytes.md)
 - [One question with many exchanges killed every peer](many-exchanges-filled-the-heap.md)
 - [A nested CASE of under 1 kB took the asked peer's memory](nested-case-took-the-askers-memory.md)
+- [A question of 566 bytes ended the asked peer](nested-cubes-killed-the-asker.md)
 - [Forty nested groups kept DuckDB planning for good](nested-groups-doubled-the-planning.md)
 - [One address without a token shut the HTTP and PostgreSQL ports](one-address-shut-the-client-ports.md)
 - [A surge of ordinary questions ended a busy site, because the rows that waited for its link had no bound](outgoing-rows-filled-the-heap.md)
@@ -159,6 +168,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Rows that went through a relay were sent again and again, which filled its heap and its link](relay-multiplied-rows.md)
 - [A batch that failed during a compaction could end the peer with SIGSEGV](reopening-crashed-beside-compaction.md)
 - [A short regular expression exhausted the heap of every site](repeats-hid-in-a-character-class.md)
+- [A run of operators held a planning thread for minutes](run-of-operators-held-the-parser.md)
 - [Host names that did not resolve stalled healthy peers](silent-name-servers-stalled-peers.md)
 - [After a stop, the limit on size spared the records of as long a time](size-limit-waited-after-a-stop.md)
 - [One site whose disk stalled made its cell-mates' questions fail](stalled-disk-failed-its-cells-questions.md)
@@ -218,6 +228,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)
+- [After a site's restart, a standing question missed changes for an hour](standing-question-silent-after-a-return.md)
 - [A peer that had just started on a busy machine replied over a second after the deadline](starting-peer-replied-late.md)
 - [A site that was still starting never got credit for rows of over 1 MB](starting-site-got-no-credit.md)
 - [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)
