@@ -10,8 +10,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Lost data
 
-- **Open:** [A followed archive that grows by whole members loses the later ones](growing-archive-loses-its-end.md)
-- **Open:** [A short sample that was imported makes the follower leave out the lines before it](imported-sample-hides-its-file.md)
 - **Partly fixed:** [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
 - **Partly fixed:** [After an upgrade, a row was dropped if it merely equalled one that the earlier build had stored](equal-rows-taken-for-old-ones.md)
 - **Partly fixed:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
@@ -31,16 +29,22 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [With one flipped bit in the write-ahead log, a backup or a start dropped acknowledged batches without a word](damaged-log-dropped-batches-unnoticed.md)
 - [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
 - [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
+- [A day's folder that passed while the peer was down was skipped](dated-folder-was-skipped.md)
 - [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
 - [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
 - [Rotated files that began like the live one were skipped, and a line after zeros was lost](files-that-began-alike-were-skipped.md)
 - [A followed ASA or FortiGate log stopped at the first batch with both a connection and a refusal](followed-firewall-log-stopped.md)
+- [A followed archive that grew by whole members lost the later ones](growing-archive-loses-its-end.md)
+- [A short sample that was imported made the follower leave out the lines before it](imported-sample-hides-its-file.md)
 - [An interrupted restore left half a site, or an empty key](interrupted-restore-left-half-a-site.md)
 - [An idempotency key that was taken under a slow clock was forgotten within a minute](key-forgotten-after-slow-clock.md)
 - [A member that knew an answer's ID could stop its repair](known-id-stopped-repair.md)
 - [A rotated file was skipped if it began like an archive from before the first start](later-file-taken-for-an-old-archive.md)
 - [Whole files of a followed log passed by with no report](missed-files-not-reported.md)
+- [A new source took files that had been written since its start for old archives](new-source-took-new-files-for-old.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
+- [A power cut amid `copytruncate` lost lines, or stored them twice](power-cut-amid-copytruncate.md)
+- [Rotated files were not read while the live file was empty](quiet-log-held-back-its-rotations.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
@@ -49,6 +53,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
+- [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
 
 ## Wrong answers

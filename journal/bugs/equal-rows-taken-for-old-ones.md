@@ -8,11 +8,13 @@ several equal new ones, if they fell into different batches.
 **Cause.** The earlier build kept no record of where rows came from, so each batch was compared with all of them, and by itself.
 
 **Fix.** A source whose old bookmark fits is compared only with old imports, and not with other sources' rows. Equal rows count as copies
-only if they are at least half of the batch, or of the old batches that have them. Otherwise an import is refused until the operator
+only if they are at least half of the batch, or of the old batches that have them, and the file and those batches do not both have
+rows of their own in between. Otherwise an import is refused until the operator
 decides, and a follower leaves them out and raises `source_failing`. An import says how many equal rows came before each, and a follower
 commits the last thousand that it left out, so an old row has one copy at most.
 
-**Test.** `OverlappingImportsTest.anotherDevicesRowIsNotTakenForOneOfAnEarlierRelease` and
+**Test.** `OverlappingImportsTest.anotherDevicesRowIsNotTakenForOneOfAnEarlierRelease`,
+`aDeviceThatSharesMostRowsWithOneOfAnEarlierReleaseIsNotTakenForIt` and
 `aStoredRowHasOnlyOneCopyThoughTheFileTakesSeveralBatches`, and `ChangedFilesTest.aRowOfStateFormat2HasOnlyOneCopyThoughThePeerRestarts` and
 `anotherDevicesRowOfStateFormat2IsNotSilentlyTakenForACopy`, which fail without the fix.
 `OverlappingImportsTest.aDeviceThatMirrorsOneOfAnEarlierReleaseIsStored` shows what is open. No fix is possible for that: the old store is
@@ -21,5 +23,6 @@ the same whichever of the two files it came from, and that one must not be store
 **Cost.** Reasoned: up to 8 KB in a source's bookmark, and about 20 MB of the importer's memory. An old import that is run again with a
 default action which more than doubles its rows needs `--equal-rows skip`.
 
-**Still open.** If most rows of a file equal rows that a build up to f9e5d496 stored from another device, the file is taken for that
-device's, and those rows are counted as already stored. Import it with `--equal-rows store`.
+**Still open.** If most rows of a file equal rows that a build up to f9e5d496 stored from another device, and one of the two has all of the
+other's rows in their period, the file is taken for that device's. Those rows are counted as already stored. Import it with `--equal-rows
+store` the first time.

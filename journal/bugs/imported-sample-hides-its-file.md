@@ -1,18 +1,17 @@
-# A short sample that was imported makes the follower leave out the lines before it
+# A short sample that was imported made the follower leave out the lines before it
 
-**Open.** Lost data. It was found by an independent tester of the connectors.
+**Fixed.** Lost data. It was found by an independent tester of the connectors.
 
 **How it showed.** The last ten lines of a log of 800 were imported as a trial, and the log was then followed. The other 790 were left out,
-and that was reported. One line from the middle, or every seventh line, had a like effect. The last sixteen lines, or the first ten, did no
-harm.
+and that was reported. One line from the middle, or every seventh line, had a like effect.
 
-**Cause.** A file passes for a stored log if that log's first records are among its own first 1,000. `Opening.isLaterPiece` makes an
-exception only for a piece of sixteen rows or more whose first lines follow each other in the file.
+**Cause.** A file passed for a stored log if that log's first records were among its own first 1,000.
 
-**Left to try.** Make the exception for any imported log that begins later in the file, and let `StoredCopies` find its rows. That needs a
-surer comparison first, since a follower stores [a few scattered equal rows](overlapping-imports-stored-twice.md) again, and with no report.
+**Fix.** A followed file is an imported log only if it begins as that does, or if the log's first line now gives another row, as in another
+time zone. Otherwise it is a log of its own, and [the comparison of rows](overlapping-imports-stored-twice.md) finds the sample in it.
 
-**Test.** `ChangedFilesTest.aFileIsFollowedAfterItsLastTenLinesWereImported`, which is expected to fail.
+**Test.** `ChangedFilesTest.aFileIsFollowedAfterItsLastTenLinesWereImported` and `aFileIsFollowedAfterASampleWasImported`, which fail
+without the fix.
 
-**Still open.** If fewer than sixteen lines, or scattered ones, are imported from among a log's first 1,000, and the log is then followed,
-the lines before the sample's end can be left out. That is reported. Take a trial sample with `head`.
+**Cost.** Reasoned: scattered lines, or fewer than four, could be another device's. So leaving them out is reported, although it is usually
+right.

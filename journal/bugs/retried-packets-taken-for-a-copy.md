@@ -9,15 +9,19 @@ beginning.
 **Cause.** [The search for a shortened file](shortened-file-stored-again.md) took three of the old log's lines, anywhere in the new file, as
 proof.
 
-**Fix.** The file must have each landmark in its own place, from its first line on (`Likeness`), or have landmarks of four different times.
-A log notes how many of its last lines are repeats. After a repeat, lines of one time prove nothing, unless they are all of the log's last
-sixteen, and fewer than half of those are repeated on either side. Lines that are left out on less than sixteen landmarks or four times are
-reported. If the old file is gone, three of its lines are enough to leave out and report.
+**Fix.** An ordinary rotation keeps the old file, so the new one is compared with that file's own lines (`Repetition`). A retry can only
+repeat a line of its own second. So repeated lines of one whole second are always stored, however many they are, and nothing is counted to
+tell a flood from a copy. If three or more different ones begin the file and reach the old one's last line, that is reported. A file that
+has the first line of a log of one second, but does not begin as that does, is a log of its own (`Opening`). If the old file is gone, its
+landmarks must do (`Likeness`), and lines that are left out on fewer than four different times are reported.
 
-**Test.** `ChangedFilesTest.packetsThatAreRetriedAfterARotationAreAllStored`, `theLastRoundOfAFloodComesAfterARotation` and
-`aFloodThatRepeatsItselfLosesItsBeginning`, which fail without the fix.
+**Test.** `ChangedFilesTest.packetsThatAreRetriedAfterARotationAreAllStored`, `aFileIsRotatedAmidRoundsOfRetries`,
+`aFileThatBeginsWithARoundOfRetriesIsRotatedAmidThem` and `aFloodThatRepeatsItselfLosesItsBeginning`, which fail without the fix. So does
+`OrdinaryRotationsTest`, which mixes retries, logrotate's modes, pauses and restarts at random, and demands every line once.
+`-Drotations.seeds=200` runs more of it.
 
-**Cost.** Reasoned: a log's progress has one more number, and a reader keeps a hash of up to 100,000 rows of the latest time.
+**Cost.** Reasoned: the old file is read once more if the new one has one of its landmarks. [A copied tail of one
+second](shortened-file-stored-again.md) is stored again if the old file is kept, and the report can be a false alarm.
 
 **Attempt to break it.** A second tester found that one retry at the log's end hid a copy of its last 400 lines. That is mended
 (`ChangedFilesTest.aCopiedEndIsKnownThoughItsLastLineIsARetry`).
@@ -31,24 +35,20 @@ ten lines into a round was exact, but one three or four lines into it silently l
 firewall was five seconds behind.
 
 **What came of it.** Both losses were caused by the mending for a copied end. Repeats are now counted among all of the last sixteen lines,
-and a run that stops before the log's end is distrusted after one (`ChangedFilesTest.aFileIsRotatedEarlyInARoundOfRetries`). Taking earlier
+and a run that stops before the log's end is distrusted after one (`ChangedFilesTest.aFileIsRotatedAmidRoundsOfRetries`). Taking earlier
 times for proof is undone (`aPacketIsRetriedAcrossARotationAmidALateDevicesLines`), since a loss at an ordinary rotation is worse than [a
 copied flood that is stored again](shortened-file-stored-again.md).
 
-**Still open.** If a followed firewall log begins with a round of packets that are retried within one whole second, and is rotated again
-within that second, the next file can pass for the same log, and lose lines of the later rounds. Any followed firewall log can also lose a
-round of such packets, often with no report, at an ordinary rotation within that second: if it falls at or just before the end of the first
-round, or early in a later one and just after another packet.
+**Still open.** If all the lines of a followed firewall log are of one whole second, it is rotated within that second, and the next file
+begins with a retry of its very first packet, the two can pass for one log. Lines of that second can then be lost or stored twice. That is
+reported.
 
-The first case came to light while a test for the tester's case was written, and
-`ChangedFilesTest.aFileThatBeginsWithARoundOfRetriesIsRotatedAmidThem` shows it. By reading, `Opening` knows a log by its first records,
-which the next file has too. Left to try: ask `Likeness` before a file whose opening has only one time is taken for a known log.
-
-An independent tester of the connectors found the second case on a27610ec, and `ChangedFilesTest.aFileIsRotatedAtTheEndOfARoundOfRetries`
-shows it. It is not a regression: cb597307 lost lines in 26 of the tester's 35 cases, and a27610ec in 7. Sixteen landmarks without a repeat
-pass for proof of a copy, and `Trail.add` forgets the repeats at any new line. No fix has been attempted yet. Left to try: never take a run
-of one time for proof, distrust a run if any of its landmarks recurs in the file, or compare with the kept rotation's bytes.
+`ChangedFilesTest.aWholeFileIsRetriedAfterItsRotation` shows it, and `aFileThatBeginsLikeTheLastWithinOneSecondIsReported` the report. No
+fix is possible for a peer that was down: the files are, byte for byte, those of a log that was copied and then written on, whose lines must
+not be stored again. A peer that has seen the renaming could tell, but would need to know a log by more than its content.
 
 **Another attempt**, by an independent tester, on a27610ec. Ordinary rotations were made at 34 places amid two or three rounds of equal packets, and the earlier
 cases, with the late second firewall, were exact. Seven still lost a round, five of them silently: those at or just before the end of the first of two rounds,
 and those where one other packet came last before the rotation.
+
+**What came of it.** The counting of repeats was removed, in favour of the comparison with the kept file.

@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -50,6 +53,9 @@ public final class EarlierRows {
    */
   public record Batch(long rows, @Nullable Bookmark bookmark) {}
 
+  /** How many rows there are in a period, and the times of the first and the last. */
+  public record Extent(long rows, long firstMillis, long lastMillis) {}
+
   /** What narrows the search. */
   private record Clue(long millis, IpAddress source, @Nullable Integer port) {
     static Clue of(Row row) {
@@ -75,6 +81,7 @@ public final class EarlierRows {
         new Filter(
             "epoch_ms(ts) // " + REACH_MILLIS,
             clue -> Stream.of(-1, 0, 1).map(step -> clue.millis() / REACH_MILLIS + step));
+    static final Filter TIME = new Filter("epoch_ms(ts)", clue -> Stream.of(clue.millis()));
     static final Filter ANY_ZONE =
         new Filter(
             "epoch_ms(ts) % " + ZONE_STEP_MILLIS,
@@ -156,6 +163,37 @@ public final class EarlierRows {
     return found;
   }
 
+  /** Measures the rows of some batches that lie strictly between two times. */
+  public Extent between(Table table, Set<Long> sequences, long afterMillis, long beforeMillis)
+      throws StoreException {
+    Period period = new Period((afterMillis + 1) * 1000, beforeMillis * 1000);
+    AtomicReference<Extent> extent = new AtomicReference<>(new Extent(0, 0, 0));
+    try (Snapshot snapshot = store.pin()) {
+      snapshot.read(
+          reader -> {
+            String sql =
+                """
+                SELECT count(*), min(epoch_ms(ts)), max(epoch_ms(ts)) FROM %s
+                WHERE batch IN (SELECT unnest(?)) AND epoch_ms(ts) > %d AND epoch_ms(ts) < %d"""
+                    .formatted(
+                        reader.rows(table, new Restriction(period, null)),
+                        afterMillis,
+                        beforeMillis);
+            try (PreparedStatement statement = reader.connection().prepareStatement(sql)) {
+              statement.setObject(
+                  1, reader.connection().createArrayOf("BIGINT", sequences.toArray()));
+              try (ResultSet row = statement.executeQuery()) {
+                row.next();
+                extent.set(new Extent(row.getLong(1), row.getLong(2), row.getLong(3)));
+              }
+            }
+          });
+    } catch (SQLException e) {
+      throw new StoreException("Cannot read the stored rows: " + e.getMessage(), e);
+    }
+    return requireNonNull(extent.get());
+  }
+
   /**
    * Finds at least those that have the source address and port of one of the given rows, and a time
    * within reach of it, each with the number of its batch. The given rows are all of one table. The
@@ -168,6 +206,11 @@ public final class EarlierRows {
   /** Likewise, but for any port, and for the very same time in any zone. */
   public void findInAnyZone(List<Row> rows, ObjLongConsumer<Row> found) throws StoreException {
     find(rows, ZONE_REACH_MILLIS, List.of(Filter.ANY_ZONE, Filter.ADDRESS), found);
+  }
+
+  /** Finds those that have the very time of one of the given rows. */
+  public void findAtTheirTimes(List<Row> rows, ObjLongConsumer<Row> found) throws StoreException {
+    find(rows, 0, List.of(Filter.TIME), found);
   }
 
   /** Like {@link #findNear}, but with a longer reach. */

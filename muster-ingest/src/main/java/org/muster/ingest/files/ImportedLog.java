@@ -89,7 +89,7 @@ final class ImportedLog {
       take(origin, row);
       return;
     }
-    opening.addRow(origin.text(), origin.hash());
+    opening.addRow(origin.text(), origin.hash(), row);
     early.add(new Early(origin, row));
     if (opening.isFull()) {
       identify();
@@ -110,7 +110,7 @@ final class ImportedLog {
       send(table, table != waiting.getLast());
     }
     if (stored.getUnfinished()) {
-      Bookmark bookmark = log.movedTo(trail.toProgress().build());
+      Bookmark bookmark = log.movedTo(trail.toProgress().setFollower(before.getFollower()).build());
       upload(Table.FLOWS).send(bookmark);
     }
   }
@@ -140,6 +140,7 @@ final class ImportedLog {
       }
       Upload upload = upload(table);
       upload.add(row, origin.hash(), equalBefore);
+      upload.number(trail.rows() - 1);
       if (upload.isFull()) {
         send(table, true);
       }
@@ -165,6 +166,7 @@ final class ImportedLog {
             .putAllTables(stored.getTablesMap())
             .putTables(table.getNumber(), trail.of(table))
             .setUnfinished(unfinished)
+            .setFollower(before.getFollower())
             .build();
     Bookmark bookmark = log.movedTo(stored);
     upload(table).send(bookmark);

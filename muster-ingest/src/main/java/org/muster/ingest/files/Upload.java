@@ -57,6 +57,11 @@ final class Upload {
     notes.addRecords(record).addRepeats(repeats);
   }
 
+  /** Says how many rows come before the last one in its file. */
+  void number(long rowsBefore) {
+    notes.addNumbers(rowsBefore);
+  }
+
   int bytes() {
     return csv.size();
   }
@@ -83,7 +88,7 @@ final class Upload {
     tally.addExpired(stored.expiredRows());
     tally.addAlreadyStored(rows - stored.rows());
     amidCopies = rows > 0 && stored.rows() == 0;
-    notes.clearRecords().clearRepeats();
+    notes.clearRecords().clearRepeats().clearNumbers();
     writer = newBatch();
   }
 

@@ -1,12 +1,16 @@
 package org.muster.ingest.progress;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Timestamps;
 import org.muster.store.EarlierRows;
@@ -36,7 +40,7 @@ final class AlteredRows {
       return false;
     }
     SetMultimap<Long, Row> byShift = HashMultimap.create();
-    Set<Row> withOtherColumns = new HashSet<>();
+    Set<Row> withOtherTimes = new HashSet<>();
     boolean undated = mayBeRawSflow(first);
     ObjLongConsumer<Row> compare =
         (stored, _) -> {
@@ -46,10 +50,11 @@ final class AlteredRows {
               if (shift != 0 && (undated || isBetweenZones(shift))) {
                 byShift.put(shift, row);
               }
-            } else if (mapped
-                && shift == 0
-                && RowKey.ofAddresses(stored) == RowKey.ofAddresses(row)) {
-              withOtherColumns.add(row);
+            } else if (mapped && isBetweenZones(shift) && areAlike(stored, row, shift)) {
+              byShift.put(shift, row);
+            }
+            if (mapped && shift != 0 && RowKey.apartFromTime(stored) == RowKey.apartFromTime(row)) {
+              withOtherTimes.add(row);
             }
           }
         };
@@ -58,8 +63,26 @@ final class AlteredRows {
     } else {
       old.findInAnyZone(first, compare);
     }
-    return 2 * withOtherColumns.size() > first.size()
+    if (mapped) {
+      old.findAtTheirTimes(first, compare);
+      old.findWithin(EarlierRows.ZONE_REACH_MILLIS, first, compare);
+    }
+    return 2 * withOtherTimes.size() > first.size()
         || byShift.asMap().values().stream().anyMatch(some -> 2 * some.size() > first.size());
+  }
+
+  /** Under another mapping, a row keeps an address. In another zone too, it must keep both. */
+  private static boolean areAlike(Row stored, Row row, long shift) {
+    Set<IpAddress> shared = Sets.intersection(addresses(stored), addresses(row));
+    return shift == 0 ? !shared.isEmpty() : shared.equals(addresses(row));
+  }
+
+  private static Set<IpAddress> addresses(Row row) {
+    return switch (row) {
+      case Flow flow -> ImmutableSet.of(flow.source(), flow.destination());
+      case FirewallEvent event -> ImmutableSet.of(event.source(), event.destination());
+      default -> Set.of();
+    };
   }
 
   private static boolean isBetweenZones(long shift) {

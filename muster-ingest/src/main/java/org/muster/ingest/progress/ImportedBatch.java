@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -91,16 +92,21 @@ public record ImportedBatch(LogBatch batch, ImportNotes notes) {
         notes.getRecordsCount() == rows.size()
             ? notes.getRecordsList()
             : Collections.nCopies(rows.size(), 0L);
-    StoredCopies copies = new StoredCopies(rows, records);
+    List<Long> numbers =
+        notes.getNumbersCount() == rows.size()
+            ? notes.getNumbersList()
+            : LongStream.range(0, rows.size()).boxed().toList();
+    StoredCopies copies = new StoredCopies(rows, records, numbers, false);
     EarlierRows others = EarlierRows.oldOrOfSiblings(store, log);
-    List<Verdict> verdicts = copies.judge(others, HashMultiset.create());
+    List<Verdict> verdicts = copies.judge(others, store::positions, HashMultiset.create());
     if (verdicts.stream().anyMatch(verdict -> verdict != Verdict.NEW)) {
       Multiset<Long> leftOut = leftOutBefore(rows, EarlierRows.of(store, log));
-      verdicts = leftOut.isEmpty() ? verdicts : copies.judge(others, leftOut);
+      verdicts = leftOut.isEmpty() ? verdicts : copies.judge(others, store::positions, leftOut);
     }
     EqualRows choice = notes.getEqualRows();
     int inDoubt =
         Collections.frequency(verdicts, Verdict.IN_DOUBT)
+            + Collections.frequency(verdicts, Verdict.SHARED_LINE)
             + Collections.frequency(verdicts, Verdict.UNLIKELY_COPY);
     if (choice == EqualRows.REFUSE && inDoubt > 0) {
       throw new OverlapException(

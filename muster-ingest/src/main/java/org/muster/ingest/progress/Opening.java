@@ -2,12 +2,16 @@ package org.muster.ingest.progress;
 
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.muster.core.schema.Row;
 
 /**
  * The first records of a file, by which the site is asked whether it knows the log.
@@ -26,9 +30,16 @@ public final class Opening {
   /** Two logs may well have one record in common, but not so many of their first few. */
   private static final int RECORDS_AS_PROOF = 3;
 
+  /** A question about a log that the file may be. */
+  public interface Check {
+    boolean holdsFor(Progress log) throws IOException;
+  }
+
   private final String kind;
   private final Set<Long> records = new LinkedHashSet<>();
-  private final Set<Long> fruitful = new LinkedHashSet<>();
+
+  /** The records that gave rows, each with its first. */
+  private final Map<Long, Row> fruitful = new LinkedHashMap<>();
 
   /** The beginnings of the first row's record. A log may be named after one, if it was cut. */
   private final Set<Long> pieces = new LinkedHashSet<>();
@@ -54,14 +65,14 @@ public final class Opening {
   }
 
   /** Adds a row, by its record and the hash of that. */
-  public void addRow(String record, long hash) {
+  public void addRow(String record, long hash, Row row) {
     for (int cut = 1; rows == 0 && cut < Math.min(record.length(), LONGEST_PIECE); cut++) {
       pieces.add(Trail.hash(record.substring(0, cut)));
     }
     if (!isFull()) {
       rows++;
       records.add(hash);
-      fruitful.add(hash);
+      fruitful.putIfAbsent(hash, row);
     }
   }
 
@@ -71,21 +82,77 @@ public final class Opening {
 
   /** Returns the log that opens in this way, or else a new one. It needs a row at least. */
   public KnownLog identify(KnownLog.Finder site) throws IOException {
-    List<String> names = Sets.union(records, pieces).stream().map(this::name).toList();
+    return identify(site, List.of(), log -> sameBeginning(log) > 0 || !isLaterPiece(log));
+  }
+
+  /**
+   * Likewise for a followed file. An import that is taken for the wrong log is refused, but a
+   * follower would pass over lines.
+   *
+   * @param follower gives the log a name if other logs have been named after all of its records
+   * @param mayBeOwn rules out the logs of other sources
+   */
+  public KnownLog identify(KnownLog.Finder site, String follower, Check mayBeOwn)
+      throws IOException {
+    return identify(
+        site,
+        List.of(name(fruitful.keySet().iterator().next() ^ Trail.hash(follower))),
+        log ->
+            (sameBeginning(log) > 0 || !(isLaterPiece(log) || isSampleOrRetried(log)))
+                && mayBeOwn.holdsFor(log));
+  }
+
+  private KnownLog identify(KnownLog.Finder site, List<String> spareNames, Check mayBeIt)
+      throws IOException {
+    List<String> names = new ArrayList<>(spareNames);
+    Sets.union(records, pieces).stream().map(this::name).forEach(names::add);
     Map<String, String> known = site.positions(names);
+    KnownLog best = null;
+    int mostAlike = -1;
     for (String name : names) {
       KnownLog log = new KnownLog(name, known.getOrDefault(name, ""));
-      if (!log.isNew() && agreesWith(log.progress()) && !isLaterPiece(log.progress())) {
-        return log;
+      if (!log.isNew()) {
+        Progress progress = log.progress();
+        int alike = sameBeginning(progress);
+        if (alike > mostAlike
+            && (alike > 0 || agreesWith(progress))
+            && mayBeIt.holdsFor(progress)) {
+          best = log;
+          mostAlike = alike;
+        }
       }
     }
+    if (best != null) {
+      return best;
+    }
+    List<String> choices =
+        Stream.concat(fruitful.keySet().stream().map(this::name), spareNames.stream()).toList();
     String name =
-        fruitful.stream()
-            .map(this::name)
+        choices.stream()
             .filter(free -> !known.containsKey(free))
             .findFirst()
-            .orElse(name(fruitful.iterator().next()));
+            .orElse(spareNames.isEmpty() ? choices.getFirst() : choices.getLast());
     return new KnownLog(name, known.getOrDefault(name, ""));
+  }
+
+  /** Returns how many first records the log and the file share, or zero if any differ. */
+  private int sameBeginning(Progress log) {
+    List<Long> first = fruitful.keySet().stream().limit(log.getOpeningCount()).toList();
+    return first.equals(log.getOpeningList().subList(0, first.size())) ? first.size() : 0;
+  }
+
+  /**
+   * Returns whether the file has a log's first line for another reason than that it is that log.
+   * The log may have been imported from some of its lines, with the same rows, which {@link
+   * StoredCopies} then finds. Or it was rotated within its first second, and packets were retried.
+   */
+  private boolean isSampleOrRetried(Progress log) {
+    Row first = log.getLandmarkKeysCount() == 0 ? null : fruitful.get(log.getLandmarks(0));
+    if (first == null || RowKey.of(first) != log.getLandmarkKeys(0)) {
+      return false;
+    }
+    return !log.hasLast()
+        || (!Trail.comesOnlyOnce(first) && Trail.timeOf(first) == log.getNewestMillis());
   }
 
   private boolean agreesWith(Progress log) {
@@ -94,7 +161,8 @@ public final class Opening {
       return true;
     }
     long shared = opening.stream().filter(records::contains).count();
-    return shared >= Math.min(RECORDS_AS_PROOF, opening.size()) || opening.containsAll(fruitful);
+    return shared >= Math.min(RECORDS_AS_PROOF, opening.size())
+        || opening.containsAll(fruitful.keySet());
   }
 
   /**
@@ -104,7 +172,7 @@ public final class Opening {
   private boolean isLaterPiece(Progress log) {
     return !log.hasLast()
         && log.getRows() >= Trail.LAST_ROWS
-        && Collections.indexOfSubList(List.copyOf(fruitful), log.getOpeningList())
+        && Collections.indexOfSubList(List.copyOf(fruitful.keySet()), log.getOpeningList())
             >= RECORDS_AS_PROOF;
   }
 

@@ -31,19 +31,11 @@ public final class RowKey {
               number(flow.tcpFlags()));
       case FirewallEvent event ->
           mix(
-              ofAddresses(row),
+              between(event.source(), event.destination()),
               number(event.sourcePort()),
               number(event.destinationPort()),
               event.protocol(),
               event.rule() == null ? 0 : event.rule().hashCode());
-      case BlockedNetwork _ -> 0;
-    };
-  }
-
-  static long ofAddresses(Row row) {
-    return switch (row) {
-      case Flow flow -> between(flow.source(), flow.destination());
-      case FirewallEvent event -> between(event.source(), event.destination());
       case BlockedNetwork _ -> 0;
     };
   }

@@ -9,7 +9,6 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -33,10 +32,18 @@ public final class Trail {
   /** So many rows at the end are all landmarks. */
   public static final int LAST_ROWS = 16;
 
+  /**
+   * A retried packet repeats a line of its own second, also across a rotation. Devices that share a
+   * file may disagree about the time, but hardly in so many ways.
+   */
+  public static final int TIMES_AS_PROOF = 4;
+
+  /** So many equal lines of one second, at the very start of a file, are not put down to chance. */
+  public static final int LINES_AS_SIGN = 3;
+
   private static final HashFunction HASH = Hashing.farmHashFingerprint64();
   private static final int OPENING_RECORDS = 6;
   private static final int THIN_OUT_AT = 256;
-  private static final int MOST_OF_ONE_TIME = 100_000;
 
   private final Set<Long> opening;
   private final Map<Long, Long> landmarks = new HashMap<>();
@@ -45,13 +52,7 @@ public final class Trail {
   private long rows;
   private long newestMillis;
   private int cutLength;
-  private int lastRepeats;
   private boolean hasGap;
-
-  /** Stands for the latest rows, each with its record, that have the last row's time. */
-  private Set<Long> ofLastTime = new HashSet<>();
-
-  private long lastMillis;
 
   public Trail(Progress progress) {
     opening = new LinkedHashSet<>(progress.getOpeningList());
@@ -63,10 +64,7 @@ public final class Trail {
     landmarkRows().forEach(row -> landmarks.put(row, hashes.next()));
     Iterator<Long> keys = progress.getLandmarkKeysList().iterator();
     landmarkRows().forEach(row -> landmarkKeys.put(row, keys.hasNext() ? keys.next() : 0));
-    lastRepeats = progress.getLastRepeats();
     hasGap = progress.getHasGap();
-    lastMillis = newestMillis;
-    landmarks.forEach((row, hash) -> ofLastTime.add(hash ^ landmarkKeys.getOrDefault(row, 0L)));
   }
 
   /** Returns the hash of a record. Stored progress depends on it, so it must never change. */
@@ -80,13 +78,7 @@ public final class Trail {
       opening.add(hash);
     }
     cutLength = 0;
-    long key = RowKey.of(row);
-    if (timeOf(row) != lastMillis || ofLastTime.size() == MOST_OF_ONE_TIME) {
-      ofLastTime = new HashSet<>();
-      lastMillis = timeOf(row);
-    }
-    lastRepeats = ofLastTime.add(hash ^ key) ? 0 : Math.min(lastRepeats + 1, LAST_ROWS);
-    landmarkKeys.put(rows, key);
+    landmarkKeys.put(rows, RowKey.of(row));
     landmarks.put(rows++, hash);
     if (landmarks.size() > THIN_OUT_AT) {
       landmarks.keySet().retainAll(landmarkRows());
@@ -149,6 +141,10 @@ public final class Trail {
     return timeOf(row) < newestMillis;
   }
 
+  public boolean beginsWith(long hash) {
+    return Long.valueOf(hash).equals(landmarks.get(0L));
+  }
+
   /** Returns whether the last row came from a record with this hash. */
   public boolean endsWith(long hash) {
     return Long.valueOf(hash).equals(landmarks.get(rows - 1));
@@ -187,11 +183,6 @@ public final class Trail {
     return byRow;
   }
 
-  /** Returns how many of the last rows' records had come before, as they do in a flood. */
-  public int lastRepeats() {
-    return lastRepeats;
-  }
-
   /** Returns the hashes of the landmarks' records, by the {@link RowKey} of their rows. */
   SetMultimap<Long, Long> recordsByKey() {
     SetMultimap<Long, Long> records = HashMultimap.create();
@@ -205,7 +196,6 @@ public final class Trail {
             .addAllOpening(opening)
             .setRows(rows)
             .setNewestMillis(newestMillis)
-            .setLastRepeats(lastRepeats)
             .setHasGap(hasGap)
             .setCutLength(cutLength);
     landmarkRows().stream().map(landmarks::get).forEach(progress::addLandmarks);

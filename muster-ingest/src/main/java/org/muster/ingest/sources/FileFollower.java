@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
@@ -23,6 +24,8 @@ import org.muster.ingest.MalformedException;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.Place;
+import org.muster.ingest.progress.Progress;
 import org.muster.ingest.progress.RowKey;
 import org.muster.ingest.progress.StoredCopies;
 import org.muster.ingest.progress.StoredCopies.Verdict;
@@ -55,6 +58,7 @@ final class FileFollower implements Closeable {
   private final Duration quietTime;
   private final Rotations rotations;
   private final Positions positions;
+  private final SourceLogs logs;
   private LogReading.Opener opener;
   private @Nullable FollowedFile current;
   private Position position = Position.getDefaultInstance();
@@ -80,6 +84,7 @@ final class FileFollower implements Closeable {
     this.quietTime = quietTime;
     opener = new LogReading.Opener(format, String.valueOf(live.getFileName()), options);
     rotations = new Rotations(live, followed);
+    logs = new SourceLogs(live, followed, store::positions);
     positions = new Positions(live, format, rotations, store);
   }
 
@@ -94,6 +99,7 @@ final class FileFollower implements Closeable {
         current = open();
         if (current != null) {
           current.log().check();
+          noteRetriedBeginning(current.log());
         }
         busyAtNanos = System.nanoTime();
       }
@@ -135,7 +141,8 @@ final class FileFollower implements Closeable {
     }
     if (position.hasFile()) {
       // The file may yet come back, with its folder or as the copy that is being written.
-      if (!hasContent(liveStart.orElseThrow(this::noFile))) {
+      if (!hasUnreadRotation(rotations.list(), position.getFile())
+          && !hasContent(liveStart.orElseThrow(this::noFile))) {
         return null;
       }
       status.malformed(
@@ -155,15 +162,40 @@ final class FileFollower implements Closeable {
         return FollowedFile.fromStart(opener, copies.getFirst(), watched);
       }
     }
-    for (Rotated file : rotations.list()) {
+    List<Rotated> rotated = rotations.list();
+    for (Rotated file : rotated) {
       Fingerprint start = file.start().fingerprint();
       boolean beginsLikeLive = liveStart.filter(now -> now.matches(start)).isPresent();
-      if (beginsLikeLive ? isUnreadTwin(file) : isUnread(file)) {
+      if ((beginsLikeLive ? isUnreadTwin(file) : isUnread(file))
+          && !rotations.isSuperseded(file, rotated)) {
         return openRotated(file);
       }
     }
     Fingerprint start = liveStart.orElseThrow(this::noFile).fingerprint();
-    return start.getLength() == 0 ? null : FollowedFile.fromStart(opener, live, start);
+    return start.getLength() == 0 ? null : fromStart(live, start);
+  }
+
+  /** The file may have appeared only after the last log's lines were sought in the unread ones. */
+  private FollowedFile fromStart(Path file, Fingerprint start) throws IOException {
+    NamedFile ended = position.getEnded();
+    FileStart now = FileStart.of(file);
+    if (position.hasEnded()
+        && !now.matches(ended.getFile())
+        && position.getSearchedList().stream().noneMatch(now::matches)) {
+      Progress log =
+          new KnownLog(ended.getLog(), store.position(ended.getLog()).orElse("")).progress();
+      Trail trail = new Trail(log);
+      Optional<Overlap> overlap =
+          Overlap.find(opener, file, start, trail, kept(ended.getFile(), log.getLast(), trail));
+      if (overlap.isPresent()) {
+        List<Bookmark> bookmarks = new ArrayList<>();
+        takeUp(overlap.get(), file, start).ifPresent(bookmarks::add);
+        position = position.toBuilder().addSearched(start).build();
+        bookmarks.add(positions.bookmark(position));
+        positions.commit(List.of(), bookmarks);
+      }
+    }
+    return FollowedFile.fromStart(opener, file, start);
   }
 
   /** Under another option, a finished file's first rows may no longer tell which log it is. */
@@ -181,7 +213,7 @@ final class FileFollower implements Closeable {
         }
       }
     }
-    return FollowedFile.fromStart(opener, file.path(), start);
+    return fromStart(file.path(), start);
   }
 
   private boolean isUnread(Rotated file) {
@@ -225,7 +257,16 @@ final class FileFollower implements Closeable {
     KnownLog log = new KnownLog(name, store.position(name).orElse(""));
     Trail stored = new Trail(log.progress());
     opener = opener.after(stored);
-    FollowedFile found = liveMatches ? FollowedFile.atItsPlace(opener, live, wanted, log) : null;
+    FollowedFile found = null;
+    if (liveMatches) {
+      // After a power cut, a copy may have lines that the file itself has lost.
+      for (Rotated twin : startingWith(wanted, rotations.list())) {
+        if (found == null && isUnreadTwin(twin)) {
+          found = FollowedFile.atItsPlace(opener, twin.path(), wanted, log);
+        }
+      }
+      found = found != null ? found : FollowedFile.atItsPlace(opener, live, wanted, log);
+    }
     List<Path> copies = found == null ? copiesOf(wanted) : List.of();
     for (Path copy : copies) {
       found = found != null ? found : FollowedFile.atItsPlace(opener, copy, wanted, log);
@@ -234,7 +275,7 @@ final class FileFollower implements Closeable {
       found = found != null ? found : FollowedFile.atItsSeam(opener, copy, wanted, log);
     }
     if (found == null) {
-      List<Bookmark> overlaps = overlaps(stored, wanted, true, Overlap::whole);
+      List<Bookmark> overlaps = overlaps(name, stored, wanted, () -> null, Overlap::whole);
       if (!overlaps.isEmpty()) {
         position = withoutFile().build();
         overlaps.add(positions.bookmark(position));
@@ -254,7 +295,12 @@ final class FileFollower implements Closeable {
    * becomes a log of its own, of which those lines count as stored.
    */
   private List<Bookmark> overlaps(
-      Trail log, Fingerprint own, boolean gone, Predicate<Overlap> wanted) throws IOException {
+      String name, Trail log, Fingerprint own, Overlap.Kept kept, Predicate<Overlap> wanted)
+      throws IOException {
+    if (position.getLog().equals(name) && !name.isEmpty()) {
+      NamedFile ended = NamedFile.newBuilder().setFile(own).setLog(name).build();
+      position = position.toBuilder().setEnded(ended).clearSearched().build();
+    }
     List<Bookmark> bookmarks = new ArrayList<>();
     Map<Fingerprint, Path> files = unread(own);
     for (Fingerprint start : List.copyOf(files.keySet())) {
@@ -267,16 +313,40 @@ final class FileFollower implements Closeable {
       if (file == null) {
         continue;
       }
-      Optional<Overlap> overlap = Overlap.find(opener, file, start, log, gone).filter(wanted);
+      Optional<Overlap> overlap = Overlap.find(opener, file, start, log, kept).filter(wanted);
       if (overlap.isPresent()) {
-        FollowedFile.progressUpTo(opener, file, start, overlap.get().bytes(), store::positions)
-            .ifPresent(bookmarks::add);
-        if (overlap.get().rowsInDoubt() > 0) {
-          noteLoss(doubt(overlap.get().rowsInDoubt()));
-        }
+        takeUp(overlap.get(), file, start).ifPresent(bookmarks::add);
+      }
+      if (position.getEnded().getLog().equals(name)) {
+        position = position.toBuilder().addSearched(start).build();
       }
     }
     return bookmarks;
+  }
+
+  private Optional<Bookmark> takeUp(Overlap overlap, Path file, Fingerprint start)
+      throws IOException {
+    if (overlap.rowsInDoubt() > 0) {
+      noteLoss(doubt(overlap.rowsInDoubt()));
+    } else if (overlap.rowsRepeated() > 0) {
+      noteLoss(
+          "a file begins with %d rows of the last one's end, which were stored as retried packets"
+              .formatted(overlap.rowsRepeated()));
+    }
+    return FollowedFile.progressUpTo(opener, file, start, overlap.bytes(), logs);
+  }
+
+  /** Finds a log's own file by its start, and by its last line, since others may begin alike. */
+  private Overlap.Kept kept(Fingerprint own, Place last, Trail log) {
+    return () -> {
+      List<Rotated> copies = startingWith(own, rotations.list());
+      for (Rotated copy : copies.isEmpty() ? startingWith(own, rotations.strays()) : copies) {
+        if (FollowedFile.hasLastLine(opener, copy.path(), own, last, log)) {
+          return opener.open(copy.path(), own, Place.getDefaultInstance());
+        }
+      }
+      return null;
+    };
   }
 
   /** Returns the files yet to be read, apart from one. The live file, which may grow, is first. */
@@ -297,7 +367,11 @@ final class FileFollower implements Closeable {
 
   /** While a file is being compressed there are two copies, and the older is complete. */
   private List<Path> copiesOf(Fingerprint wanted) throws IOException {
-    List<Rotated> copies = startingWith(wanted, rotations.list());
+    List<Rotated> rotated = rotations.list();
+    List<Rotated> copies =
+        startingWith(wanted, rotated).stream()
+            .filter(copy -> !(isUnread(copy) && rotations.isSuperseded(copy, rotated)))
+            .toList();
     if (copies.isEmpty()) {
       copies = startingWith(wanted, rotations.strays());
       if (copies.stream().anyMatch(rotations::hasSuccessors)) {
@@ -316,7 +390,7 @@ final class FileFollower implements Closeable {
   private FollowedFile upgrade(Path file) throws IOException {
     Fingerprint start = position.getFile();
     Optional<Bookmark> progress =
-        FollowedFile.progressUpTo(opener, file, start, position.getOffset(), store::positions);
+        FollowedFile.progressUpTo(opener, file, start, position.getOffset(), logs);
     position = withoutFile().setFoundOffset(true).build();
     List<Bookmark> bookmarks = new ArrayList<>(progress.stream().toList());
     bookmarks.add(positions.bookmark(position));
@@ -325,23 +399,33 @@ final class FileFollower implements Closeable {
   }
 
   /** Leaves out the rows that an import has stored from another file, or an earlier release has. */
-  private List<Row> withoutCopies(FollowedFile.Batch batch, String log) throws IOException {
+  private List<Row> withoutCopies(FollowedFile.Batch batch, FollowedFile file) throws IOException {
     if (batch.rows().isEmpty()) {
       return List.of();
     }
+    String log = file.name();
+    long end = file.trail().rows();
+    List<Long> numbers = LongStream.range(end - batch.rows().size(), end).boxed().toList();
     // If format 2's offset was found, it says exactly what was stored by following this file.
     EarlierRows others = EarlierRows.imported(store, log, !position.getFoundOffset());
     List<Long> leftOut = new ArrayList<>(position.getLeftOutList());
     List<Verdict> verdicts =
-        new StoredCopies(batch.rows(), batch.records()).judge(others, HashMultiset.create(leftOut));
+        new StoredCopies(
+                batch.rows(), batch.records(), numbers, position.getLogWithCopies().equals(log))
+            .judge(others, store::positions, HashMultiset.create(leftOut));
     List<Row> rest = new ArrayList<>();
     for (int i = 0; i < verdicts.size(); i++) {
       // A follower cannot ask, so it goes by what is likely.
-      if (verdicts.get(i) == Verdict.NEW || verdicts.get(i) == Verdict.UNLIKELY_COPY) {
+      if (verdicts.get(i).compareTo(Verdict.IN_DOUBT) > 0) {
         rest.add(batch.rows().get(i));
       } else {
         leftOut.add(RowKey.of(batch.rows().get(i)));
       }
+    }
+    if (verdicts.contains(Verdict.SHARED_LINE)) {
+      noteLoss(
+          "%d rows equal imported ones, and were stored as another device's"
+              .formatted(Collections.frequency(verdicts, Verdict.SHARED_LINE)));
     }
     if (verdicts.contains(Verdict.IN_DOUBT)) {
       noteLoss(
@@ -351,10 +435,28 @@ final class FileFollower implements Closeable {
     int forgotten = Math.max(0, leftOut.size() - COPIES_REMEMBERED);
     position =
         position.toBuilder()
+            .setLogWithCopies(rest.size() < verdicts.size() ? log : position.getLogWithCopies())
             .clearLeftOut()
             .addAllLeftOut(leftOut.subList(forgotten, leftOut.size()))
             .build();
     return rest;
+  }
+
+  /**
+   * If a log is rotated within its first second, the next file may begin with a retry of its first
+   * packet. That is just what a copy of the log would look like, and it may be taken for one.
+   */
+  private void noteRetriedBeginning(OpenLog log) throws IOException {
+    for (Rotated other : rotations.list()) {
+      if (other.start().hasFirstLineOf(log.start())
+          && !Rotations.isSameFile(other.path(), log.path())
+          && !isLeftAlone(other)
+          && FollowedFile.isOfOneSecond(opener, other.path(), other.start().fingerprint())) {
+        noteLoss("two files begin with the same lines, which may be copies or retried packets");
+        commit(position);
+        return;
+      }
+    }
   }
 
   private boolean hasContent(FileStart start) throws IOException {
@@ -371,7 +473,7 @@ final class FileFollower implements Closeable {
     }
     boolean ending = !isLive && isLeftBehind(log);
     long offset = log.offset();
-    FollowedFile.Batch batch = file.read(ending, status, store::positions);
+    FollowedFile.Batch batch = file.read(ending, status, logs);
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
       close();
       return true;
@@ -383,7 +485,8 @@ final class FileFollower implements Closeable {
     if (batch.known() != null) {
       return switchTo(file, batch.known());
     }
-    boolean finished = ending && batch.atEnd();
+    boolean goesOn = batch.atEnd() && log.hasNewMembers();
+    boolean finished = ending && batch.atEnd() && !goesOn;
     if (!batch.rows().isEmpty() || (finished && !wasFinishedBefore(log))) {
       file.takeRowsInDoubt().ifPresent(rows -> noteLoss(doubt(rows)));
     }
@@ -391,7 +494,12 @@ final class FileFollower implements Closeable {
     if (finished) {
       if (!wasFinishedBefore(log)) {
         Fingerprint own = log.start().fingerprint();
-        bookmarks.addAll(overlaps(file.trail(), own, isGoneAtItsEnd(own), _ -> true));
+        noteFilesOutOfReach(own);
+        Overlap.Kept kept = kept(own, file.last(), file.trail());
+        if (!batch.rows().isEmpty()) {
+          position = at(file.name(), log);
+        }
+        bookmarks.addAll(overlaps(file.name(), file.trail(), own, kept, _ -> true));
       }
       position = withName(finish(log), file);
       opener = opener.after(file.trail());
@@ -400,40 +508,38 @@ final class FileFollower implements Closeable {
     } else if (isLive && file.name().isEmpty()) {
       position = position.toBuilder().setWithoutRows(log.start().fingerprint()).build();
     }
-    List<Row> rows = withoutCopies(batch, file.name());
+    List<Row> rows = withoutCopies(batch, file);
     if (!position.equals(before)) {
       bookmarks.add(positions.bookmark(position));
     }
     if (!batch.rows().isEmpty() || (finished && file.hasMoved())) {
-      bookmarks.add(file.moveBookmark());
+      bookmarks.add(file.moveBookmark(logs));
     }
     if (!bookmarks.isEmpty()) {
       status.stored(positions.commit(rows, bookmarks));
       status.storedAlready(batch.rows().size() - rows.size());
     }
-    if (finished) {
+    if (finished || goesOn) {
       close();
     }
-    return finished || !batch.atEnd();
+    return finished || goesOn || !batch.atEnd();
   }
 
   /**
-   * Returns whether a file that has been read to its end is nowhere to be found. If the peer was
-   * held up, the files that came after it may be out of reach too, which is noted as a loss.
+   * If a file that has been read to its end is not among the rotations, and the peer was held up,
+   * the files that came after it may be out of reach too.
    */
-  private boolean isGoneAtItsEnd(Fingerprint own) throws IOException {
+  private void noteFilesOutOfReach(Fingerprint own) throws IOException {
     List<Rotated> rotated = rotations.list();
     if (!startingWith(own, rotated).isEmpty()) {
-      return false;
+      return;
     }
     List<Rotated> strays = startingWith(own, rotations.strays());
     if (strays.stream().anyMatch(rotations::hasSuccessors)) {
       noteLoss(STRAYED);
-    } else if (strays.isEmpty()
-        && rotated.stream().anyMatch(file -> isUnread(file) && !isNamed(file))) {
+    } else if (strays.isEmpty() && hasUnreadRotation(rotated, own)) {
       noteLoss("files were rotated and deleted faster than they were read, so some may be missing");
     }
-    return strays.isEmpty();
   }
 
   private boolean isNamed(Rotated file) {
@@ -469,14 +575,34 @@ final class FileFollower implements Closeable {
   }
 
   /**
-   * Returns whether the writer has moved on, which means that it has written to the new file and
+   * Returns whether the writer has moved on, which means that it has written to a later file and
    * leaves this one alone.
    */
   private boolean isLeftBehind(OpenLog log) throws IOException {
     boolean quiet = System.nanoTime() - busyAtNanos >= quietTime.toNanos();
     long idleMillis = System.currentTimeMillis() - log.modifiedMillis();
     boolean old = !log.path().equals(live) && idleMillis > quietTime.toMillis();
-    return (quiet || old) && Files.exists(live) && Files.size(live) > 0;
+    return (quiet || old)
+        && ((Files.exists(live) && Files.size(live) > 0) || hasLaterRotation(log));
+  }
+
+  /** Files that begin alike, as after a hole of zeros, are told apart by their times. */
+  private boolean hasLaterRotation(OpenLog log) throws IOException {
+    Fingerprint own = log.start().fingerprint();
+    List<Rotated> rotated = rotations.list();
+    for (Rotated twin : startingWith(own, rotated)) {
+      if (twin.modifiedMillis() > log.modifiedMillis()
+          && isUnread(twin)
+          && !log.isStillAt(twin.path())) {
+        return true;
+      }
+    }
+    return hasUnreadRotation(rotated, own);
+  }
+
+  private boolean hasUnreadRotation(List<Rotated> rotated, Fingerprint apartFrom) {
+    return rotated.stream()
+        .anyMatch(file -> !file.start().matches(apartFrom) && isUnread(file) && !isNamed(file));
   }
 
   private boolean isAt(String name, OpenLog log) {

@@ -1,6 +1,7 @@
 package org.muster.ingest.sources;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +34,11 @@ record FileStart(ByteString bytes) {
   boolean matches(Fingerprint fingerprint) {
     int length = fingerprint.getLength();
     return length > 0 && length <= bytes.size() && fingerprint(length).equals(fingerprint);
+  }
+
+  boolean hasFirstLineOf(FileStart other) {
+    int length = Bytes.indexOf(other.bytes.toByteArray(), (byte) '\n') + 1;
+    return length > 0 && bytes.startsWith(other.bytes.substring(0, length));
   }
 
   private Fingerprint fingerprint(int length) {

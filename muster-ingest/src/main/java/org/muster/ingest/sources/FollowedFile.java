@@ -106,12 +106,27 @@ final class FollowedFile implements Closeable {
     }
   }
 
+  /** Returns whether a file's very first line gives a row, and all its rows may yet be retried. */
+  static boolean isOfOneSecond(Opener opener, Path file, Fingerprint start) throws IOException {
+    try (LogReading reading = opener.open(file, start, START)) {
+      Line line = reading.nextUncounted(false);
+      if (line == null || line.rows().isEmpty() || Trail.comesOnlyOnce(line.rows().getFirst())) {
+        return false;
+      }
+      long time = Trail.timeOf(line.rows().getFirst());
+      while (line != null && Trail.timeOf(line.rows().getFirst()) == time) {
+        line = reading.nextWithRows();
+      }
+      return line == null;
+    }
+  }
+
   /**
    * Returns the bookmark which says that a file's lines up to an offset have been stored. It is
    * empty if they give no row, or if the site has as much of the log already.
    */
   static Optional<Bookmark> progressUpTo(
-      Opener opener, Path path, Fingerprint start, long offset, KnownLog.Finder site)
+      Opener opener, Path path, Fingerprint start, long offset, SourceLogs logs)
       throws IOException {
     try (FollowedFile file = fromStart(opener, path, start)) {
       Line line = file.reading.nextUncounted(false);
@@ -122,9 +137,9 @@ final class FollowedFile implements Closeable {
       if (file.trail.rows() == 0) {
         return Optional.empty();
       }
-      file.log = file.opening.identify(site);
+      file.log = logs.identify(file.opening, opener, path);
       boolean further = file.trail.rows() > file.log.progress().getRows();
-      return further ? Optional.of(file.moveBookmark()) : Optional.empty();
+      return further ? Optional.of(file.moveBookmark(logs)) : Optional.empty();
     }
   }
 
@@ -141,6 +156,11 @@ final class FollowedFile implements Closeable {
     return log.name();
   }
 
+  /** Returns the place of the last line that has given a row. */
+  Place last() {
+    return last;
+  }
+
   /** Returns whether another file has this one's last stored line in the same place. */
   boolean goesOnIn(Path other) throws IOException {
     Fingerprint start = log().start().fingerprint();
@@ -150,7 +170,7 @@ final class FollowedFile implements Closeable {
         && hasLastLine(opener, other, start, last, trail);
   }
 
-  Batch read(boolean ending, SourceStatus status, KnownLog.Finder site) throws IOException {
+  Batch read(boolean ending, SourceStatus status, SourceLogs logs) throws IOException {
     RowList others = new RowList(status);
     List<Row> rows = new ArrayList<>();
     List<Long> records = new ArrayList<>();
@@ -166,7 +186,7 @@ final class FollowedFile implements Closeable {
       }
     }
     if (log.equals(KnownLog.UNNAMED) && !rows.isEmpty()) {
-      log = opening.identify(site);
+      log = logs.identify(opening, opener, log().path());
       if (!log.isNew()) {
         return new Batch(List.of(), List.of(), false, log);
       }
@@ -180,8 +200,9 @@ final class FollowedFile implements Closeable {
   }
 
   /** Returns the bookmark to commit with the rows that have been read since the last one. */
-  Bookmark moveBookmark() {
-    Bookmark bookmark = log.movedTo(trail.toProgress().setLast(last).build());
+  Bookmark moveBookmark(SourceLogs logs) {
+    Bookmark bookmark =
+        log.movedTo(trail.toProgress().setLast(last).setFollower(logs.follower()).build());
     log = new KnownLog(log.name(), bookmark.position());
     return bookmark;
   }
@@ -219,14 +240,14 @@ final class FollowedFile implements Closeable {
   private void add(Line line) {
     opening.addRecord(line.hash());
     for (Row row : line.rows()) {
-      opening.addRow(line.text(), line.hash());
+      opening.addRow(line.text(), line.hash(), row);
       trail.add(line.hash(), row);
       last = line.place();
     }
   }
 
-  private static boolean hasLastLine(
-      Opener opener, Path file, Fingerprint start, Place place, Trail trail) throws IOException {
+  static boolean hasLastLine(Opener opener, Path file, Fingerprint start, Place place, Trail trail)
+      throws IOException {
     try (LogReading reading = opener.open(file, start, place)) {
       Line line = reading.nextUncounted(true);
       return line != null && trail.endsWith(line.hash());

@@ -1,9 +1,7 @@
 package org.muster.ingest.sources;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,12 +20,6 @@ import org.muster.ingest.sources.LogReading.Line;
  * a rotation. Such lines lie anywhere. A copy of the log's end has each landmark in its own place.
  */
 final class Likeness {
-  /** Devices that share a file may disagree about the time, but hardly in so many ways. */
-  private static final int TIMES_AS_PROOF = 4;
-
-  /** So many equal lines of one time are not put down to chance. */
-  private static final int LINES_AS_SIGN = 3;
-
   /**
    * The landmarks that are in their places if the file begins at one row of the log.
    *
@@ -48,8 +40,10 @@ final class Likeness {
   private final Trail log;
   private final NavigableMap<Long, Long> landmarks;
   private final Map<Long, Run> runsByFirstRow = new HashMap<>();
-  private final Multiset<Long> found = HashMultiset.create();
+  private final Set<Long> found = new HashSet<>();
   private final Set<Long> times = new HashSet<>();
+
+  private long lastOffset;
 
   /** Reads the file to its end. */
   Likeness(LogReading file, Trail log) throws IOException {
@@ -61,6 +55,7 @@ final class Likeness {
     for (Line line = file.nextWithRows(); line != null; line = file.nextWithRows()) {
       if (rowsByHash.containsKey(line.hash())) {
         found.add(line.hash());
+        lastOffset = line.place().getOffset();
         times.add(timeOf(line));
       }
       for (long end = rowOfFile + line.rows().size(); rowOfFile < end; rowOfFile++) {
@@ -82,7 +77,7 @@ final class Likeness {
                 landmarks.subMap(run.getKey(), true, run.getValue().lastRow(), true).size()
                     == run.getValue().landmarks())
         .map(Map.Entry::getValue)
-        .filter(run -> run.severalTimes() || (!isFlood(run) && isTelling(run)))
+        .filter(run -> run.severalTimes() || isTelling(run))
         .max(Comparator.comparingInt(Run::landmarks).thenComparingLong(Run::rowsOfFile));
   }
 
@@ -91,39 +86,23 @@ final class Likeness {
     return landmarks.tailMap(run.lastRow(), false).values().stream().noneMatch(found::contains);
   }
 
-  /** Returns whether chance cannot have made the run. */
-  boolean proves(Run run) {
-    return run.landmarks() >= Trail.LAST_ROWS || times.size() >= TIMES_AS_PROOF;
+  /** Returns whether the file has a landmark at an offset, or after it. */
+  boolean reaches(long offset) {
+    return lastOffset >= offset;
   }
 
   /** Returns whether the file has lines from all over the log, if not in their places. */
   boolean isWidespread() {
-    return times.size() >= TIMES_AS_PROOF;
+    return times.size() >= Trail.TIMES_AS_PROOF;
   }
 
   /** Returns whether the file has more than a stray line or two of the log. */
   boolean isMarked() {
-    return times.size() > 1 || found.elementSet().size() >= LINES_AS_SIGN;
-  }
-
-  /**
-   * Lines that come more than once on one side may do so on the other. A single retry explains a
-   * run that is short or stops before the log's end, but a full one takes many.
-   */
-  private boolean isFlood(Run run) {
-    if (run.landmarks() < Trail.LAST_ROWS || run.lastRow() < log.rows() - 1) {
-      return log.lastRepeats() > 0 || found.count(landmarks.lastEntry().getValue()) > 1;
-    }
-    long recurring =
-        landmarks.descendingMap().values().stream()
-            .limit(Trail.LAST_ROWS)
-            .filter(hash -> found.count(hash) > 1)
-            .count();
-    return Math.max(log.lastRepeats(), recurring) >= Trail.LAST_ROWS / 2;
+    return times.size() > 1 || found.size() >= Trail.LINES_AS_SIGN;
   }
 
   private boolean isTelling(Run run) {
-    return run.landmarks() >= LINES_AS_SIGN
+    return run.landmarks() >= Trail.LINES_AS_SIGN
         || (run.lastRow() == log.rows() - 1 && Trail.comesOnlyOnce(run.last().rows().getFirst()));
   }
 

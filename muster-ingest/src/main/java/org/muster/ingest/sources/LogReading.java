@@ -122,6 +122,15 @@ final class LogReading implements Closeable {
     return line != null;
   }
 
+  /** Like {@link #goesOnToAnyOf}, for one line. */
+  boolean goesOnTo(String wanted) throws IOException {
+    String line = log.nextLine();
+    while (line != null && !line.equals(wanted)) {
+      line = log.nextLine();
+    }
+    return line != null || wanted.equals(log.rest());
+  }
+
   void skipToEnd() throws IOException {
     for (boolean more = true; more; ) {
       more = nextUncounted(false) != null;

@@ -26,6 +26,7 @@ final class OpenLog implements Closeable {
   private final FileChannel channel;
   private final InputStream content;
   private final boolean compressed;
+  private final long sizeAtFirst;
   private final long skipped;
   private final LineReader lines;
   private FileStart start;
@@ -40,7 +41,10 @@ final class OpenLog implements Closeable {
       if (!isStillAt(path)) {
         throw new IOException(path + " was rotated while it was being opened");
       }
-      InputStream opened = Compression.undo(Channels.newInputStream(channel));
+      sizeAtFirst = channel.size();
+      // What is added to an archive from now on may be only half there when it is reached.
+      InputStream opened =
+          Compression.undo(ByteStreams.limit(Channels.newInputStream(channel), sizeAtFirst));
       compressed = opened instanceof CompressorInputStream;
       BufferedInputStream unpacked = new BufferedInputStream(opened);
       unpacked.mark(FileStart.LENGTH);
@@ -49,6 +53,7 @@ final class OpenLog implements Closeable {
 
       if (compressed) {
         content = unpacked;
+        rememberBytesBefore(sizeAtFirst);
         try {
           ByteStreams.exhaust(ByteStreams.limit(content, offset));
         } catch (IOException e) {
@@ -121,7 +126,7 @@ final class OpenLog implements Closeable {
    */
   boolean wasRewritten() throws IOException {
     if (compressed) {
-      return false;
+      return !bytesAt(lastBytesOffset, lastBytes.size()).equals(lastBytes);
     }
     FileStart now = new FileStart(bytesAt(0, FileStart.LENGTH));
     boolean same =
@@ -129,15 +134,18 @@ final class OpenLog implements Closeable {
             && bytesAt(lastBytesOffset, lastBytes.size()).equals(lastBytes);
     if (same) {
       start = now;
-      long end = channel.position();
-      lastBytesOffset = Math.max(0, end - FileStart.LENGTH);
-      lastBytes = bytesAt(lastBytesOffset, (int) (end - lastBytesOffset));
+      rememberBytesBefore(channel.position());
     }
     return !same;
   }
 
+  /** Returns whether this is an archive that must be opened again to reach its end. */
+  boolean hasNewMembers() throws IOException {
+    return compressed && channel.size() > sizeAtFirst;
+  }
+
   boolean hasBeenReadWhole() throws IOException {
-    return compressed || channel.size() <= channel.position();
+    return compressed ? !hasNewMembers() : channel.size() <= channel.position();
   }
 
   boolean isShorterThanRead() throws IOException {
@@ -147,6 +155,11 @@ final class OpenLog implements Closeable {
   @Override
   public void close() throws IOException {
     content.close();
+  }
+
+  private void rememberBytesBefore(long end) throws IOException {
+    lastBytesOffset = Math.max(0, end - FileStart.LENGTH);
+    lastBytes = bytesAt(lastBytesOffset, (int) (end - lastBytesOffset));
   }
 
   private ByteString bytesAt(long offset, int length) throws IOException {

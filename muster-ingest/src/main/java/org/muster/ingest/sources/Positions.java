@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.files.LogFormat;
@@ -19,32 +20,73 @@ import org.muster.store.Receipt;
 import org.muster.store.SiteStore;
 
 /** Keeps a {@link FileFollower}'s bookmarks in the store, in one transaction with its rows. */
-record Positions(Path live, LogFormat format, Rotations rotations, SiteStore store) {
+final class Positions {
+  private final Path live;
+  private final LogFormat format;
+  private final Rotations rotations;
+  private final SiteStore store;
+
+  /** These are kept from the first attempt, since files may be rotated while the disk is full. */
+  private @Nullable Position first;
+
+  private long awaitedSinceMillis = Long.MAX_VALUE;
+
+  Positions(Path live, LogFormat format, Rotations rotations, SiteStore store) {
+    this.live = live;
+    this.format = format;
+    this.rotations = rotations;
+    this.store = store;
+  }
+
   /** Returns the source's position. A new source has none until its file is there. */
   Position committed() throws IOException {
     Optional<String> saved = store.position(sourceName());
     if (saved.isPresent()) {
       return parse(saved.get());
     }
-    if (!Files.exists(live)) {
-      throw new IOException("there is no file " + live);
-    }
-    Optional<String> ofFormat2 = store.position(sourceNameInFormat2());
-    List<Rotated> rotated = rotations.list();
-    Position first =
-        ofFormat2.isEmpty() ? first(rotated) : upgrade(parse(ofFormat2.get()), rotated);
-    if (!rotated.isEmpty()) {
-      Position.Builder known =
-          first.toBuilder().setNewestAtStartMillis(rotated.getLast().modifiedMillis());
-      for (Rotated file : rotated) {
-        if (first.getLeftAloneList().contains(file.start().fingerprint())) {
-          Rotations.contentOf(file).ifPresent(known::addLeftAloneContents);
-        }
-      }
-      first = known.build();
+    if (first == null) {
+      awaitFile();
+      first = first();
     }
     commit(List.of(), List.of(bookmark(first)));
     return first;
+  }
+
+  /**
+   * Throws if the file is missing, and notes since when. What is written later is no old archive.
+   */
+  private void awaitFile() throws IOException {
+    String name = "await " + sourceName();
+    Optional<String> noted = store.position(name);
+    noted.ifPresent(millis -> awaitedSinceMillis = Long.parseLong(millis));
+    if (!Files.exists(live)) {
+      if (noted.isEmpty()) {
+        awaitedSinceMillis = Math.min(awaitedSinceMillis, System.currentTimeMillis());
+        commit(List.of(), List.of(new Bookmark(name, String.valueOf(awaitedSinceMillis))));
+      }
+      throw new IOException("there is no file " + live);
+    }
+  }
+
+  private Position first() throws IOException {
+    Optional<String> ofFormat2 = store.position(sourceNameInFormat2());
+    List<Rotated> rotated =
+        rotations.list().stream()
+            .filter(file -> file.modifiedMillis() <= awaitedSinceMillis)
+            .toList();
+    Position start =
+        ofFormat2.isEmpty() ? after(rotated) : upgrade(parse(ofFormat2.get()), rotated);
+    if (rotated.isEmpty()) {
+      return start;
+    }
+    Position.Builder known =
+        start.toBuilder().setNewestAtStartMillis(rotated.getLast().modifiedMillis());
+    for (Rotated file : rotated) {
+      if (start.getLeftAloneList().contains(file.start().fingerprint())) {
+        Rotations.contentOf(file).ifPresent(known::addLeftAloneContents);
+      }
+    }
+    return known.build();
   }
 
   String sourceNameInFormat2() {
@@ -73,7 +115,7 @@ record Positions(Path live, LogFormat format, Rotations rotations, SiteStore sto
     return store.appendTogether(batches);
   }
 
-  private Position first(List<Rotated> rotated) throws IOException {
+  private Position after(List<Rotated> rotated) throws IOException {
     long afterAll = rotated.isEmpty() ? 0 : rotated.getLast().modifiedMillis() + 1;
     long horizon = Math.min(afterAll, modifiedMillis());
     return leaveAlone(Position.newBuilder().setHorizonMillis(horizon), rotated);

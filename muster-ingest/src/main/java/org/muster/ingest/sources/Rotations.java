@@ -61,6 +61,8 @@ final class Rotations {
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(STARTS_CACHED).build();
   private final Cache<Version, BrokenArchiveException> broken =
       CacheBuilder.newBuilder().concurrencyLevel(1).expireAfterWrite(BROKEN_FILES_REST).build();
+  private final Cache<Rotated, Boolean> superseded =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(STARTS_CACHED).build();
   private @Nullable Path unreadable;
   private long unreadableMillis;
 
@@ -146,15 +148,57 @@ final class Rotations {
     return found;
   }
 
+  /** Returns whether two paths are the same, but for the ending that compression adds. */
+  static boolean isSameFile(Path one, Path other) {
+    return Stream.of(one, other)
+            .map(path -> path.toAbsolutePath().normalize().toString())
+            .map(path -> path.replaceFirst("\\.(gz|bz2|xz|zst)$", ""))
+            .distinct()
+            .count()
+        == 1;
+  }
+
   /** Returns whether the live file begins with all that a rotated one has. */
   boolean isCopyOfLive(Rotated file) {
-    try (InputStream raw = Files.newInputStream(file.path());
-        InputStream copy = Compression.undo(raw);
-        InputStream original = Files.newInputStream(live)) {
+    return begins(live, file.path());
+  }
+
+  /**
+   * Returns whether another rotation begins with all that this one has, and is longer or later.
+   * That is so if the file was copied and then not truncated, perhaps because the power failed amid
+   * the copying.
+   *
+   * @param rotated the files as {@link #list} gives them
+   */
+  boolean isSuperseded(Rotated file, List<Rotated> rotated) {
+    Fingerprint start = file.start().fingerprint();
+    boolean isLater = false;
+    for (Rotated other : rotated) {
+      if (other.equals(file)) {
+        isLater = true;
+      } else if (superseded.getIfPresent(file) == null
+          && other.start().matches(start)
+          && begins(other.path(), file.path())
+          && (isLater || !begins(file.path(), other.path()))) {
+        superseded.put(file, true);
+      }
+    }
+    return superseded.getIfPresent(file) != null;
+  }
+
+  private static boolean begins(Path whole, Path part) {
+    try (InputStream rawPart = Files.newInputStream(part);
+        InputStream copy = Compression.undo(rawPart);
+        InputStream rawWhole = Files.newInputStream(whole);
+        InputStream original = Compression.undo(rawWhole)) {
       byte[] piece;
       do {
         piece = copy.readNBytes(1 << 16);
       } while (piece.length > 0 && Arrays.equals(piece, original.readNBytes(piece.length)));
+      // A damaged archive gives no line, so it cannot stand for another file.
+      if (piece.length == 0) {
+        Compression.check(whole);
+      }
       return piece.length == 0;
     } catch (IOException readingItWillTell) {
       return false;
@@ -204,9 +248,20 @@ final class Rotations {
 
   private boolean isRotation(Path file) {
     String name = nameOf(file);
-    return names.matcher(name).matches()
+    return (names.matcher(name).matches() || isOfAnotherDay(file))
         && !otherLogs.contains(file)
         && otherNames.stream().noneMatch(other -> other.matcher(name).matches());
+  }
+
+  /** The log's own folder may be a link to today's, where each day's file has the same name. */
+  private boolean isOfAnotherDay(Path file) {
+    try {
+      return nameOf(file).equals(nameOf(live))
+          && DATED_FOLDER.matcher(nameOf(file.resolveSibling(".").normalize())).matches()
+          && !(Files.exists(live) && Files.isSameFile(file, live));
+    } catch (IOException goneMeanwhile) {
+      return false;
+    }
   }
 
   private Optional<Rotated> describe(Path file) throws IOException {

@@ -28,6 +28,12 @@ final class Seam {
   /** The rows before the landmark that the log may not have had there. */
   private final long strangeRows;
 
+  /**
+   * The rows by which the landmark comes too early. It may then be an earlier packet, whose retry
+   * has been lost with the file's end.
+   */
+  private long missingRows;
+
   private long unknownRows;
   private long doubtfulRows;
   private boolean passedTheEnd;
@@ -49,22 +55,30 @@ final class Seam {
     Map<Long, Landmark> landmarks = trail.landmarks();
     Place last = null;
     long strangeRows = 0;
+    long missingRows = 0;
     long rows = 0;
+    boolean beginsAsTheLog = false;
     for (Line line = file.nextUncounted(true); line != null; line = file.nextUncounted(true)) {
       rows += line.rows().size();
       long hash = trail.hashAsStored(line.text(), line.hash());
       Landmark landmark = landmarks.get(hash);
       if (landmark != null) {
         last = line.place();
+        beginsAsTheLog |= rows == line.rows().size() && trail.beginsWith(hash);
+        boolean mayBeRetried = line.rows().stream().noneMatch(Trail::comesOnlyOnce);
+        missingRows = beginsAsTheLog && mayBeRetried ? landmark.rowsUpToIt() - rows : 0;
         strangeRows = !certain ? rows : rows - line.rows().size() - landmark.rowsUpToIt() + 1;
         if (rows == trail.rows() && trail.endsWith(hash)) {
           break; // Equal lines may follow, and are new.
         }
       }
     }
-    return last == null
-        ? Optional.empty()
-        : Optional.of(new Seam(trail, last, Math.max(0, strangeRows)));
+    if (last == null) {
+      return Optional.empty();
+    }
+    Seam seam = new Seam(trail, last, Math.max(0, strangeRows));
+    seam.missingRows = Math.max(0, missingRows);
+    return Optional.of(seam);
   }
 
   /** The landmark's line. It and the lines after it must be given to {@link #isNew}, in order. */
@@ -80,6 +94,7 @@ final class Seam {
     if (landmark != null && (first || !passedTheEnd)) {
       passedTheEnd = trail.endsWith(hash);
       unknownRows = passedTheEnd ? 0 : trail.hasGap() ? trail.rows() : landmark.unknownAfter();
+      unknownRows += missingRows;
       doubtfulRows = 0;
       return false;
     }

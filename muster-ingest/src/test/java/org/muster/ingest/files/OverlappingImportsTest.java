@@ -98,7 +98,8 @@ class OverlappingImportsTest {
     options = new LineOptions(options.clock(), null);
     load(log);
     options = Findings.OPTIONS;
-    load(log);
+    assertThatThrownBy(() -> load(log)).hasMessageContaining("--equal-rows skip");
+    load(log, EqualRows.SKIP);
     assertThat(rows()).isEqualTo(5_000);
   }
 
@@ -173,6 +174,13 @@ class OverlappingImportsTest {
 
   @Test
   @ExpectedFailure("overlapping-imports-stored-twice")
+  void aDeviceThatWritesJustTheLinesOfAnotherCanBeStored() throws Exception {
+    load(lines(0, 1_000));
+    load(lines(500, 1_100), EqualRows.STORE);
+    assertThat(rows()).isEqualTo(1_600);
+  }
+
+  @Test
   void aDeviceThatSharesNearlyAllOfItsLinesWithAnotherCanBeStored() throws Exception {
     load(lines(0, 1_000));
     load(lines(500, 1_000).replace("50 DPT=22", "50 DPT=23"), EqualRows.STORE);
@@ -180,12 +188,34 @@ class OverlappingImportsTest {
   }
 
   @Test
-  @ExpectedFailure("overlapping-imports-stored-twice")
   void aDeviceThatSharesOneBurstWithAnotherCanBeStored() throws Exception {
     load(lines(0, 18));
     String own = lines(1, 8).replace("DPT=22", "DPT=23");
     load(own + lines(8, 13) + lines(13, 118).replace("DPT=22", "DPT=23"), EqualRows.STORE);
     assertThat(rows()).isEqualTo(18 + 117);
+  }
+
+  @ParameterizedTest(name = "every {2}th line from {0} to {1}")
+  @CsvSource({"10, 1000, 1", "500, 600, 3", "996, 1000, 1"})
+  void aDeviceThatHasOnlySomeOfAnothersLinesCanBeStored(int from, int to, int step)
+      throws Exception {
+    load(lines(0, 1_000));
+    String some =
+        IntStream.iterate(from, line -> line < to, line -> line + step)
+            .filter(line -> line != 700)
+            .mapToObj(line -> lines(line, line + 1))
+            .collect(joining());
+    load(some, EqualRows.STORE);
+    assertThat(rows()).isEqualTo(1_000 + some.lines().count());
+  }
+
+  @Test
+  void aDeviceThatSharesMostRowsWithOneOfAnEarlierReleaseIsNotTakenForIt() throws Exception {
+    loadAsFormat2Did(lines(0, 100));
+    String other = lines(0, 100).replace("gate", "wall").replace("5 DPT=22", "5 DPT=23");
+    assertThatThrownBy(() -> load(other)).hasMessageContaining("--equal-rows store");
+    load(other, EqualRows.STORE);
+    assertThat(rows()).isEqualTo(200);
   }
 
   @Test
@@ -216,7 +246,24 @@ class OverlappingImportsTest {
   }
 
   @Test
+  void aTableOfAnEarlierReleaseIsKnownWithTimesFromAnotherField() throws Exception {
+    format = LogFormat.CSV;
+    loadAsFormat2Did(export(0, 100));
+    options = options.withColumns(ColumnMapping.of(Map.of("ts", "last")));
+    String ended = export(0, 100).replace("ts,", "last,").replace("Z,", ".5Z,");
+    assertThatThrownBy(() -> load(ended)).hasMessageContaining("--map");
+  }
+
+  @Test
   @ExpectedFailure("import-run-again-stored-twice")
+  void aTableOfAnEarlierReleaseIsKnownWithNeitherOfItsAddresses() throws Exception {
+    format = LogFormat.CSV;
+    loadAsFormat2Did(export(0, 100));
+    options = options.withColumns(ColumnMapping.of(Map.of("src_ip", ":::3", "dst_ip", ":::4")));
+    assertThatThrownBy(() -> load(export(0, 100))).hasMessageContaining("--map");
+  }
+
+  @Test
   void aTableOfAnEarlierReleaseIsKnownWithOtherAddresses() throws Exception {
     format = LogFormat.CSV;
     loadAsFormat2Did(export(0, 100));

@@ -171,21 +171,34 @@ class ChangedFilesTest {
     Files.delete(live);
     Files.writeString(live, burst);
     write(5);
-    assertEachLineOnce();
+    drain();
+    assertStored(IntStream.range(0, written));
+    assertThat(status.trouble()).isPresent();
   }
 
-  @ParameterizedTest(name = "{0} lines, the old file is kept: {1}, the peer is down: {2}")
-  @CsvSource({
-    "1, false, false",
-    "2, false, true",
-    "3, true, false",
-    "900, false, false",
-    "900, true, true"
-  })
-  void aFileIsShortenedToTheEndOfABurst(int lines, boolean kept, boolean down) throws Exception {
-    shortenABurst(lines, kept, down);
+  @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
+  @CsvSource({"1, false", "2, true", "900, false"})
+  void aFileIsShortenedToTheEndOfABurst(int lines, boolean down) throws Exception {
+    shortenABurst(lines, false, down);
     assertStored(IntStream.range(0, written));
-    assertThat(status.trouble().isPresent()).isEqualTo(lines < 16);
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @ParameterizedTest(name = "{0} lines, the peer is down: {1}")
+  @CsvSource({"3, false", "900, true"})
+  void theEndOfABurstIsRetriedAfterARotation(int lines, boolean down) throws Exception {
+    shortenABurst(lines, true, down);
+    assertStored(
+        IntStream.concat(IntStream.range(0, written), IntStream.range(2_000 - lines, 2_000))
+            .sorted());
+    assertThat(status.trouble()).get().asString().contains("stored as retried packets");
+  }
+
+  @Test
+  @ExpectedFailure("shortened-file-stored-again")
+  void aFileIsRotatedAndItsLastBurstCopiedIntoTheNext() throws Exception {
+    shortenABurst(900, true, true);
+    assertStored(IntStream.range(0, written));
   }
 
   @Test
@@ -422,7 +435,7 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 100})
+  @ValueSource(ints = {1, 100})
   void aCopiedEndIsKnownThoughItsLastLineIsARetry(int older) throws Exception {
     String last = lines(200, 500).replaceAll("(?m)^\\S+", "2027-01-04T00:00:00Z");
     String retry = last.substring(0, last.indexOf('\n') + 1);
@@ -446,7 +459,6 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("shortened-file-stored-again")
   void aFileIsRotatedAndAFloodCopiedIntoTheNextWithTheLinesBeforeIt() throws Exception {
     String flood = lines(900, 901).repeat(300);
     Files.writeString(live, lines(0, 900) + flood);
@@ -458,8 +470,17 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest(name = "{0} packets in {1} rounds, rotated after {2}")
-  @CsvSource({"100, 3, 103", "20, 3, 23", "16, 3, 20", "100, 2, 101", "100, 2, 103"})
-  void aFileIsRotatedEarlyInARoundOfRetries(int packets, int rounds, int cut) throws Exception {
+  @CsvSource({
+    "100, 3, 103",
+    "20, 3, 23",
+    "16, 3, 20",
+    "100, 2, 101",
+    "100, 2, 103",
+    "100, 2, 100",
+    "100, 2, 99",
+    "20, 2, 17"
+  })
+  void aFileIsRotatedAmidRoundsOfRetries(int packets, int rounds, int cut) throws Exception {
     String round = lines(900, 900 + packets).replaceAll("(?m)^\\S+", "2027-01-04T00:00:00Z");
     List<String> all = round.repeat(rounds).lines().toList();
     write(900);
@@ -472,7 +493,6 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("retried-packets-taken-for-a-copy")
   void aFileThatBeginsWithARoundOfRetriesIsRotatedAmidThem() throws Exception {
     Files.writeString(live, burst(0, 100) + burst(0, 3));
     drain();
@@ -483,9 +503,24 @@ class ChangedFilesTest {
   }
 
   @Test
+  void aFileThatBeginsLikeTheLastWithinOneSecondIsReported() throws Exception {
+    retryAWholeFileAfterItsRotation();
+    assertThat(status.trouble()).isPresent();
+  }
+
+  @Test
   @ExpectedFailure("retried-packets-taken-for-a-copy")
-  void aFileIsRotatedAtTheEndOfARoundOfRetries() throws Exception {
-    aFileIsRotatedEarlyInARoundOfRetries(100, 2, 100);
+  void aWholeFileIsRetriedAfterItsRotation() throws Exception {
+    retryAWholeFileAfterItsRotation();
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(201);
+  }
+
+  private void retryAWholeFileAfterItsRotation() throws Exception {
+    Files.writeString(live, burst(0, 100));
+    drain();
+    rotate("fw.log.1");
+    Files.writeString(live, burst(0, 100) + lines(100, 101));
+    drain();
   }
 
   @Test
@@ -500,7 +535,6 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("growing-archive-loses-its-end")
   void aFollowedArchiveGrowsByWholeMembers() throws Exception {
     for (; written < 200; written += 100) {
       try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(live, CREATE, APPEND))) {
@@ -745,6 +779,74 @@ class ChangedFilesTest {
     }
   }
 
+  @ParameterizedTest(name = "{0} lines are left in the file")
+  @ValueSource(ints = {90, 100, 101})
+  void thePowerFailsBetweenACopyAndItsTruncation(int left) throws Exception {
+    write(100);
+    drain();
+    restart();
+    write(3);
+    dated(Files.copy(live, live.resolveSibling("fw.log.1")));
+    Files.writeString(live, lines(0, left));
+    write(5);
+    drain();
+    rotate("fw.log.0");
+    write(5);
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  @ParameterizedTest(name = "{0} lines follow the retry")
+  @ValueSource(ints = {0, 5})
+  void aFileLosesItsEndWithTheRetryOfAPacketThatItKeeps(int more) throws Exception {
+    written = 100 + more;
+    Files.writeString(live, burst(0, 100) + burst(70, 71) + burst(100, written));
+    drain();
+    restart();
+    Files.writeString(live, burst(0, 80));
+    write(5);
+    drain();
+    assertStored(IntStream.concat(IntStream.range(0, written), IntStream.of(70)).sorted());
+  }
+
+  @Test
+  void aCopyThatWasCutShortIsPassedOver() throws Exception {
+    write(1);
+    dated(Files.writeString(live, burst(1, 40) + burst(5, 6), APPEND));
+    drain();
+    dated(Files.writeString(live.resolveSibling("fw.log.2"), burst(0, 15)));
+    rotate("fw.log.1");
+    written = 40;
+    write(5);
+    drain();
+    assertStored(IntStream.concat(IntStream.range(0, written), IntStream.of(5)).sorted());
+  }
+
+  @Test
+  void aFileThatIsAwaitedIsWrittenAndRotatedWhileThePeerIsDown() throws Exception {
+    dated(Files.writeString(live.resolveSibling("fw.log.9"), lines(5_000, 5_010)));
+    assertThatThrownBy(follower::step).hasMessageContaining("there is no file");
+    restart();
+    fileMillis = System.currentTimeMillis();
+    write(10);
+    rotate("fw.log.1");
+    write(10);
+    assertEachLineOnce();
+  }
+
+  @Test
+  void eachDayHasAFolderAndThePeerIsDownForOne() throws Exception {
+    Path link = top.resolve("current");
+    for (int day = 1; day <= 4; day++) {
+      Files.delete(link);
+      Files.createSymbolicLink(link, Files.createDirectory(top.resolve("2027-01-0" + day)));
+      write(10);
+      if (day != 2) {
+        assertEachLineOnce();
+      }
+    }
+  }
+
   @Test
   void aFolderIsMountedLate() throws Exception {
     Files.writeString(live.resolveSibling("fw.log.1"), lines(5_000, 5_010));
@@ -851,6 +953,92 @@ class ChangedFilesTest {
     rotate(own + ".1");
     write(20);
     assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "{0} lines are shared, and are read before the rest is written: {1}")
+  @CsvSource({"1, true", "1, false", "8, true", "8, false"})
+  void twoSourcesBeginWithTheSameLines(int shared, boolean readAtOnce) throws Exception {
+    Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
+    followed.addAll(List.of(live, other));
+    restart();
+    write(shared);
+    Files.copy(live, other);
+    try (FileFollower second = follower(other, LogFormat.NETFILTER)) {
+      for (int turn = readAtOnce ? 0 : 1; turn < 5; turn++) {
+        if (turn > 0) {
+          String own = lines(written, written + 3).replace("DPT=22", "DPT=23");
+          Files.writeString(other, own, APPEND);
+          write(3);
+        }
+        drain();
+        drain(second);
+      }
+      compress(Files.move(other, other.resolveSibling("fw.log.1")));
+      Files.writeString(other, lines(500, 501));
+      drain(second);
+    }
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(2L * written + 1);
+    assertThat(status.trouble()).isEmpty();
+  }
+
+  @Test
+  void aFilePassesFromOneSourceToAnother() throws Exception {
+    Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
+    followed.addAll(List.of(live, other));
+    restart();
+    write(20);
+    drain();
+    Files.move(live, other);
+    try (FileFollower second = follower(other, LogFormat.NETFILTER)) {
+      drain(second);
+    }
+    assertStored(IntStream.range(0, written));
+  }
+
+  @ParameterizedTest(name = "there is an empty live file: {0}")
+  @ValueSource(booleans = {true, false})
+  void rotationsAreReadThoughTheDeviceHasFallenSilent(boolean created) throws Exception {
+    write(10);
+    drain();
+    restart();
+    for (int turn = 0; turn < 3; turn++) {
+      write(10);
+      compress(rotate("fw.log." + turn));
+    }
+    if (created) {
+      Files.createFile(live);
+    }
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "after {0} steps")
+  @ValueSource(ints = {1, 2, 3})
+  void aFileIsShortenedAgainWhileTheFirstShorteningIsTakenUp(int steps) throws Exception {
+    write(300);
+    drain();
+    for (int first : new int[] {100, 200}) {
+      Files.move(
+          Files.writeString(top.resolve("new"), lines(first, written)), live, REPLACE_EXISTING);
+      write(10);
+      for (int step = 0; step < steps; step++) {
+        follower.step();
+      }
+    }
+    drain();
+    assertStored(IntStream.range(0, written));
+  }
+
+  @ParameterizedTest(name = "every {2}th line from {0} to {1}")
+  @CsvSource({"400, 401, 1", "3, 800, 7", "0, 800, 7", "785, 800, 1"})
+  void aFileIsFollowedAfterASampleWasImported(int from, int to, int step) throws Exception {
+    write(800);
+    String sample =
+        IntStream.iterate(from, line -> line < to, line -> line + step)
+            .mapToObj(line -> lines(line, line + 1))
+            .collect(joining());
+    importFile(Files.writeString(top.resolve("sample"), sample));
+    drain();
+    assertStored(IntStream.range(0, written));
   }
 
   @Test
@@ -1005,7 +1193,6 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("imported-sample-hides-its-file")
   void aFileIsFollowedAfterItsLastTenLinesWereImported() throws Exception {
     write(800);
     importFile(Files.writeString(top.resolve("sample"), lines(790, 800)));
@@ -1040,7 +1227,6 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("overlapping-imports-stored-twice")
   void aFollowedDeviceWritesSomeOfTheVeryLinesOfAnImportedOne() throws Exception {
     importFile(Files.writeString(top.resolve("first"), lines(0, 1_000)));
     Files.writeString(live, lines(1, 1_000).replaceAll("(?<![05]) DPT=22", " DPT=23"));
@@ -1049,7 +1235,6 @@ class ChangedFilesTest {
   }
 
   @Test
-  @ExpectedFailure("overlapping-imports-stored-twice")
   void aVeryLongFileWithFewVerdictsIsImportedAndThenFollowed() throws Exception {
     String later = lines(20, 150_000).replaceAll("DROP(?=.*[0-6] DPT)", "scan");
     String text = lines(0, 5).replace("DROP", "scan") + lines(5, 20) + later;
@@ -1057,7 +1242,7 @@ class ChangedFilesTest {
     new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {})
         .read(live, new LineOptions(options.clock(), null));
     drain();
-    assertThat(SampleRows.count(store, Table.FIREWALL)).isLessThanOrEqualTo(150_000);
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(150_000);
   }
 
   @Test

@@ -1,0 +1,14 @@
+# Rotated files were not read while the live file was empty
+
+**Fixed.** Lost data. It was found by an independent tester of the connectors.
+
+**How it showed.** A peer was down over three rotations, and the device was silent afterwards. Half of the lines were missing until it wrote
+again.
+
+**Cause.** The follower let go of a file only when the live one had content.
+
+**Fix.** A later rotation shows just as well that the writer has moved on.
+
+**Test.** `ChangedFilesTest.rotationsAreReadThoughTheDeviceHasFallenSilent`, which fails without the fix.
+
+**Cost.** Reasoned: the folder is listed at each look while the live file is empty after a rotation.
