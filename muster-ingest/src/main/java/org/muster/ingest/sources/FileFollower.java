@@ -447,11 +447,13 @@ final class FileFollower implements Closeable {
    * packet. That is just what a copy of the log would look like, and it may be taken for one.
    */
   private void noteRetriedBeginning(OpenLog log) throws IOException {
+    String first = log.start().firstLine();
     for (Rotated other : rotations.list()) {
-      if (other.start().hasFirstLineOf(log.start())
+      if (other.start().firstLine().equals(first)
           && !Rotations.isSameFile(other.path(), log.path())
+          && opener.mayBeRetried(first)
           && !isLeftAlone(other)
-          && FollowedFile.isOfOneSecond(opener, other.path(), other.start().fingerprint())) {
+          && FollowedFile.isOfOneTime(opener, other.path(), other.start().fingerprint())) {
         noteLoss("two files begin with the same lines, which may be copies or retried packets");
         commit(position);
         return;

@@ -36,9 +36,10 @@ record FileStart(ByteString bytes) {
     return length > 0 && length <= bytes.size() && fingerprint(length).equals(fingerprint);
   }
 
-  boolean hasFirstLineOf(FileStart other) {
-    int length = Bytes.indexOf(other.bytes.toByteArray(), (byte) '\n') + 1;
-    return length > 0 && bytes.startsWith(other.bytes.substring(0, length));
+  /** It is empty if it does not end within these bytes. */
+  String firstLine() {
+    int end = Bytes.indexOf(bytes.toByteArray(), (byte) '\n');
+    return bytes.substring(0, Math.max(0, end)).toStringUtf8().stripTrailing();
   }
 
   private Fingerprint fingerprint(int length) {

@@ -6,9 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Row;
 import org.muster.ingest.progress.KnownLog;
@@ -106,19 +108,16 @@ final class FollowedFile implements Closeable {
     }
   }
 
-  /** Returns whether a file's very first line gives a row, and all its rows may yet be retried. */
-  static boolean isOfOneSecond(Opener opener, Path file, Fingerprint start) throws IOException {
+  static boolean isOfOneTime(Opener opener, Path file, Fingerprint start) throws IOException {
+    Set<Long> times = new HashSet<>();
     try (LogReading reading = opener.open(file, start, START)) {
-      Line line = reading.nextUncounted(false);
-      if (line == null || line.rows().isEmpty() || Trail.comesOnlyOnce(line.rows().getFirst())) {
-        return false;
+      for (Line line = reading.nextWithRows();
+          line != null && times.size() < 2;
+          line = reading.nextWithRows()) {
+        times.add(Trail.timeOf(line.rows().getFirst()));
       }
-      long time = Trail.timeOf(line.rows().getFirst());
-      while (line != null && Trail.timeOf(line.rows().getFirst()) == time) {
-        line = reading.nextWithRows();
-      }
-      return line == null;
     }
+    return times.size() == 1;
   }
 
   /**

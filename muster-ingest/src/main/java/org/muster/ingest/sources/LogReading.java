@@ -41,6 +41,13 @@ final class LogReading implements Closeable {
           format, name, options.after(newest <= options.clock().millis() ? newest : 0));
     }
 
+    /** Returns whether a line gives rows that a retried packet would give again. */
+    boolean mayBeRetried(String text) {
+      RowList found = new RowList(null);
+      format.newParser(name, options).accept(text, () -> name, found);
+      return !found.rows.isEmpty() && found.rows.stream().noneMatch(Trail::comesOnlyOnce);
+    }
+
     /** Returns whether a line can be split into two that both give rows. */
     boolean isMadeOfTwo(Line line) {
       LineParser parser = format.newParser(name, options);
