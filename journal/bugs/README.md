@@ -77,6 +77,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
 - [A damaged archive gave wrong rows before its checksum failed](damaged-archive-gave-wrong-rows.md)
 - [A demand for coverage was dropped without a word](demand-for-coverage-dropped.md)
+- [A difference of times plus a time was converted the wrong way](difference-plus-time-converted-backwards.md)
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
 - [A peer of an earlier build took part in plans that it computes wrongly](earlier-build-computed-a-new-plan-wrongly.md)
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
@@ -119,6 +120,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Sums and averages of intervals counted the days of NULL rows](sum-of-intervals-counted-null-rows.md)
 - [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
 - [Repeated messages counted once, and three other forms of log gave wrong rows](syslog-wrappers-were-misread.md)
+- [A table that was given twice lost its first file](table-given-twice-lost-its-first-file.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
 - [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
@@ -152,6 +154,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A short LIKE never ended, and a few of them stopped the pact](like-never-ended.md)
 - [A valid question that joined a list to `sites` got a 500](list-joined-to-sites-got-a-500.md)
 - [A founder that was alone never became ready again after its key was replaced](lone-founder-with-a-new-key-never-started.md)
+- [A long text that was used many times ended the asked peer](long-constant-killed-the-asker.md)
 - [One question with a long LIKE pattern killed every peer](long-like-killed-every-peer.md)
 - [The trees of long statements filled the asked peer's memory](long-statements-filled-the-heap.md)
 - [One question took gigabytes of native memory at every site](long-texts-took-gigabytes.md)

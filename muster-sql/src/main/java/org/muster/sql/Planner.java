@@ -1,6 +1,8 @@
 package org.muster.sql;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -9,6 +11,7 @@ import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.checks.PlanChecker;
+import org.muster.core.transport.Messages;
 import org.muster.sql.bind.Listings;
 import org.muster.sql.bind.QueryBinder;
 import org.muster.sql.cost.CostEstimator;
@@ -123,12 +126,19 @@ public final class Planner {
 
   /** Every peer will check a plan too, but could tell the analyst only that it is malformed. */
   private static Plan checked(Plan plan) {
-    CodedInputStream bytes = plan.toByteString().newCodedInput();
+    ByteString content = plan.toByteString();
+    CodedInputStream bytes = content.newCodedInput();
     bytes.setRecursionLimit(MAX_NESTING);
     try {
       var _ = Plan.parseFrom(bytes);
     } catch (IOException e) {
       throw new Rejection(TOO_DEEP);
+    }
+    try {
+      Messages.checkFields(Plan.getDescriptor(), content);
+    } catch (InvalidProtocolBufferException e) {
+      throw new Rejection(
+          "the statement's plan is too large to send; simplify it, or attach its values as a list");
     }
     if (plan.getListsCount() > ListEncoding.MOST_LISTS
         || plan.getListsList().stream().mapToLong(ListReference::getBytes).sum()

@@ -73,13 +73,37 @@ final class PlanningLimitsTest {
     return Stream.of(
         "SELECT count(*) FROM " + cubes,
         "WITH w AS (SELECT 1 FROM flows WHERE proto IN (" + "1, ".repeat(4_000) + "1))" + fiftyUses,
-        "WITH w AS (SELECT * FROM generate_series(1, 20000) g)" + fiftyUses);
+        "WITH w AS (SELECT * FROM generate_series(1, 20000) g)" + fiftyUses,
+        "SELECT %s x FROM (SELECT '%s'::text AS x FROM sites) t"
+            .formatted(
+                IntStream.range(0, 100)
+                    .mapToObj(n -> "x || " + n + ", ")
+                    .collect(Collectors.joining()),
+                "a".repeat(100_000)));
   }
 
   @ParameterizedTest(name = "{index}")
   @MethodSource
   void soMustTheTreeThatAShortStatementGrowsInto(String sql) {
     aTreeMustFitThePlannersMemory(sql);
+  }
+
+  @Test
+  void aPlanThatNoPeerWouldReadIsRejectedWithAdvice() {
+    String sql =
+        IntStream.range(0, 30)
+            .mapToObj(
+                n ->
+                    "SELECT g FROM flows JOIN generate_series(%1$d, %1$d + 19999) g ON g = bytes"
+                        .formatted(n))
+            .collect(Collectors.joining(" UNION ALL "));
+    assertThatThrownBy(() -> plan(sql)).hasMessageContaining("attach its values as a list");
+  }
+
+  @Test
+  void rowsOfNoValuesAreNotCompared() {
+    assertThatThrownBy(() -> plan("SELECT ROW() = ROW()"))
+        .isInstanceOf(InvalidQueryException.class);
   }
 
   @ParameterizedTest

@@ -15,13 +15,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.cli.options.NamedFile;
 import org.muster.cli.options.PeerOptions;
 import org.muster.client.display.TextTable;
 import org.muster.client.lists.IndicatorFile;
@@ -82,8 +82,9 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--table",
       paramLabel = "<name>=<file>",
+      converter = NamedFile.Converter.class,
       description = "Fail unless the question read this file under this name.")
-  private Map<String, Path> tables = new LinkedHashMap<>();
+  private List<NamedFile> tables = new ArrayList<>();
 
   @Option(
       names = "--min-coverage",
@@ -126,7 +127,7 @@ public final class VerifyCommand implements Callable<Integer> {
       problems.add("It answers another question: " + verifier.answer().subject().sql());
     }
     List<UsedList> lists = verifier.answer().subject().lists();
-    for (Map.Entry<String, Path> table : tables.entrySet()) {
+    for (Map.Entry<String, Path> table : NamedFile.byName(tables).entrySet()) {
       if (!lists.contains(asList(table.getKey(), table.getValue()))) {
         problems.add("It did not read " + table.getValue() + " as " + table.getKey() + ".");
       }

@@ -3,7 +3,9 @@ package org.muster.cli.options;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.muster.client.display.TextTable;
 import org.muster.client.lists.IndicatorFile;
@@ -15,9 +17,10 @@ public final class ListOptions {
   @Option(
       names = "--table",
       paramLabel = "<name>=<file>",
+      converter = NamedFile.Converter.class,
       description =
           "A file of indicators, plain or CSV, that the SQL reads as a table. Every member can see it.")
-  private Map<String, Path> files = new LinkedHashMap<>();
+  private List<NamedFile> files = new ArrayList<>();
 
   /** Reads one file, and says what it holds and what was left out. */
   public static ListTable read(String name, Path path, PrintWriter notes) throws IOException {
@@ -30,7 +33,7 @@ public final class ListOptions {
 
   public Map<String, ListTable> read(PrintWriter notes) throws IOException {
     Map<String, ListTable> tables = new LinkedHashMap<>();
-    for (Map.Entry<String, Path> file : files.entrySet()) {
+    for (Map.Entry<String, Path> file : NamedFile.byName(files).entrySet()) {
       tables.put(file.getKey(), read(file.getKey(), file.getValue(), notes));
     }
     return tables;

@@ -90,6 +90,8 @@ public final class RowText {
   }
 
   /**
+   * Reads a row whose times are in a form of the caller's choice.
+   *
    * @param times reads a time, as milliseconds since 1970
    */
   public Row parse(List<String> fields, Function<String, Long> times) {

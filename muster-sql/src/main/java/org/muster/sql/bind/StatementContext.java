@@ -2,6 +2,7 @@ package org.muster.sql.bind;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,6 +20,7 @@ final class StatementContext {
   private static final int MAX_QUERY_BLOCKS = 300;
 
   private final Set<Variable> stored = new HashSet<>();
+  private final Set<Object> intervals = Sets.newIdentityHashSet();
   private final Constant now;
   private final Attachments attachments;
   private final Set<String> countedNames = new HashSet<>();
@@ -78,6 +80,15 @@ final class StatementContext {
 
   void setMayHaveZonedTimes(boolean mayHave) {
     mayHaveZonedTimes = mayHave;
+  }
+
+  void addInterval(Syntax written) {
+    intervals.add(written.identity());
+  }
+
+  /** Whether the expression has been bound, and is an interval. */
+  boolean isInterval(Syntax written) {
+    return intervals.contains(written.identity());
   }
 
   /** Whether the term is a column of one of the four tables, read without a subquery between. */

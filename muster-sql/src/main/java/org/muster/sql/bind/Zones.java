@@ -57,6 +57,9 @@ final class Zones {
    */
   static void note(Syntax written, Term value, TermBinder binder, boolean before) {
     StatementContext statement = binder.scope().statement();
+    if (value.type().isInterval()) {
+      statement.addInterval(written);
+    }
     if (!value.type().equals(SqlType.TIMESTAMP)) {
       statement.setMayHaveZonedTimes(before);
     } else if (!written.is("class", "COLUMN_REF") || written.flag("keyword")) {
@@ -85,7 +88,13 @@ final class Zones {
     return switch (time.text("function_name")) {
       case "timezone" -> isZonedOperand(operands.getLast(), binder).map(isZoned -> !isZoned);
       case "to_timestamp", "transaction_timestamp", "statement_timestamp" -> Optional.of(true);
-      case "+", "-", "min", "max" -> isZoned(operands.getFirst(), binder);
+      case "+" ->
+          isZoned(
+              binder.scope().statement().isInterval(operands.getFirst())
+                  ? operands.getLast()
+                  : operands.getFirst(),
+              binder);
+      case "-", "min", "max" -> isZoned(operands.getFirst(), binder);
       case "date_trunc", "time_bucket" -> isZoned(operands.getLast(), binder);
       default -> Optional.empty();
     };

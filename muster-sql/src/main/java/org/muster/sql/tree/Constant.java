@@ -72,7 +72,10 @@ public record Constant(SqlType type, @Nullable Object value) implements Term {
       case Double each -> literal.setFloating(each);
       case IpAddress each -> literal.setNetwork(network(each, each.width()));
       case IpNetwork each -> literal.setNetwork(network(each.address(), each.bits()));
-      default -> literal.setText(asText());
+      default -> {
+        TreeMemory.addToPlan(asText());
+        literal.setText(asText());
+      }
     }
     return literal.build();
   }

@@ -13,6 +13,8 @@ public final class TreeMemory {
 
   private static final long BYTES_OF_A_TERM = 64;
 
+  private static final long BYTES_OF_A_CHARACTER = 3;
+
   private static final ScopedValue<LongConsumer> ACCOUNT = ScopedValue.newInstance();
 
   private TreeMemory() {}
@@ -28,6 +30,11 @@ public final class TreeMemory {
 
   public static void addTerms(long count) {
     add(BYTES_OF_A_TERM * count);
+  }
+
+  /** The tree shares a text among its uses, but a plan's bytes hold a copy for each. */
+  static void addToPlan(String text) {
+    add(BYTES_OF_A_CHARACTER * text.length());
   }
 
   private static void add(long bytes) {

@@ -28,6 +28,9 @@ public final class Comparisons {
       throw new Rejection(
           "rows of " + left.size() + " and " + right.size() + " values cannot be compared");
     }
+    if (left.isEmpty()) {
+      throw new Rejection("rows of no values cannot be compared");
+    }
     Term first = compare(operator, left.getFirst(), right.getFirst());
     if (left.size() == 1) {
       return first;

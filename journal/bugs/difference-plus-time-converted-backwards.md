@@ -1,0 +1,13 @@
+# A difference of times plus a time was converted the wrong way
+
+**Fixed.** Wrong answer. It was found by an independent tester of the clients.
+
+**How it showed.** `((ts - TIMESTAMP '2027-01-01') + TIMESTAMPTZ '2027-01-02 00:00+00') AT TIME ZONE 'Asia/Tokyo'` was 18 hours before PostgreSQL's value, and such a sum's text lacked its `+00`. The same tester saw `ROW() = ROW()` get a 500.
+
+**Cause.** `Zones` reads from a time's spelling whether it has a zone. For a sum it followed the first operand, even if that was an interval, and then took the difference's first operand for the time.
+
+**Fix.** The binder notes which expressions are intervals, and a sum has the zone of its other operand. Rows of no values are rejected.
+
+**Test.** "A difference of times is an interval" in `calendar.test`, and `PlanningLimitsTest.rowsOfNoValuesAreNotCompared`.
+
+**Cost.** None.
