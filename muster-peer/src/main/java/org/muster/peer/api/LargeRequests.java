@@ -26,7 +26,7 @@ public record LargeRequests(Executor threads) {
   }
 
   /** For a request whose length does not bound its work. */
-  public void serveInTurn(Routes.Call call, Routes.Endpoint endpoint) throws HttpException {
+  void serveInTurn(Routes.Call call, Routes.Endpoint endpoint) throws HttpException {
     Exchange exchange = call.exchange();
     try {
       threads.execute(
