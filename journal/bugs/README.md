@@ -41,6 +41,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A rotated file was skipped if it began like an archive from before the first start](later-file-taken-for-an-old-archive.md)
 - [Whole files of a followed log passed by with no report](missed-files-not-reported.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
+- [nfdump's records after a summary vanished without being counted](nfdump-rows-after-a-summary-vanished.md)
 - [A quote at the start of a tab-separated value swallowed the lines up to the next](quote-in-tsv-swallowed-lines.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
@@ -73,19 +74,23 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
 - [A correlated subquery counted 0, or its outer row vanished, if it read an inexact measure](correlated-subquery-lost-its-outer-row.md)
+- [A blocklist that was cut or zeroed replaced the good one without a complaint](cut-blocklist-blocked-too-much.md)
 - [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
 - [A damaged archive gave wrong rows before its checksum failed](damaged-archive-gave-wrong-rows.md)
 - [A demand for coverage was dropped without a word](demand-for-coverage-dropped.md)
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
 - [A peer of an earlier build took part in plans that it computes wrongly](earlier-build-computed-a-new-plan-wrongly.md)
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
+- [Two exporters at one address got each other's sampling rate, boot time and running totals](exporters-at-one-address-were-mixed.md)
 - [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
 - [After an upgrade, a follower stored lines that the earlier build had stored already](follower-repeated-an-old-import.md)
+- [A FortiGate's message that a relay had cut was stored as whole](fortigate-message-cut-by-a-relay.md)
 - [After one record from the future, a site was never stale again](future-record-hid-a-dead-feed.md)
 - [A group of 2^31 rows or more vanished from the answer](group-of-two-billion-rows-vanished.md)
 - [A line that was imported before its end was written was stored again, or stopped all later imports](half-written-line-imported-twice.md)
 - [The average of intervals could be a microsecond off](interval-quotient-a-microsecond-off.md)
 - [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
+- [Joined CSV files with different headers had their columns swapped](joined-tables-swapped-columns.md)
 - [A NetFlow capture was stored twice when an earlier capture's data had waited for its template](late-template-stored-a-capture-twice.md)
 - [Members with no role in a question could hide an address under a leased filter](leased-filter-hid-addresses.md)
 - [A file of indicators lost addresses without a note](list-lost-indicators-without-a-note.md)
@@ -99,9 +104,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
+- [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
 - [An answer left out a site that had resigned and was admitted again](readmitted-site-was-not-named.md)
 - [Two rare forms of regular expression matched other rows than in PostgreSQL](regular-expressions-misread.md)
 - [A captured group that was repeated with `+` gave another text](repeated-group-captured-other-text.md)
+- [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)
 - [A member whose clock was set right while it ran stored a repeated batch twice](repeated-key-stored-twice-after-clock-was-set.md)
 - [A replay showed other rows than the site had sent, and did not say so](replay-showed-other-rows.md)
 - [A double that rounds to zero loses its minus sign](rounded-double-lost-the-sign-of-zero.md)

@@ -8,6 +8,6 @@
 
 **Fix.** That parser is given the import's way of reading a time. A bare date now also begins at midnight in that zone, with or without a mapping.
 
-**Test.** `ColumnMappingTest.theTimeZoneAppliesWithoutAMapping`, which fails without the fix.
+**Test.** `ColumnMappingTest.theTimeZoneAppliesWithoutAMapping`, which fails without the fix. `theTimeZoneAppliesToParquetWithoutAMapping` checks Parquet.
 
 **Cost.** Rows that were stored with the wrong time stay so.

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -16,12 +17,14 @@ import org.muster.core.schema.Timestamps;
  * next row's start in doubt, always ends in a {@link BadRowException}.
  */
 public final class CsvRows extends AbstractIterator<Row> {
+  private static final Pattern VALUE = Pattern.compile("\\d|\\p{XDigit}{0,4}+:");
 
   private final @Nullable Table table;
   private final Function<String, Long> times;
   private final Consumer<BadRowException> badRows;
   private final CsvRecords records;
   private @Nullable RowText text;
+  private List<String> header = List.of();
   private List<String> lastFields = List.of();
 
   private CsvRows(
@@ -56,6 +59,21 @@ public final class CsvRows extends AbstractIterator<Row> {
     return new CsvRows(null, csv, times, badRows);
   }
 
+  /**
+   * Returns whether a record is the header of a further file, which was joined to the first. It
+   * shares a name with the last header, and has no time, address or number.
+   */
+  public static boolean isAnotherHeader(List<String> fields, List<String> header) {
+    return fields.stream().noneMatch(field -> VALUE.matcher(field).lookingAt())
+        && withoutByteOrderMark(fields).stream()
+            .anyMatch(field -> !field.isEmpty() && header.contains(field));
+  }
+
+  /** Each of the joined files may begin with such a mark. */
+  public static List<String> withoutByteOrderMark(List<String> header) {
+    return header.stream().map(name -> name.replace("\uFEFF", "")).toList();
+  }
+
   /** The text of the last row that was read. */
   public List<String> fields() {
     return lastFields;
@@ -64,8 +82,9 @@ public final class CsvRows extends AbstractIterator<Row> {
   @Override
   protected @Nullable Row computeNext() {
     for (List<String> fields = records.next(); fields != null; fields = records.next()) {
-      if (text == null) {
-        text = readHeader(fields);
+      if (text == null || (table == null && isAnotherHeader(fields, header))) {
+        header = withoutByteOrderMark(fields);
+        text = readHeader(header);
         continue;
       }
       try {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import org.muster.client.MusterClient;
 import org.muster.client.display.StatusLine;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Schema;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.RecordTally;
@@ -101,6 +103,14 @@ public final class ImportCommand implements Callable<Integer> {
               + " the files overlap, or store them if they are another device's. Default: refuse.")
   private String equalRows = "refuse";
 
+  @Option(
+      names = "--exporter",
+      paramLabel = "ADDRESS",
+      description =
+          "For raw NetFlow messages: the router that sent them, so that its running totals are"
+              + " kept apart from those of others. Use it for all of a router's files, or for none.")
+  private @Nullable String exporter;
+
   @Parameters(paramLabel = "FILE", arity = "1..*")
   private List<Path> files;
 
@@ -155,6 +165,9 @@ public final class ImportCommand implements Callable<Integer> {
     try (StatusLine status = new StatusLine(spec.commandLine().getErr(), StatusLine.isTerminal())) {
       Importer importer = new Importer(known, new RemoteSite(client), status::note);
       importer.treatEqualRows(EqualRows.valueOf(Ascii.toUpperCase(equalRows)));
+      if (exporter != null) {
+        importer.nameExporter(IpAddress.parse(exporter));
+      }
       status.follow(() -> progress(importer, totalBytes));
       ZoneId localZone =
           requireNonNullElse(zone, known.isTable() ? ZoneOffset.UTC : ZoneId.systemDefault());
@@ -207,6 +220,9 @@ public final class ImportCommand implements Callable<Integer> {
           ColumnMapping.of(columns).isEmpty() || known.isTable(),
           "The format %s takes no --map",
           known);
+      checkArgument(
+          exporter == null || (known == LogFormat.NETFLOW && InetAddresses.isInetAddress(exporter)),
+          "--exporter must be an address, and is only for the format netflow");
       return known;
     } catch (IllegalArgumentException unknown) {
       throw new ParameterException(spec.commandLine(), unknown.getMessage() + ".");

@@ -11,11 +11,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.TotalReport;
+import org.muster.ingest.lines.ImportedTimes;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.ImportNotes;
 import org.muster.ingest.progress.ImportNotes.EqualRows;
@@ -43,10 +45,22 @@ public final class Importer implements RecordSink {
    */
   public record Stored(long rows, long expiredRows) {}
 
+  private static final class Discarding implements RecordSink {
+    @Override
+    public void row(Row row) {}
+
+    @Override
+    public void skipped() {}
+
+    @Override
+    public void malformed(String place, MalformedException problem) {}
+  }
+
   private final LogFormat format;
   private final Site site;
   private final Consumer<String> problems;
   private final LogFiles reader;
+  private final ImportedTimes times = new ImportedTimes();
   private final RecordTally tally = new RecordTally();
   private volatile CountingInputStream file =
       new CountingInputStream(InputStream.nullInputStream());
@@ -67,6 +81,7 @@ public final class Importer implements RecordSink {
   private final ImportedTotals totals;
   private ImportedLog.Origin origin = ImportedLog.Origin.of("", false);
   private boolean unterminated;
+  private boolean warnedOfAnonymousTotals;
   private EqualRows equalRows = EqualRows.REFUSE;
 
   /**
@@ -90,6 +105,11 @@ public final class Importer implements RecordSink {
   /** Says what becomes of rows that equal stored ones, where the site cannot tell by itself. */
   public void treatEqualRows(EqualRows choice) {
     equalRows = choice;
+  }
+
+  /** Says which router sent the raw NetFlow messages, which do not say so themselves. */
+  public void nameExporter(IpAddress address) {
+    reader.nameExporter(address.toString());
   }
 
   /** Returns the counts so far. They may be read while the import runs. */
@@ -181,6 +201,12 @@ public final class Importer implements RecordSink {
 
   @Override
   public void runningTotal(TotalReport report, Flow total, Flow added) {
+    if (reader.isAnonymous() && !warnedOfAnonymousTotals) {
+      warnedOfAnonymousTotals = true;
+      problems.accept(
+          "Raw messages do not name their router, so their running totals are taken to be of one."
+              + " Import each further router's files with its own --exporter.");
+    }
     try {
       totals.add(report, origin.hash(), total, added, equalRows);
     } catch (IOException e) {
@@ -212,12 +238,23 @@ public final class Importer implements RecordSink {
       if (Files.isRegularFile(path)) {
         Compression.check(path);
       }
-      reader.read(path, file, options);
+      reader.read(path, file, times.forNextFile(options, again -> reread(path, again)));
     } catch (IOException | BadRowException e) {
       throw new IOException(
           "Cannot read %s to its end: %s. Mend it and import it again; no row will count twice."
               .formatted(path, e.getMessage() == null ? "it is cut short" : e.getMessage()),
           e);
+    }
+  }
+
+  /** Parses a file for its times alone, unless it is a pipe. */
+  private void reread(Path path, LineOptions options) {
+    if (Files.isRegularFile(path)) {
+      try (InputStream in = Files.newInputStream(path)) {
+        new LogFiles(format, new Discarding()).read(path, in, options);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

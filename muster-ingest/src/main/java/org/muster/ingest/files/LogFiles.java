@@ -40,6 +40,11 @@ public final class LogFiles {
   private final NetflowDecoder netflow;
   private String name = "";
 
+  /** The address of the router whose raw messages the files hold; empty if it is not known. */
+  private String exporter = "";
+
+  private boolean anonymous;
+
   /** Serves NetFlow as its clock, by which data from an earlier file is late. */
   private long filesRead;
 
@@ -53,6 +58,7 @@ public final class LogFiles {
   public void read(Path file, InputStream raw, LineOptions options) throws IOException {
     name = file.toString();
     filesRead++;
+    anonymous = false;
     try (InputStream in = new BufferedInputStream(Compression.undo(raw))) {
       switch (format) {
         case NETFLOW, SFLOW -> readDatagrams(in, options);
@@ -60,20 +66,23 @@ public final class LogFiles {
         case PARQUET -> readParquet(in, options);
         case AWS_VPC ->
             readVpcFlowLog(in, options.withColumns(options.columns().over(ColumnMapping.AWS_VPC)));
-        case ZEEK,
-            SURICATA,
-            NETFILTER,
-            PF,
-            ASA,
-            FORTIGATE,
-            MIKROTIK,
-            PROXMOX,
-            NFDUMP,
-            JSONL,
-            BLOCKLIST ->
+        case ZEEK, SURICATA, NETFILTER, PF, ASA, FORTIGATE, MIKROTIK, PROXMOX, NFDUMP, JSONL ->
             readLines(in, format.newParser(String.valueOf(file.getFileName()), options));
+        case BLOCKLIST ->
+            readLines(
+                new WithoutZeros(in),
+                format.newParser(String.valueOf(file.getFileName()), options));
       }
     }
+  }
+
+  void nameExporter(String address) {
+    exporter = address;
+  }
+
+  /** Returns whether the present file has messages whose sender is not known. */
+  boolean isAnonymous() {
+    return anonymous;
   }
 
   /** Reports NetFlow data whose template was in none of the files. */
@@ -118,7 +127,8 @@ public final class LogFiles {
     if (bytes.length > LARGEST_RAW_FILE_BYTES) {
       throw new IOException("it is over 64 MB; send it to the site's collector instead");
     }
-    decode("", 0, name, ByteBuffer.wrap(bytes), options.clock().millis());
+    anonymous = exporter.isEmpty();
+    decode(exporter, 0, name, ByteBuffer.wrap(bytes), options.clock().millis());
   }
 
   private void decode(

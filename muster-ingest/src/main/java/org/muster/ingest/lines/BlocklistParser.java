@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.schema.BlockedNetwork;
@@ -26,6 +27,14 @@ public final class BlocklistParser extends LineParser {
   private static final Splitter WORDS = Splitter.onPattern("[^\\w.:]++|\\.\\.");
   private static final Pattern SPACED_LENGTH = Pattern.compile("^([^\\s/]++)\\s*+/\\s*+(?=\\d)");
 
+  /** A prefix length that can take one more digit. */
+  private static final Pattern CUT_LENGTH =
+      Pattern.compile("[^#;:/]*+/\\s*+[1-3]|[^#;/:]*+:[^#;/]*+/\\s*+(?:[1-9]|1[0-2])");
+
+  /** An entry that ends in an address, or in a remark. */
+  private static final Pattern OPEN_END =
+      Pattern.compile("[\\s\uFEFF]*+\\p{XDigit}*+[.:](?:[^#;/]*+|[^#;]*+[#;].*+)(?<=\\S)");
+
   private final String listName;
 
   /** Makes a parser. The list's name becomes the reason of every entry that gives none. */
@@ -44,6 +53,24 @@ public final class BlocklistParser extends LineParser {
       String reason = remark.isEmpty() ? listName : remark;
       networks(comment < 0 ? line : line.substring(0, comment))
           .forEach(network -> sink.row(new BlockedNetwork(network, reason, null)));
+    }
+  }
+
+  @Override
+  boolean mayBeCut(String line) {
+    return CUT_LENGTH.matcher(line).matches();
+  }
+
+  /** Many whole lists lack their last newline, so an entry that only may be cut is kept. */
+  @Override
+  public void acceptUnterminated(String line, Supplier<String> place, RecordSink sink) {
+    super.acceptUnterminated(line, place, sink);
+    if (OPEN_END.matcher(line).matches()) {
+      sink.malformed(
+          place.get(),
+          new MalformedException(
+              DropReason.AMBIGUOUS,
+              "the last line has no end, and was read as it is; it may be cut"));
     }
   }
 

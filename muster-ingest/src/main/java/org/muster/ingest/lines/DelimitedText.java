@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.RecordSink;
 import org.muster.store.CsvRecords;
+import org.muster.store.CsvRows;
 
 /** CSV and its relatives, read through a {@link ColumnMapping}. The first line names the fields. */
 public final class DelimitedText {
@@ -47,13 +48,16 @@ public final class DelimitedText {
     List<String> header = requireNonNullElse(records.next(), List.of());
     columns.checkHeader(header);
     for (List<String> values = records.next(); values != null; values = records.next()) {
-      if (values.equals(header)) {
-        continue; // Files that were joined together repeat their header.
+      if (values.equals(header) || CsvRows.isAnotherHeader(values, header)) {
+        header = CsvRows.withoutByteOrderMark(values);
+        columns.checkHeader(header);
+        continue;
       }
+      List<String> names = header;
       List<String> record = values;
       sink.begin(() -> String.join(",", record));
       LineParser.reportingProblems(
-          () -> columns.emit(Fields.of(header, record), zone, sink),
+          () -> columns.emit(Fields.of(names, record), zone, sink),
           () -> name + ":" + records.line(),
           sink);
     }

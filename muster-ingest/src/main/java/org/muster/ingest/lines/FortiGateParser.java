@@ -36,6 +36,18 @@ public final class FortiGateParser extends LineParser {
   /** Every field that is read comes before the counters. */
   private static final Pattern LAST_COUNTER = Pattern.compile("rcvdpkt=\\d{1,20}+[ ,]");
 
+  /** No whole message ends before its last counter, or inside the name of its policy. */
+  private static final Pattern AMID_COUNTERS =
+      Pattern.compile("[ ,](?:sentbyte|rcvdbyte|sentpkt)=\\d*+(?:[ ,](?:[rs][a-z]{0,7}+=?)?)?$");
+
+  private static final Pattern AMID_POLICY = Pattern.compile("[ ,]policyname=\"[^\"]*+$");
+
+  /** A whole message may end in these, but seldom one that is long enough for a relay to cut. */
+  private static final Pattern OPEN_END = Pattern.compile("[ ,](?:rcvdpkt|policyid)=\\d*+$");
+
+  /** RFC 3164 has a relay cut at 1,024 bytes, of which the header may have been replaced since. */
+  private static final int LENGTH_OF_A_CUT_LINE = 900;
+
   private static final ImmutableSet<String> OWN_ROLES = ImmutableSet.of("lan", "dmz");
 
   private final SyslogTime times;
@@ -66,9 +78,14 @@ public final class FortiGateParser extends LineParser {
     }
     String action = fields.text("action");
     switch (action) {
-      case "deny" -> sink.row(denial(fields));
-      case "accept", "close", "timeout", "client-rst", "server-rst" ->
-          session(fields).forEach(sink::row);
+      case "deny" -> {
+        checkIsWhole(line, AMID_POLICY);
+        sink.row(denial(fields));
+      }
+      case "accept", "close", "timeout", "client-rst", "server-rst" -> {
+        checkIsWhole(line, AMID_COUNTERS);
+        session(fields).forEach(sink::row);
+      }
       // These announce a session, or a failure within one. Its end is logged separately.
       case "start", "dns", "ip-conn" -> sink.skipped();
       default ->
@@ -79,6 +96,15 @@ public final class FortiGateParser extends LineParser {
   @Override
   boolean mayBeCut(String line) {
     return !LAST_COUNTER.matcher(line).find();
+  }
+
+  /** A relay cuts a long message, and passes the rest on as a whole datagram or line. */
+  private void checkIsWhole(String line, Pattern earlyEnd) {
+    if (mayBeCut(line)
+        && (earlyEnd.matcher(line).find()
+            || (line.length() >= LENGTH_OF_A_CUT_LINE && OPEN_END.matcher(line).find()))) {
+      throw new MalformedException(DropReason.TRUNCATED, "the message is cut, perhaps by a relay");
+    }
   }
 
   private FirewallEvent denial(Fields fields) {

@@ -3,6 +3,8 @@ package org.muster.ingest.lines;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Clock;
+import java.time.ZonedDateTime;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
 
@@ -17,6 +19,7 @@ import org.muster.core.schema.FirewallEvent;
  * @param live whether lines are read as they are sent, so that one without a time happened now
  * @param twoWay whether the "out" counters of nfdump are a reply even if they equal the "in" ones
  * @param lastMillis the time of the line before the first that is read; 0 if it is not known
+ * @param placement gives each local time of a finished file its instant; null for other logs
  */
 public record LineOptions(
     Clock clock,
@@ -24,7 +27,8 @@ public record LineOptions(
     ColumnMapping columns,
     boolean live,
     boolean twoWay,
-    long lastMillis) {
+    long lastMillis,
+    @Nullable ToLongFunction<ZonedDateTime> placement) {
   public LineOptions {
     checkArgument(
         defaultAction == null || FirewallEvent.ACTIONS.contains(defaultAction),
@@ -33,22 +37,26 @@ public record LineOptions(
   }
 
   public LineOptions(Clock clock, @Nullable String defaultAction) {
-    this(clock, defaultAction, ColumnMapping.NONE, false, false, 0);
+    this(clock, defaultAction, ColumnMapping.NONE, false, false, 0, null);
   }
 
   public LineOptions withColumns(ColumnMapping mapping) {
-    return new LineOptions(clock, defaultAction, mapping, live, twoWay, lastMillis);
+    return new LineOptions(clock, defaultAction, mapping, live, twoWay, lastMillis, placement);
   }
 
   public LineOptions asLive() {
-    return new LineOptions(clock, defaultAction, columns, true, twoWay, lastMillis);
+    return new LineOptions(clock, defaultAction, columns, true, twoWay, lastMillis, placement);
   }
 
   public LineOptions withTwoWay(boolean both) {
-    return new LineOptions(clock, defaultAction, columns, live, both, lastMillis);
+    return new LineOptions(clock, defaultAction, columns, live, both, lastMillis, placement);
   }
 
   public LineOptions after(long millis) {
-    return new LineOptions(clock, defaultAction, columns, live, twoWay, millis);
+    return new LineOptions(clock, defaultAction, columns, live, twoWay, millis, placement);
+  }
+
+  LineOptions placedBy(ToLongFunction<ZonedDateTime> times) {
+    return new LineOptions(clock, defaultAction, columns, live, twoWay, lastMillis, times);
   }
 }

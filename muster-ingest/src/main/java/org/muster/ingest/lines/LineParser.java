@@ -152,7 +152,7 @@ public abstract class LineParser {
   }
 
   /** Like {@link #accept}, for a last line without its newline, which may have been cut short. */
-  public final void acceptUnterminated(String line, Supplier<String> place, RecordSink sink) {
+  public void acceptUnterminated(String line, Supplier<String> place, RecordSink sink) {
     if (line.isBlank() || line.length() > LineReader.MAX_LINE_BYTES || !mayBeCut(line)) {
       accept(line, place, sink);
     } else {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.function.ToLongFunction;
 
 /**
  * Places the local times of one log, whose lines are in the order of their times. When summer time
@@ -15,6 +16,7 @@ final class LocalTimes {
 
   private final LineOptions options;
   private volatile long lastMillis;
+  private volatile long lastReadMillis;
 
   LocalTimes(LineOptions options) {
     this.options = options;
@@ -23,22 +25,43 @@ final class LocalTimes {
 
   long millis(LocalDateTime local, ZoneId zone) {
     ZonedDateTime time = local.atZone(zone);
-    long earlier = time.withEarlierOffsetAtOverlap().toInstant().toEpochMilli();
-    long later = time.withLaterOffsetAtOverlap().toInstant().toEpochMilli();
-    long millis = earlier != later && isLater(earlier, later) ? later : earlier;
+    ToLongFunction<ZonedDateTime> placement = options.placement();
+    if (placement != null) {
+      return placement.applyAsLong(time);
+    }
+    long earlier = earlier(time);
+    long later = later(time);
+    long now = options.clock().millis();
+    long millis = earlier != later && isLater(earlier, later, now) ? later : earlier;
     lastMillis = millis;
+    lastReadMillis = now;
     return millis;
   }
 
-  private boolean isLater(long earlier, long later) {
-    long now = options.clock().millis();
+  static long earlier(ZonedDateTime time) {
+    return time.withEarlierOffsetAtOverlap().toInstant().toEpochMilli();
+  }
+
+  static long later(ZonedDateTime time) {
+    return time.withLaterOffsetAtOverlap().toInstant().toEpochMilli();
+  }
+
+  static boolean areNear(long one, long other) {
+    return Math.abs(one - other) <= SLACK_MILLIS;
+  }
+
+  static boolean isWellBefore(long one, long other) {
+    return one < other - SLACK_MILLIS;
+  }
+
+  private boolean isLater(long earlier, long later, long now) {
     if (options.live()) {
       return Math.abs(later - now) < Math.abs(earlier - now);
     }
     long last = lastMillis;
-    if (Math.abs(earlier - last) <= SLACK_MILLIS) {
-      return false;
-    }
-    return earlier < last || Math.abs(later - now) <= SLACK_MILLIS;
+    // A reader that is catching up meets old lines, of which one may happen to match the clock.
+    boolean catchingUp = isWellBefore(earlier, lastReadMillis) && earlier - last < later - earlier;
+    return isWellBefore(earlier, last)
+        || (areNear(later, now) && !areNear(earlier, last) && !catchingUp);
   }
 }

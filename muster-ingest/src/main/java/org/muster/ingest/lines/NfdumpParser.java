@@ -43,6 +43,7 @@ public final class NfdumpParser extends LineParser {
 
   private static final Splitter COMMAS = Splitter.on(',').trimResults();
   private static final Pattern SECONDS = Pattern.compile("\\d{1,9}(?:\\.\\d{1,9})?");
+  private static final CharMatcher FIGURES = CharMatcher.anyOf("0123456789., ");
   private static final long DAY_MILLIS = 86_400_000;
 
   private final ZoneId zone;
@@ -52,6 +53,8 @@ public final class NfdumpParser extends LineParser {
   private final StringBuilder object = new StringBuilder();
 
   private List<String> header = List.of();
+
+  /** The last line named the figures of the summary, so the next has them. */
   private boolean inSummary;
 
   public NfdumpParser(LineOptions options) {
@@ -74,6 +77,14 @@ public final class NfdumpParser extends LineParser {
     return !object.isEmpty();
   }
 
+  @Override
+  boolean mayBeCut(String line) {
+    return !header.isEmpty()
+        && COMMAS.splitToList(line).size() == header.size()
+        && (OTHER_NAMES.containsKey(header.getLast())
+            || OTHER_NAMES.containsValue(header.getLast()));
+  }
+
   private void jsonLine(String text, RecordSink sink) {
     if (text.startsWith("{") && isInsideRecord()) {
       object.setLength(0);
@@ -93,11 +104,13 @@ public final class NfdumpParser extends LineParser {
 
   private void csvLine(String text, RecordSink sink) {
     List<String> values = COMMAS.splitToList(text);
+    boolean figures = inSummary && FIGURES.matchesAllOf(text);
+    inSummary = values.contains("avg_bps");
+    if (figures || inSummary || text.equals("Summary") || text.startsWith("No match")) {
+      return;
+    }
     if (values.contains("sa") || values.contains("srcAddr")) {
       header = values;
-      inSummary = false;
-    } else if (inSummary || text.equals("Summary") || text.startsWith("No match")) {
-      inSummary = true;
     } else if (header.isEmpty()) {
       throw new MalformedException(DropReason.NO_HEADER, "no header yet; run nfdump without -q");
     } else {

@@ -139,7 +139,7 @@ final class DataRecord {
       return;
     }
     Report report = report(header, times, flow, volume);
-    Increment increment = totals.increment(report, offset, header.stretch());
+    Increment increment = totals.increment(report, offset, header);
     Flow first = flow.startingAt(increment.startMillis());
     TotalReport about =
         new TotalReport(
@@ -147,7 +147,7 @@ final class DataRecord {
             header.exportMillis(),
             times.kindOfStart(this, header, bootMillis),
             FlowTimes.startAsSent(this),
-            report.getPlaced() && !report.getNamed(),
+            report.getPlaced() && !report.getNamed() && !totals.sharesItsAddress(header),
             !hasEnded() && times.isElusive(this, header, bootMillis));
     List<Flow> rows = rowsOf(first, volume);
     List<Flow> added = increment.added().isEmpty() ? List.of() : rowsOf(first, increment.added());
@@ -158,7 +158,7 @@ final class DataRecord {
     if (increment.inDoubt()) {
       throw new MalformedException(
           DropReason.AMBIGUOUS,
-          "a running total may be another flow's, and only what it adds to the last was stored; "
+          "a running total may be another flow's or exporter's, and only what it adds to the last was stored; "
               + (report.hasOwnStart()
                   ? "have the exporter send interfaces and direction, a flow ID, or deltas"
                   : "have the exporter send each flow's start, a flow ID, or deltas"));
@@ -193,6 +193,7 @@ final class DataRecord {
             .setStartMillis(times.startMillis())
             .setDurationMillis(requireNonNullElse(times.durationMillis(), 0))
             .setExportMillis(header.exportMillis())
+            .setPort(header.port())
             .setSequence(header.sequence())
             .setReason(
                 hasEnded()

@@ -23,6 +23,8 @@ final class ExporterTemplates {
    */
   private record PortKey(Key key, int port) {}
 
+  private record BootKey(Exporter exporter, int port) {}
+
   /**
    * When an exporter started; 0 if that is not known.
    *
@@ -38,7 +40,7 @@ final class ExporterTemplates {
           .maximumWeight(MOST_TEMPLATE_BYTES)
           .<PortKey, Template>weigher((_, template) -> OVERHEAD_BYTES + template.record().size())
           .build();
-  private final Cache<Exporter, Boot> boots =
+  private final Cache<BootKey, Boot> boots =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_EXPORTERS).build();
   private long changes;
 
@@ -46,6 +48,10 @@ final class ExporterTemplates {
     Template latest = templates.getIfPresent(new PortKey(key, 0));
     Template own = templates.getIfPresent(new PortKey(key, port));
     return own != null ? own : latest;
+  }
+
+  boolean hasOwn(Key key, int port) {
+    return templates.getIfPresent(new PortKey(key, port)) != null;
   }
 
   void learn(Exporter exporter, int port, Template template) {
@@ -65,18 +71,19 @@ final class ExporterTemplates {
     return templates.asMap().keySet().stream().map(known -> known.key().exporter());
   }
 
-  Boot boot(Exporter exporter) {
-    return Objects.requireNonNullElse(boots.getIfPresent(exporter), Boot.UNKNOWN);
+  Boot boot(Exporter exporter, int port) {
+    return Objects.requireNonNullElse(
+        boots.getIfPresent(new BootKey(exporter, port)), Boot.UNKNOWN);
   }
 
-  void noteBoot(Exporter exporter, Boot boot) {
+  void noteBoot(Exporter exporter, int port, Boot boot) {
     if (!exporter.isIpfix()) {
       return;
     }
-    if (boot.millis() != boot(exporter).millis()) {
+    if (boot.millis() != boot(exporter, port).millis()) {
       changes++;
     }
-    boots.put(exporter, boot);
+    boots.put(new BootKey(exporter, port), boot);
   }
 
   long changes() {
@@ -99,11 +106,12 @@ final class ExporterTemplates {
     boots
         .asMap()
         .forEach(
-            (exporter, boot) ->
+            (known, boot) ->
                 saved
                     .addBootsBuilder()
-                    .setSender(exporter.sender())
-                    .setDomain(exporter.domain())
+                    .setSender(known.exporter().sender())
+                    .setDomain(known.exporter().domain())
+                    .setPort(known.port())
                     .setMillis(boot.millis()));
   }
 
@@ -118,6 +126,7 @@ final class ExporterTemplates {
     for (SavedTemplates.Boot boot : saved.getBootsList()) {
       noteBoot(
           new Exporter(boot.getSender(), Exporter.IPFIX, boot.getDomain()),
+          boot.getPort(),
           new Boot(boot.getMillis(), Numbering.Stretch.UNKNOWN));
     }
   }

@@ -49,8 +49,8 @@ public final class NetflowDecoder {
   private final RecordSink sink;
   private final ExporterTemplates templates = new ExporterTemplates();
   private final SamplingRates rates = new SamplingRates();
-  private final RunningTotals totals = new RunningTotals();
   private final Numbering numbering = new Numbering();
+  private final RunningTotals totals = new RunningTotals(numbering);
   private final WaitingSets waiting;
   private final DataRecord record = new DataRecord();
 
@@ -90,7 +90,7 @@ public final class NetflowDecoder {
    * boot time.
    */
   public long templateChanges() {
-    return templates.changes() + rates.changes();
+    return templates.changes() + rates.changes() + numbering.changes();
   }
 
   /** Likewise, for the list of unfinished flows that it also gives. */
@@ -103,12 +103,14 @@ public final class NetflowDecoder {
         SavedTemplates.newBuilder().addAllUnfinished(totals.unfinished());
     templates.saveInto(saved);
     rates.saveInto(saved);
+    numbering.saveInto(saved);
     return saved.build();
   }
 
   public void restoreTemplates(SavedTemplates saved) {
     templates.restore(saved);
     rates.restore(saved);
+    numbering.restore(saved);
     if (saved.hasTotals()) {
       totals.restore(saved.getTotals());
     } else {
@@ -175,7 +177,7 @@ public final class NetflowDecoder {
   }
 
   private Header numbered(Exporter exporter, int port, long export, long uptime, int sequence) {
-    Stretch stretch = numbering.stretchOf(exporter, sequence, export);
+    Stretch stretch = numbering.stretchOf(exporter, port, sequence, export);
     return new Header(exporter, port, export, uptime, 0, sequence, stretch);
   }
 
@@ -235,7 +237,14 @@ public final class NetflowDecoder {
   }
 
   private int records(Header header, Template template, ByteBuffer set, Supplier<String> place) {
-    Boot boot = templates.boot(header.exporter());
+    Exporter exporter = header.exporter();
+    int port = header.port();
+    // What a port has not said itself is taken from the latest, unless that is another exporter.
+    boolean separate =
+        numbering.isSeparate(exporter, port)
+            && templates.hasOwn(new ExporterTemplates.Key(exporter, template.id()), port);
+    Boot own = templates.boot(exporter, port);
+    Boot boot = separate || own.millis() != 0 ? own : templates.boot(exporter, 0);
     int count = 0;
     for (; set.remaining() >= template.shortestRecord(); count++) {
       int start = set.position();
@@ -255,25 +264,31 @@ public final class NetflowDecoder {
         boolean holds =
             boot.stretch().equals(header.stretch())
                 || FlowTimes.fits(record, header, boot.millis());
-        emit(header, start, holds ? boot.millis() : 0, place);
+        emit(header, start, holds ? boot.millis() : 0, separate, place);
         continue;
       }
       if (record.has(Element.BOOT_MILLIS)) {
-        templates.noteBoot(
-            header.exporter(), new Boot(record.get(Element.BOOT_MILLIS), header.stretch()));
+        Boot stated = new Boot(record.get(Element.BOOT_MILLIS), header.stretch());
+        templates.noteBoot(exporter, port, stated);
+        templates.noteBoot(exporter, 0, stated);
       }
-      rates.learn(header.exporter(), record);
+      rates.learn(exporter, port, record);
       sink.skipped();
     }
     return count;
   }
 
-  private void emit(Header header, int offset, long bootMillis, Supplier<String> place) {
+  private void emit(
+      Header header, int offset, long bootMillis, boolean separate, Supplier<String> place) {
     try {
       if (header.sampling() != 0) {
         record.set(Element.SAMPLING_INTERVAL, header.sampling());
       }
-      record.emit(header, offset, bootMillis, rates.of(header.exporter(), record), totals, sink);
+      Integer rate = rates.of(header.exporter(), header.port(), record);
+      if (rate == null && !separate) {
+        rate = rates.of(header.exporter(), 0, record);
+      }
+      record.emit(header, offset, bootMillis, rate, totals, sink);
     } catch (MalformedException e) {
       sink.malformed(place.get(), e);
     } catch (IllegalArgumentException e) {

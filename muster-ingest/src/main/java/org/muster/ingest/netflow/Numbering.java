@@ -2,8 +2,12 @@ package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import org.muster.ingest.TotalReport;
 
-/** Follows the exporters' sequence numbers, which show where messages may have been lost. */
+/**
+ * Follows the exporters' sequence numbers, which show where messages may have been lost, and which
+ * ports of one address are different exporters.
+ */
 final class Numbering {
   private static final int MOST_EXPORTERS = 10_000;
 
@@ -17,28 +21,83 @@ final class Numbering {
     static final Stretch UNKNOWN = new Stretch(0, 0);
   }
 
-  private record Latest(Stretch stretch, int sequence, long exportMillis, int next) {}
+  private record Latest(int port, Stretch stretch, int sequence, long exportMillis, int next) {}
 
-  private final Cache<Exporter, Latest> latest =
+  /** Port 0 stands for whichever port spoke last. */
+  private record Sender(Exporter exporter, int port) {}
+
+  private final Cache<Sender, Latest> latest =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(2 * MOST_EXPORTERS).build();
+  private final Cache<Sender, Boolean> separate =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_EXPORTERS).build();
   private long stretches;
+  private long changes;
 
   /** Returns the stretch that a message belongs to. A copy of the last message breaks none. */
-  Stretch stretchOf(Exporter exporter, int sequence, long exportMillis) {
-    Latest last = latest.getIfPresent(exporter);
-    if (last != null
-        && (sequence == last.next()
-            || (sequence == last.sequence() && exportMillis == last.exportMillis()))) {
-      return last.stretch();
+  Stretch stretchOf(Exporter exporter, int port, int sequence, long exportMillis) {
+    Latest own = latest.getIfPresent(new Sender(exporter, port));
+    Latest last = latest.getIfPresent(new Sender(exporter, 0));
+    if (own != null
+        && last != null
+        && port != 0
+        && last.port() != port
+        && sequence != last.next()
+        && Math.abs(exportMillis - own.exportMillis()) <= TotalReport.LONGEST_PAUSE_MILLIS) {
+      markSeparate(new Sender(exporter, port));
+      markSeparate(new Sender(exporter, last.port()));
     }
-    return new Stretch(++stretches, exportMillis);
+    if (own != null
+        && (sequence == own.next()
+            || (sequence == own.sequence() && exportMillis == own.exportMillis()))) {
+      return own.stretch();
+    }
+    return last != null && sequence == last.next() && !isSeparate(exporter, port)
+        ? last.stretch()
+        : new Stretch(++stretches, exportMillis);
+  }
+
+  /**
+   * Returns whether a port has taken turns with another of its address, with numbers of its own.
+   * Until then, a new port may be the same exporter's, after a restart or behind NAT.
+   */
+  boolean isSeparate(Exporter exporter, int port) {
+    return separate.getIfPresent(new Sender(exporter, port)) != null;
   }
 
   /** Notes a message that has been read. IPFIX numbers its records, and version 9 its messages. */
   void note(Header header, int records) {
     int next = header.sequence() + (header.exporter().isIpfix() ? records : 1);
-    latest.put(
-        header.exporter(),
-        new Latest(header.stretch(), header.sequence(), header.exportMillis(), next));
+    Latest message =
+        new Latest(header.port(), header.stretch(), header.sequence(), header.exportMillis(), next);
+    latest.put(new Sender(header.exporter(), header.port()), message);
+    latest.put(new Sender(header.exporter(), 0), message);
+  }
+
+  long changes() {
+    return changes;
+  }
+
+  void saveInto(SavedTemplates.Builder saved) {
+    for (Sender sender : separate.asMap().keySet()) {
+      saved
+          .addSeparatePortsBuilder()
+          .setSender(sender.exporter().sender())
+          .setVersion(sender.exporter().version())
+          .setDomain(sender.exporter().domain())
+          .setPort(sender.port());
+    }
+  }
+
+  void restore(SavedTemplates saved) {
+    for (SavedTemplates.Port each : saved.getSeparatePortsList()) {
+      Exporter exporter = new Exporter(each.getSender(), each.getVersion(), each.getDomain());
+      markSeparate(new Sender(exporter, each.getPort()));
+    }
+  }
+
+  private void markSeparate(Sender sender) {
+    if (sender.port() != 0 && separate.asMap().put(sender, true) == null) {
+      changes++;
+    }
   }
 }

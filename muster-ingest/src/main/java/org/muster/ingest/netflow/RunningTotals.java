@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
-import org.muster.ingest.netflow.Numbering.Stretch;
 import org.muster.ingest.netflow.SavedTotals.Reason;
 import org.muster.ingest.netflow.SavedTotals.Report;
 
@@ -65,14 +64,16 @@ final class RunningTotals {
    */
   record Increment(long startMillis, Volume added, boolean inDoubt) {}
 
-  private record Key(long series, long ownStart, long startAsSent) {
+  private record Key(long series, long ownStart, long startAsSent, int port) {
     static final Comparator<Key> ORDER =
         comparingLong(Key::series)
             .thenComparingLong(Key::ownStart)
-            .thenComparingLong(Key::startAsSent);
+            .thenComparingLong(Key::startAsSent)
+            .thenComparingInt(Key::port);
 
     static Key of(Report report) {
-      return new Key(report.getSeries(), report.getOwnStart(), report.getStartAsSent());
+      return new Key(
+          report.getSeries(), report.getOwnStart(), report.getStartAsSent(), report.getPort());
     }
   }
 
@@ -96,10 +97,20 @@ final class RunningTotals {
   /** Likewise, but only for the series in {@link #evicted}. */
   private final Cache<Long, Long> evictedBefore = forEachExporter();
 
+  private final Numbering numbering;
   private boolean held;
   private @Nullable BloomFilter<Long> evicted;
   private int evictions;
   private long unfinishedChanges;
+
+  RunningTotals(Numbering numbering) {
+    this.numbering = numbering;
+  }
+
+  /** Returns whether another exporter is known to have the address of a message. */
+  boolean sharesItsAddress(Header header) {
+    return numbering.isSeparate(header.exporter(), header.port());
+  }
 
   /**
    * Returns what the totals add to the flow's last report. If any has fallen, this report is either
@@ -108,12 +119,12 @@ final class RunningTotals {
    * @param offset where the record is in its set
    * @throws MalformedException if some of the totals may have been counted, and may not
    */
-  Increment increment(Report next, int offset, Stretch stretch) {
-    if (isCopy(next, offset)) {
+  Increment increment(Report next, int offset, Header header) {
+    if (isCopy(sharesItsAddress(header) ? next : next.toBuilder().clearPort().build(), offset)) {
       return new Increment(next.getStartMillis(), Volume.NONE, false);
     }
     forgottenBefore.asMap().replace(next.getExporter(), UNTIL_NEXT_REPORT, next.getExportMillis());
-    Match match = match(next, stretch);
+    Match match = match(next, header);
     boolean forgotten = held || (match == null && mayBeForgotten(next));
     boolean inDoubt = match != null && match.kinship() == Kinship.IN_DOUBT;
     Report last = match == null ? null : match.last();
@@ -131,7 +142,10 @@ final class RunningTotals {
       drop(Key.of(last));
     }
     remember(
-        next.toBuilder().setStartMillis(base.getStartMillis()).setStretch(stretch.id()).build());
+        next.toBuilder()
+            .setStartMillis(base.getStartMillis())
+            .setStretch(header.stretch().id())
+            .build());
     if (forgotten) {
       throw new MalformedException(
           DropReason.AMBIGUOUS, "a running total, of a flow whose earlier reports are not known");
@@ -196,11 +210,11 @@ final class RunningTotals {
   }
 
   /** Finds the flow that a report belongs to. The nearest start is the best. */
-  private @Nullable Match match(Report next, Stretch stretch) {
+  private @Nullable Match match(Report next, Header header) {
     Key key = Key.of(next);
     long reach = next.hasOwnStart() ? JITTER_MILLIS : 0;
-    Key from = new Key(key.series(), key.ownStart() - reach, Long.MIN_VALUE);
-    Key to = new Key(key.series(), key.ownStart() + reach, Long.MAX_VALUE);
+    Key from = new Key(key.series(), key.ownStart() - reach, Long.MIN_VALUE, 0);
+    Key to = new Key(key.series(), key.ownStart() + reach, Long.MAX_VALUE, Integer.MAX_VALUE);
     if (from.ownStart() > to.ownStart()) {
       throw new MalformedException(DropReason.BAD_VALUE, "the flow's start is out of range");
     }
@@ -209,12 +223,32 @@ final class RunningTotals {
             reported.subMap(key, true, to, true))
         .flatMap(side -> side.values().stream().limit(MOST_NEIGHBOURS))
         .filter(last -> !last.getForgotten() && last.hasOwnStart() == next.hasOwnStart())
-        .map(last -> new Match(last, Kinship.of(last, next, stretch)))
+        .map(last -> new Match(last, kinship(last, next, header)))
         .filter(match -> match.kinship() != Kinship.OTHER)
         .min(
-            comparing((Match match) -> !Kinship.haveOneStart(match.last(), next))
+            comparing((Match match) -> match.last().getPort() != next.getPort())
+                .thenComparing(match -> !Kinship.haveOneStart(match.last(), next))
                 .thenComparingLong(match -> Math.abs(match.last().getOwnStart() - key.ownStart())))
         .orElse(null);
+  }
+
+  /** A report from another port is that of a second exporter, or of one whose port has changed. */
+  private Kinship kinship(Report last, Report next, Header header) {
+    Kinship kinship = Kinship.of(last, next, header.stretch());
+    if (kinship == Kinship.OTHER || last.getPort() == next.getPort() || last.getPort() == 0) {
+      return kinship;
+    }
+    if (sharesItsAddress(header) && numbering.isSeparate(header.exporter(), last.getPort())) {
+      return Kinship.OTHER;
+    }
+    boolean unnumbered =
+        last.getSequence() == next.getSequence()
+            && last.getExportMillis() != next.getExportMillis();
+    if (unnumbered || last.getStretch() == header.stretch().id()) {
+      return kinship;
+    }
+    boolean fallen = Kinship.exceeds(last, next) && Kinship.isAfter(next, last);
+    return fallen ? Kinship.OTHER : Kinship.IN_DOUBT;
   }
 
   private static boolean isOvertaken(Report next, Report last) {
@@ -224,6 +258,9 @@ final class RunningTotals {
 
   private boolean mayBeForgotten(Report report) {
     Report known = reported.get(Key.of(report));
+    if (known == null) {
+      known = reported.get(Key.of(report.toBuilder().clearPort().build()));
+    }
     if (known != null) {
       return known.getForgotten();
     }

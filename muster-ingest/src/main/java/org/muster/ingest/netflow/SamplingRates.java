@@ -13,20 +13,26 @@ import org.muster.ingest.netflow.SavedTemplates.Sampling.Scope;
 final class SamplingRates {
   private static final int MOST_RATES = 20_000;
 
-  private record Key(Exporter exporter, Scope scope, long id) {}
+  /** As with templates, the latest rate from any port is kept too, under port 0. */
+  private record Key(Exporter exporter, int port, Scope scope, long id) {}
 
   private final Cache<Key, Integer> rates =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_RATES).build();
   private long changes;
 
-  void learn(Exporter exporter, DataRecord options) {
+  void learn(Exporter exporter, int port, DataRecord options) {
+    remember(exporter, port, options);
+    remember(exporter, 0, options);
+  }
+
+  private void remember(Exporter exporter, int port, DataRecord options) {
     Integer rate = statedIn(options);
     if (rate != null) {
-      Key key = new Key(exporter, Scope.EXPORTER, 0);
+      Key key = new Key(exporter, port, Scope.EXPORTER, 0);
       if (options.has(Element.SAMPLER)) {
-        key = new Key(exporter, Scope.SAMPLER, options.get(Element.SAMPLER));
+        key = new Key(exporter, port, Scope.SAMPLER, options.get(Element.SAMPLER));
       } else if (options.get(Element.INPUT_INTERFACE) != 0) {
-        key = new Key(exporter, Scope.INTERFACE, options.get(Element.INPUT_INTERFACE));
+        key = new Key(exporter, port, Scope.INTERFACE, options.get(Element.INPUT_INTERFACE));
       }
       changes += rate.equals(rates.asMap().put(key, rate)) ? 0 : 1;
     }
@@ -36,16 +42,17 @@ final class SamplingRates {
    * Returns the rate that the record states, or else the most specific one that applies to it, or
    * null if none does.
    */
-  @Nullable Integer of(Exporter exporter, DataRecord flow) {
+  @Nullable Integer of(Exporter exporter, int port, DataRecord flow) {
     Integer rate = statedIn(flow);
     if (rate == null && flow.has(Element.SAMPLER)) {
-      rate = rates.getIfPresent(new Key(exporter, Scope.SAMPLER, flow.get(Element.SAMPLER)));
+      rate = rates.getIfPresent(new Key(exporter, port, Scope.SAMPLER, flow.get(Element.SAMPLER)));
     }
     if (rate == null && flow.has(Element.INPUT_INTERFACE)) {
       rate =
-          rates.getIfPresent(new Key(exporter, Scope.INTERFACE, flow.get(Element.INPUT_INTERFACE)));
+          rates.getIfPresent(
+              new Key(exporter, port, Scope.INTERFACE, flow.get(Element.INPUT_INTERFACE)));
     }
-    return rate != null ? rate : rates.getIfPresent(new Key(exporter, Scope.EXPORTER, 0));
+    return rate != null ? rate : rates.getIfPresent(new Key(exporter, port, Scope.EXPORTER, 0));
   }
 
   long changes() {
@@ -62,6 +69,7 @@ final class SamplingRates {
                     .setSender(key.exporter().sender())
                     .setVersion(key.exporter().version())
                     .setDomain(key.exporter().domain())
+                    .setPort(key.port())
                     .setScope(key.scope())
                     .setId(key.id())
                     .setRate(rate));
@@ -70,7 +78,7 @@ final class SamplingRates {
   void restore(SavedTemplates saved) {
     for (SavedTemplates.Sampling each : saved.getSamplingsList()) {
       Exporter exporter = new Exporter(each.getSender(), each.getVersion(), each.getDomain());
-      rates.put(new Key(exporter, each.getScope(), each.getId()), each.getRate());
+      rates.put(new Key(exporter, each.getPort(), each.getScope(), each.getId()), each.getRate());
     }
   }
 

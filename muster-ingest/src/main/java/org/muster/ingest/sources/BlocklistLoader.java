@@ -64,6 +64,11 @@ final class BlocklistLoader {
       long malformedBefore = status.tally().malformedInAll();
       try (InputStream in = Files.newInputStream(file)) {
         reader.read(file, in, options);
+      } catch (IOException e) {
+        throw new IOException(
+            "%s cannot be read, so the last list stays in force: %s"
+                .formatted(file, e.getMessage()),
+            e);
       }
       // A list with no valid line is rejected, because a feed that is down tends to leave an error
       // page in its place.

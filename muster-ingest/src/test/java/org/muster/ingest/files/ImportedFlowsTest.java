@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.IpAddress;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
@@ -254,6 +255,17 @@ class ImportedFlowsTest {
       load(command.chars().mapToObj(digit -> files[digit - '0']).toArray(byte[][]::new));
     }
     assertThat(bytes()).isEqualTo(1_070);
+  }
+
+  @Test
+  void rawFilesOfTwoRoutersHaveTheirOwnTotalsIfTheRoutersAreNamed() throws Exception {
+    for (String router : new String[] {"10.0.0.1", "10.0.0.2", "10.0.0.1"}) {
+      Importer importer = new Importer(LogFormat.NETFLOW, new LocalSite(store), _ -> {});
+      importer.nameExporter(IpAddress.parse(router));
+      byte[] file = record(60_000, new int[] {START_SECONDS, TOTAL_BYTES}, BOOT_SECONDS, 1_000);
+      importer.read(Files.write(folder.resolve("capture"), file), Findings.OPTIONS);
+    }
+    assertThat(bytes()).isEqualTo(2_000);
   }
 
   /** A template and a record, with two addresses and these elements. */

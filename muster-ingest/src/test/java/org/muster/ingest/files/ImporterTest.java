@@ -18,7 +18,9 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.testing.ExpectedFailure;
@@ -325,6 +328,44 @@ class ImporterTest {
     Files.writeString(two, "<html>");
     assertThatThrownBy(() -> load(LogFormat.BLOCKLIST, two)).hasMessageContaining("no blocklist");
     assertThat(count(store, Table.BLOCKLIST)).isEqualTo(1);
+  }
+
+  /** Each file is given by its first and last minute, counted from the end of summer time. */
+  @ParameterizedTest(name = "{0}, every {1} minutes, copied later: {2}")
+  @CsvSource({
+    "-90:-61 -60:-1 0:59 60:89, 1, false",
+    "-90:-61 -60:-1 0:59 60:89, 1, true",
+    "60:89 0:59 -60:-1 -90:-61, 1, false",
+    "-60:-31 -30:-1 0:29 30:59, 1, true",
+    "-30:-1 -60:-31, 1, false",
+    "-90:20, 10, false",
+    "-40:20, 10, false",
+    "0:59, 1, false",
+    "10:200, 10, true"
+  })
+  void theHourThatComesTwiceIsToldInFinishedFiles(String files, int step, boolean copied)
+      throws Exception {
+    ZonedDateTime change = Instant.parse("2026-10-25T01:00:00Z").atZone(ZoneId.of("CET"));
+    Importer importer = new Importer(LogFormat.NETFILTER, new LocalSite(store), problems::add);
+    List<String> expected = new ArrayList<>();
+    for (String span : files.split(" ", -1)) {
+      int[] ends = Arrays.stream(span.split(":", -1)).mapToInt(Integer::parseInt).toArray();
+      StringBuilder text = new StringBuilder();
+      for (int minute = ends[0]; minute <= ends[1]; minute += step) {
+        ZonedDateTime time = change.plusMinutes(minute);
+        text.append(
+            "Oct 25 %tT fw kernel: IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=1 DPT=%d SYN\n"
+                .formatted(time, 100 + minute));
+        expected.add((100 + minute) + " " + time.toInstant().toEpochMilli());
+      }
+      Instant changed = change.plusMinutes(copied ? 5_000 : ends[1]).toInstant();
+      importer.read(
+          file(text.toString()), new LineOptions(Clock.fixed(changed, change.getZone()), "drop"));
+    }
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "dst_port || ' ' || epoch_ms(ts)", Table.FIREWALL))
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
   }
 
   private Path compressed(String kind, String text) throws IOException {

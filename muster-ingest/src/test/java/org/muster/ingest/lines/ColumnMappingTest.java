@@ -7,10 +7,14 @@ import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.ZoneId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
@@ -116,6 +120,48 @@ class ColumnMappingTest {
     assertThat(Findings.of(LogFormat.CSV, options, file.toString()).lines())
         .map(row -> row.substring(8, 13))
         .containsExactly("04T09", "04T10", "03T23");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, ','", "true, ','", "true, '\t'"})
+  void eachOfSeveralJoinedFilesIsReadByItsOwnHeader(boolean mapped, char separator)
+      throws IOException {
+    String text =
+        """
+        ts,src_ip,dst_ip,proto,action,rule
+        2027-01-04T10:00:00Z,::1,::2,1,drop,ts
+        \uFEFFts,dst_ip,src_ip,proto,action,rule
+        2027-01-04T10:00:00Z,::2,::1,1,drop,ts
+        action,rule,src_ip,dst_ip,proto,ts,src_port
+        drop,ts,::1,::2,1,2027-01-04T10:00:00Z,
+        """
+            .replace(',', separator);
+    Path file = Files.writeString(folder.resolve("input"), text);
+    Findings found =
+        mapped ? read(LogFormat.CSV, "ts=ts", text) : Findings.of(LogFormat.CSV, file.toString());
+    assertThat(found.problems).isEmpty();
+    assertThat(found.lines())
+        .hasSize(3)
+        .containsOnly("2027-01-04T10:00:00.000Z,::1,::2,,,1,drop,ts,");
+  }
+
+  @Test
+  void theTimeZoneAppliesToParquetWithoutAMapping() throws Exception {
+    Path file = folder.resolve("input");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          COPY (SELECT TIMESTAMP '2027-01-04 10:00:00.5' AS ts, '::1' AS src_ip, '::2' AS dst_ip,
+            1 AS proto, 'drop' AS action) TO '%s' (FORMAT parquet)"""
+              .formatted(file));
+    }
+    LineOptions options =
+        new LineOptions(Findings.OPTIONS.clock().withZone(ZoneId.of("Europe/Paris")), null);
+    assertThat(Findings.of(LogFormat.PARQUET, options, file.toString()).lines())
+        .singleElement()
+        .asString()
+        .startsWith("2027-01-04T09:00:00.500Z");
   }
 
   @Test

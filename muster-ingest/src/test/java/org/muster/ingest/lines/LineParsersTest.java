@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
@@ -191,6 +192,63 @@ class LineParsersTest {
     assertThat(found.problems).singleElement().asString().endsWith("(ambiguous)");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Summary\nflows,bytes,packets,avg_bps,avg_pps,avg_bpp\n1,40,1,0,0,40",
+        "No matching flows"
+      })
+  void nfdumpsRecordsGoOnAfterItsClosingLines(String closing) {
+    String record = "2027-01-04 10:00:00,::1,::2,47,40";
+    String text = String.join("\n", "ts,sa,da,pr,ibyt", record, closing, record, "rubbish");
+    Findings found = parsed("nfdump", text.split("\n", -1));
+    assertThat(found.rows).hasSize(2);
+    assertThat(found.problems).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      nfdump    | ts,sa,da,pr,ibyt    | 2027-01-04 10:00:00,::1,::2,47,123   | 0 | truncated
+      nfdump    | ts,sa,da,pr,ibyt,fl | 2027-01-04 10:00:00,::1,::2,47,123,1 | 1 | ''
+      blocklist | ; list              | 198.51.100.0/2                       | 0 | truncated
+      blocklist | ; list              | 192.0.0.0/2                          | 0 | truncated
+      blocklist | ; list              | 2001:db8::1/12                       | 0 | truncated
+      blocklist | ; list              | 198.51.100.0/24                      | 1 | ''
+      blocklist | ; list              | 10.0.0.0/8                           | 1 | ''
+      blocklist | ; list              | 2001:db8::/32                        | 1 | ''
+      blocklist | ; list              | ; see 10.0.0.0/2                     | 0 | ''
+      blocklist | ; list              | 192.0.2.1                            | 1 | ambiguous
+      blocklist | ; list              | 10.0.0.0/8 ; SBL1                    | 1 | ambiguous
+      """)
+  void aLastLineThatMayBeCutIsReported(
+      String format, String first, String last, int rows, String reason) {
+    Findings found = new Findings();
+    LineParser parser = LogFormat.named(format).newParser("log", Findings.OPTIONS);
+    parser.accept(first, () -> "here", found);
+    parser.acceptUnterminated(last, () -> "here", found);
+    assertThat(found.rows).hasSize(rows);
+    assertThat(String.join(" ", found.problems).replaceAll(".*\\(|\\)", "")).isEqualTo(reason);
+  }
+
+  @Test
+  void aFortiGatesMessageThatARelayHasCutGivesNoFalseCounts() {
+    String line =
+        "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
+            + " action=\"close\" note=\"%s\"".formatted("x".repeat(850))
+            + " duration=10 sentbyte=1234 rcvdbyte=5678 sentpkt=12 rcvdpkt=34 appcat=\"unscanned\"";
+    List<String> whole = parsed("fortigate", line).lines();
+    assertThat(whole).hasSize(2);
+    for (int length = line.indexOf(" srcip"); length < line.length(); length++) {
+      Findings cut = parsed("fortigate", line.substring(0, length));
+      assertThat(cut.lines())
+          .as(line.substring(length))
+          .isEqualTo(cut.problems.isEmpty() ? whole : List.of());
+    }
+  }
+
   private static Findings parsed(String format, String... lines) {
     Findings found = new Findings();
     LineParser parser = LogFormat.named(format).newParser("log", Findings.OPTIONS);
@@ -204,6 +262,7 @@ class LineParsersTest {
     "true, 01:30, 02:30, 01:30",
     "true, 00:30, 02:30, 00:30",
     "false, 01:30, 01:10 02:30, 23:10 01:30",
+    "false, 01:20, 02:10 02:20 02:30 02:10, 00:10 00:20 00:30 01:10",
     "false, 09:00, 02:10 02:58 02:57 02:05 02:50, 00:10 00:58 00:57 01:05 01:50"
   })
   void theHourThatComesTwiceIsToldByTheClockOrTheLineBefore(

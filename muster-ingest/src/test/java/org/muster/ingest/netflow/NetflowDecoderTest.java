@@ -48,6 +48,8 @@ class NetflowDecoderTest {
   private NetflowDecoder decoder = new NetflowDecoder(found);
   private int exportSeconds = START + 60;
   private int sequence;
+  private int port = 1;
+  private final Map<Integer, Integer> sequences = new HashMap<>();
 
   @Test
   void runningTotalsCountEachByteOnce() {
@@ -331,6 +333,74 @@ class NetflowDecoderTest {
   }
 
   @Test
+  void exportersAtOneAddressKeepTheirOwnRatesAndBootTimes() {
+    for (int from = 1; from <= 2; from++) {
+      long boot = 1_000L * (START - 600 * from);
+      decoder.decode("router", from, "test", message(3, 257 << 16 | 1, 1 << 16 | 160, 8 << 16), 0);
+      decoder.decode("router", from, "test", message(257, (int) (boot >> 32), (int) boot), 0);
+      speakFrom(from);
+      send(true, Map.of(DOMAIN, 0, SAMPLING_INTERVAL, 10 * from));
+    }
+    restartFrom(decoder.saveTemplates());
+    for (int from = 1; from <= 3; from++) {
+      speakFrom(from);
+      flow(Map.of(START_SECONDS, 0, START_UPTIME, 1_000, BYTES, 1));
+    }
+    assertThat(flows().map(flow -> flow.sampling() + " " + (flow.timeMillis() / 1_000 - START)))
+        .containsExactly("10 -599", "20 -1199", "20 -1199");
+  }
+
+  @Test
+  void anExporterThatAnnouncesNoRateDoesNotGetItsNeighbours() {
+    for (int from : new int[] {1, 2, 1}) {
+      speakFrom(from);
+      send(true, from == 1 ? Map.of(DOMAIN, 0, SAMPLING_INTERVAL, 10) : Map.of(DOMAIN, 0));
+    }
+    restartFrom(decoder.saveTemplates());
+    speakFrom(2);
+    flow(Map.of(BYTES, 1));
+    assertThat(flows().map(Flow::sampling)).singleElement().isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {800, 1000, 1200})
+  void exportersAtOneAddressKeepTheirOwnTotals(int other) {
+    for (int round = 0; round < 4; round++, exportSeconds += 60) {
+      for (int from = 1; from <= 2; from++) {
+        speakFrom(from);
+        flow(Map.of(INTERFACE, 1, TOTAL_BYTES, (from == 1 ? 1000 : other) + 500 * round));
+      }
+    }
+    assertThat(found.sum(Flow::bytes)).isEqualTo(2500 + other + 1500);
+  }
+
+  @Test
+  void anExporterWhosePortChangesKeepsItsTotals() {
+    for (int from : new int[] {1, 2, 3, 1, 2}) {
+      port = from;
+      exportSeconds += 60;
+      flow(Map.of(TOTAL_BYTES, exportSeconds - START));
+    }
+    assertThat(flows().mapToLong(Flow::bytes).sum()).isEqualTo(exportSeconds - START);
+  }
+
+  @Test
+  void aTotalFromANewPortWithOtherNumbersCountsOnceAndIsAmbiguous() {
+    flow(Map.of(TOTAL_BYTES, 1000));
+    speakFrom(2);
+    exportSeconds += 60;
+    flow(Map.of(TOTAL_BYTES, 1200));
+    assertAmbiguous(1200);
+  }
+
+  /** Goes on as another exporter, which numbers its messages by itself. */
+  private void speakFrom(int other) {
+    sequences.put(port, sequence);
+    sequence = sequences.getOrDefault(other, 1_000 * other);
+    port = other;
+  }
+
+  @Test
   void aFirewallThatSendsOrdinaryDeltasKeepsItsUpdates() {
     flow(Map.of(FIREWALL_EVENT, 1, BYTES, 60));
     flow(Map.of(FIREWALL_EVENT, 5, BYTES, 1000));
@@ -407,6 +477,6 @@ class NetflowDecoderTest {
     message.putShort((short) 256).putShort((short) (4 + 4 * count));
     fields.keySet().forEach(element -> message.putInt(fields.getOrDefault(element, 0)));
     message.putShort(2, (short) message.position());
-    decoder.decode("router", 1, "test", message.flip(), 0);
+    decoder.decode("router", port, "test", message.flip(), 0);
   }
 }

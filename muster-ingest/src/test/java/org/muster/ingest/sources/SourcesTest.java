@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Disk;
 import org.muster.core.schema.IpNetwork;
@@ -252,6 +253,20 @@ class SourcesTest {
     loader.step();
     loader.step();
     assertThat(store.head().sequence()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "10.0.0.0/8\n"})
+  void aBlocklistWithZerosFromAPowerCutReplacesNothing(String start) throws Exception {
+    Path feed = Files.writeString(folder.resolve("drop.txt"), "10.0.0.0/8\n192.0.2.1\n");
+    BlocklistLoader loader =
+        new BlocklistLoader(List.of(feed), OPTIONS, store, new SourceStatus("lists"));
+    loader.step();
+    loader.step();
+    Files.writeString(feed, start + "\0".repeat(4096));
+    loader.step();
+    assertThatThrownBy(loader::step).hasMessageContaining("zero bytes");
+    assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
   }
 
   private RecordTally tally() {

@@ -1,0 +1,23 @@
+# Two exporters at one address got each other's sampling rate, boot time and running totals
+
+**Fixed.** Wrong answer. It was found by an independent tester of the connectors.
+
+**How it showed.** An unsampled exporter's flow was stored with `sampling` 1000, and 58 hours early. If both exporters saw one connection,
+their running totals were taken for one flow's.
+
+**Cause.** Only templates were kept for each port.
+
+**Fix.** Rates and boot times are kept for each port too, and a report of totals remembers its port. An exporter's port can also change, so
+a port that has announced nothing still uses the latest rate, and may continue another port's flow. That ends once two ports have taken
+turns with sequence numbers of their own (`Numbering.isSeparate`), which is remembered across restarts.
+
+**What cannot be told.** Until the old port speaks again, a new one is either a second exporter's, or the first's after a restart or a
+change of NAT. Its flows get the latest rate until then, unless it announces its own. A total of it that could continue a known flow counts
+once, and is `ambiguous` if the sequence numbers do not go on.
+
+**Test.** `NetflowDecoderTest.exportersAtOneAddressKeepTheirOwnRatesAndBootTimes`, `anExporterThatAnnouncesNoRateDoesNotGetItsNeighbours`,
+`exportersAtOneAddressKeepTheirOwnTotals` and `aTotalFromANewPortWithOtherNumbersCountsOnceAndIsAmbiguous` fail without the fix.
+`anExporterWhosePortChangesKeepsItsTotals` guards the other side.
+
+**Cost.** Reasoned: the collector's file has new fields. An exporter that sends its options from one port, and templates and flows from
+another with other numbers, has NULL for its rate.

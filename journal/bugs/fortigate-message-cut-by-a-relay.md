@@ -1,0 +1,17 @@
+# A FortiGate's message that a relay had cut was stored as whole
+
+**Fixed.** Wrong answer. It was suspected by an independent tester of the connectors, and shown by the author of the fix.
+
+**How it showed.** A message that ended in `sentbyte=1`, for `sentbyte=1234`, gave a flow of one byte and no reply.
+
+**Cause.** Only a last line without its newline was checked. A relay that cuts a long message passes it on as a whole datagram or line.
+
+**Fix.** A session that ends before its last counter, and a denial that ends inside its policy's name, are `truncated` however they arrive.
+So is a message of 900 characters or more that ends in `rcvdpkt` or `policyid`.
+
+**What cannot be told.** A shorter message that ends in those fields is a valid one, and is stored. Relays cut at 1,024 bytes or later by
+default.
+
+**Test.** `LineParsersTest.aFortiGatesMessageThatARelayHasCutGivesNoFalseCounts`, which fails without the fix.
+
+**Cost.** Reasoned: a whole message of that length that ends in one of those two fields is reported and not stored.

@@ -1,0 +1,18 @@
+# Raw NetFlow files of two routers shared their running totals
+
+**Fixed.** Wrong answer. It was suspected by an independent tester of the connectors, and shown by the author of the fix.
+
+**How it showed.** Two routers each reported 1,000 bytes of one connection. When their raw files were imported, 1,000 were stored, where
+their captures give 2,000.
+
+**Cause.** A raw message does not hold its sender's address, so all raw files were one exporter's.
+
+**Fix.** `muster import --exporter ADDRESS` names the router. An import of raw totals without it says that it takes them to be of one
+router.
+
+**What cannot be told.** The second file can be, byte for byte, a copy of the first or a later file of the first router, which must add
+nothing or only the growth. Only the operator knows.
+
+**Test.** `ImportedFlowsTest.rawFilesOfTwoRoutersHaveTheirOwnTotalsIfTheRoutersAreNamed`, whose files give 1,000 without the names.
+
+**Cost.** Reasoned: there is one more option. A file that is imported under two names has its totals counted twice.
