@@ -78,9 +78,32 @@ final class WitnessInquiry {
     return isLatest && overlooksNoFullSet(witnesses.withReserves(overlay)) && hasHeardAllInReach();
   }
 
-  /** Whether so many witnesses have lost their disks that a note may have been with them alone. */
-  boolean mayHaveBeenForgotten() {
-    return !forgetful.isEmpty() && witnesses().haveWriteQuorum(forgetful::contains);
+  boolean hasFoundNote() {
+    return !newest.equals(Note.getDefaultInstance());
+  }
+
+  /**
+   * Whether so many witnesses have lost their disks that a note may have been with them alone. If
+   * the site has had a note and none is left to name them, those that have may have been the only
+   * ones.
+   */
+  boolean mayHaveBeenForgotten(boolean hasHadANote) {
+    return !forgetful.isEmpty()
+        && ((hasHadANote && !hasFoundNote()) || witnesses().haveWriteQuorum(forgetful::contains));
+  }
+
+  boolean isForgottenByAWitness() {
+    return witnesses().sites().stream().anyMatch(forgetful::contains);
+  }
+
+  /** Members that were admitted after this site may never have heard from it, and prove nothing. */
+  boolean isForgottenByMostWitnesses() {
+    long own = overlay.roster().generationOf(overlay.self());
+    List<String> telling =
+        witnesses().sites().stream()
+            .filter(site -> forgetful.contains(site) || overlay.roster().generationOf(site) <= own)
+            .toList();
+    return Witnesses.of(telling).haveReadQuorum(forgetful::contains);
   }
 
   private boolean overlooksNoFullSet(List<String> sites) {
