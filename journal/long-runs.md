@@ -229,6 +229,10 @@ Neither has `b7b337d`, which [puts collections off](outside-check.md#late-again)
 | `790fa76` | 3,600 | 0 of 15 | 319.7, then 321.6 | 81, then 81 | 27.2, then 28.6 | 20,859 |
 | `c83d26b` | 3,000 | 0 of 15 | 318.2, then 320.3 | 81, then 81 | 26.8, then 28.1 | 17,400 |
 
+**An hour at `04c164d5` failed 4 of 16**, on a machine that other work kept busy. All 20,289 answers were exact, no batch was lost, and every ID fetched its answer.
+The virtual machine itself stood still for two minutes, from the 42nd on, and the drill then carried out the faults and questions of that spell all at once. All 216 refusals came in the minute after it.
+The three checks about time failed, with breaches of which those that we read are from that minute. Resident memory stepped from 346 to 359 MB at the same time and stayed level, where the rule allows 10 MB.
+Before that it had risen by about 2 MB in every five minutes, which by itself comes near to the rule's limit. So this run says nothing good about those four checks, and the hour has yet to pass after the fixes.
 
 An hour on `9c0fc14` was stopped after five minutes, to take in one more change to the root.
 
