@@ -92,6 +92,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Members with no role in a question could hide an address under a leased filter](leased-filter-hid-addresses.md)
 - [A file of indicators lost addresses without a note](list-lost-indicators-without-a-note.md)
 - [A list that was pasted on one line lost addresses without a note](list-on-one-line-lost-addresses.md)
+- [A followed log that was named after an address took its neighbours' rotations](log-named-by-an-address-took-other-files.md)
 - [Five kinds of input became wrong rows without a complaint](logs-misread-without-complaint.md)
 - [Questions about the manifest were answered in DuckDB's dialect](manifest-queried-in-another-dialect.md)
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)

@@ -224,7 +224,7 @@ final class Rotations {
 
   /** Returns whether a stray has later files beside it that may be rotations of the same log. */
   boolean hasSuccessors(Rotated stray) {
-    String stem = MoreFiles.getNameWithoutExtension(live);
+    String stem = stemOf(live);
     return strays().stream()
         .filter(other -> other.path().resolveSibling(nameOf(stray.path())).equals(stray.path()))
         .filter(other -> nameOf(other.path()).contains(stem))
@@ -284,7 +284,7 @@ final class Rotations {
 
   /** Between the stem and the extension, only a date, an hour or a small count is a rotation's. */
   private static Pattern rotatedNames(Path log) {
-    String stem = MoreFiles.getNameWithoutExtension(log);
+    String stem = stemOf(log);
     String extension = Pattern.quote(nameOf(log).substring(stem.length()));
     return Pattern.compile(
         Pattern.quote(nameOf(log))
@@ -293,6 +293,11 @@ final class Rotations {
             + "([-.](20\\d\\d|\\d{6}|\\d{4}[-.]\\d\\d).*|\\.\\d\\d?[-:].*|\\.\\d{1,3}"
             + extension
             + "(\\.(gz|bz2|xz|zst))?)");
+  }
+
+  /** Digits are no extension, since a log may be named after an address. */
+  private static String stemOf(Path log) {
+    return nameOf(log).matches(".*\\.\\d+") ? nameOf(log) : MoreFiles.getNameWithoutExtension(log);
   }
 
   /** A folder that cannot be listed has none. */

@@ -940,7 +940,12 @@ class ChangedFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"fw.log, fw-2110.log, false", "fw.log, fw-2027.log, true", "fw, fw-2, true"})
+  @CsvSource({
+    "fw.log, fw-2110.log, false",
+    "fw.log, fw-2027.log, true",
+    "fw, fw-2, true",
+    "10.0.0.1, 10.0.0.2, false"
+  })
   void anotherDevicesFilesAreLeftAlone(String own, String other, boolean isSource)
       throws Exception {
     live = live.resolveSibling(own);
