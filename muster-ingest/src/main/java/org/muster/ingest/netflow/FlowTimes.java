@@ -1,5 +1,6 @@
 package org.muster.ingest.netflow;
 
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Flow;
@@ -44,6 +45,14 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
     return new FlowTimes(end - record.get(Element.DURATION_MILLIS), statedDuration(record));
   }
 
+  /** Returns whether a boot time puts the flow's last packet near enough to its export. */
+  static boolean fits(DataRecord record, Header header, long bootMillis) {
+    long last =
+        record.get(record.has(Element.END_UPTIME) ? Element.END_UPTIME : Element.START_UPTIME);
+    long idle = (int) (header.exportMillis() - bootMillis - last);
+    return Math.abs(idle) <= TotalReport.LONGEST_PAUSE_MILLIS;
+  }
+
   /** A value that is the same in every report of one flow; 0 if the record has none. */
   static long startAsSent(DataRecord record) {
     return record.get(Element.START_MILLIS)
@@ -52,13 +61,30 @@ record FlowTimes(long startMillis, @Nullable Integer durationMillis) {
         + record.get(Element.START_UPTIME);
   }
 
-  long endMillis() {
-    return startMillis + (durationMillis == null ? 0 : durationMillis);
+  /** Returns the start by the exporter's uptime or else by its clock, if the record has one. */
+  OptionalLong ownStart(DataRecord record) {
+    if (isByUptime(record)) {
+      return OptionalLong.of(record.get(Element.START_UPTIME));
+    }
+    boolean stated = startAsSent(record) != 0 || record.has(Element.START_MICROS_AGO);
+    return stated ? OptionalLong.of(startMillis) : OptionalLong.empty();
   }
 
-  /** Returns whether the flow has gone on for longer than its start can be wrong. */
-  boolean lasts() {
-    return durationMillis != null && durationMillis > 2 * TotalReport.JITTER_MILLIS;
+  static boolean isByUptime(DataRecord record) {
+    return startAsSent(record) != 0 && startAsSent(record) == record.get(Element.START_UPTIME);
+  }
+
+  /**
+   * Returns whether the start depends on when the record was sent, or may move by more than the
+   * flow has lasted.
+   */
+  boolean isElusive(DataRecord record, Header header, long bootMillis) {
+    if (isByUptime(record)) {
+      return header.exporter().isIpfix() && bootMillis == 0 && !record.has(Element.BOOT_MILLIS);
+    }
+    return ownStart(record).isEmpty()
+        || durationMillis == null
+        || durationMillis <= 2 * TotalReport.JITTER_MILLIS;
   }
 
   Start kindOfStart(DataRecord record, Header header, long bootMillis) {
