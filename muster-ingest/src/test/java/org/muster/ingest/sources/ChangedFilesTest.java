@@ -515,6 +515,17 @@ class ChangedFilesTest {
     assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(201);
   }
 
+  @Test
+  @ExpectedFailure("retried-packets-taken-for-a-copy")
+  void packetsAreRetriedAfterARotationThatKeepsNoFile() throws Exception {
+    Files.writeString(live, burst(1_000, 1_100) + burst(0, 6));
+    drain();
+    Files.delete(live);
+    Files.writeString(live, burst(100, 200) + burst(0, 6));
+    drain();
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(212);
+  }
+
   private void retryAWholeFileAfterItsRotation() throws Exception {
     Files.writeString(live, burst(0, 100));
     drain();
