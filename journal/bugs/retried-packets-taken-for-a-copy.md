@@ -40,12 +40,16 @@ times for proof is undone (`aPacketIsRetriedAcrossARotationAmidALateDevicesLines
 copied flood that is stored again](shortened-file-stored-again.md).
 
 **Still open.** If all the lines of a followed firewall log are of one whole second, it is rotated within that second, and the next file
-begins with a retry of its very first packet, the two can pass for one log. Lines of that second can then be lost or stored twice. That is
-reported.
+begins with a retry of its very first packet, the two can pass for one log. Lines of that second can then be lost or stored twice. If a
+rotation keeps no old file, and packets are retried across it, the new file's lines up to those can be left out. Both are reported.
 
-`ChangedFilesTest.aWholeFileIsRetriedAfterItsRotation` shows it, and `aFileThatBeginsLikeTheLastWithinOneSecondIsReported` the report. No
-fix is possible for a peer that was down: the files are, byte for byte, those of a log that was copied and then written on, whose lines must
-not be stored again. A peer that has seen the renaming could tell, but would need to know a log by more than its content.
+`ChangedFilesTest.aWholeFileIsRetriedAfterItsRotation` shows the first case, and `aFileThatBeginsLikeTheLastWithinOneSecondIsReported` the
+report. No fix is possible for a peer that was down: the files are, byte for byte, those of a log that was copied and then written on, whose
+lines must not be stored again. A peer that has seen the renaming could tell, but would need to know a log by more than its content.
+
+`ChangedFilesTest.packetsAreRetriedAfterARotationThatKeepsNoFile` shows the second. It is taken for a log that was shortened and edited.
+Left to try: store and report lines of one second if the file does not begin with a landmark, at the price of storing such an edited log
+again.
 
 **Another attempt**, by an independent tester, on a27610ec. Ordinary rotations were made at 34 places amid two or three rounds of equal packets, and the earlier
 cases, with the late second firewall, were exact. Seven still lost a round, five of them silently: those at or just before the end of the first of two rounds,
