@@ -32,8 +32,7 @@ public class PeerCommand implements Callable<Integer> {
   private List<Path> paths;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-
+  public Integer call() throws IOException {
     Signatures.preferNativeProvider();
     List<Path> files = new ArrayList<>();
     for (Path path : paths) {
@@ -48,8 +47,7 @@ public class PeerCommand implements Callable<Integer> {
     }
     PeerProcess process = PeerProcess.start(sites, hooks(files));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
-    Thread.currentThread().join();
-    return ExitCode.OK;
+    throw new IOException(process.awaitFailure());
   }
 
   /** The hooks for the sites that these files configure. */

@@ -25,6 +25,9 @@ final class Layout {
   /** Exists in the state folder from the start of a restore to its end. */
   static final String UNPACKING = ".unpacking";
 
+  /** Exists in the state folder from a restore until the peer has checked that disk. */
+  static final String RESTORED = ".restored";
+
   static final FileAttribute<Set<PosixFilePermission>> PRIVATE_FOLDER =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -110,6 +111,7 @@ public final class Restoration {
     for (Path part : Backup.list(unpacked)) {
       DurableFiles.move(part, state.resolve(part.getFileName()));
     }
+    DurableFiles.replace(state.resolve(Layout.RESTORED), ByteString.EMPTY);
     MoreFiles.deleteRecursively(unpacked, ALLOW_INSECURE);
     DurableFiles.sync(state);
     return List.copyOf(missing.values());

@@ -36,6 +36,21 @@ public final class StateFolder {
     closeToOthers(folder);
   }
 
+  /** Whether the folder holds a restored backup that no peer has checked yet. */
+  public static boolean isRestored(Path folder) {
+    return Files.exists(folder.resolve(Layout.RESTORED));
+  }
+
+  /** Blocks. If it fails, the next start checks the folder as strictly once more. */
+  public static boolean endRestore(Path folder) {
+    try {
+      return DurableFiles.delete(folder.resolve(Layout.RESTORED));
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {} in {}: {}", Layout.RESTORED, folder, e.getMessage());
+      return false;
+    }
+  }
+
   /** It holds unmasked logs and secrets. What its group may do is left to the operator. */
   static void closeToOthers(Path folder) {
     try {

@@ -35,6 +35,7 @@ import org.muster.peer.api.SiteCalls;
 import org.muster.peer.api.SourceCalls;
 import org.muster.peer.api.TableCalls;
 import org.muster.peer.audit.AuditFiles;
+import org.muster.peer.backup.StateFolder;
 import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.context.ContextCalls;
@@ -80,6 +81,7 @@ final class Peer implements Closeable {
 
   private final Closer closer = Closer.create();
   private final PeerMetrics metrics = new PeerMetrics();
+  private final CompletableFuture<String> twin = new CompletableFuture<>();
   private final SiteConfiguration configuration;
   private final SiteStore store;
   private final SharedResources resources;
@@ -142,6 +144,8 @@ final class Peer implements Closeable {
       stack.dateQuestionsFrom(
           () -> Math.max(monitor.medianTime(), ledger.earliestIssueTime(configuration.site())),
           () -> ledger.latestIssueTime(configuration.site()));
+      reportRestore(stack);
+      loop.execute(() -> transport.yieldToTwin(twin::complete));
       loop.execute(() -> stack.start(contacts, identity.expelledSites()));
       loop.execute(monitor::start);
       logs.keepTidy(monitor::confirmedTime);
@@ -175,6 +179,14 @@ final class Peer implements Closeable {
         configuration.site(),
         configuration.links().listen(),
         configuration.api().listen());
+  }
+
+  private void reportRestore(ProtocolStack stack) {
+    Path state = configuration.stateDir();
+    if (StateFolder.isRestored(state)) {
+      Runnable forget = () -> loop.offload(() -> StateFolder.endRestore(state), _ -> {});
+      loop.execute(() -> stack.recovery().wasRestored(forget));
+    }
   }
 
   private NettyTransport listenToPeers(SiteIdentity identity) throws IOException {
@@ -323,6 +335,15 @@ final class Peer implements Closeable {
               new PostgresServer.Services(
                   logged, engine::computeAlone, callers, tls, resources.clientMemory)));
     }
+  }
+
+  /** Completes with the reason if the peer has cut its links for good, and must be closed. */
+  CompletableFuture<String> failure() {
+    return twin.thenApply(
+        address ->
+            ("Another peer runs %s with the same key, at its address %s, so this one stops. To run"
+                    + " the site here, stop that peer, and publish this address with `muster site move`.")
+                .formatted(configuration.site(), address));
   }
 
   /** Takes no more questions, and completes when those that were asked here have ended. */

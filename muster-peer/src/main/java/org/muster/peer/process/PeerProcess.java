@@ -118,6 +118,15 @@ public final class PeerProcess implements Closeable {
     }
   }
 
+  /** Blocks until one of the peers cannot go on, and returns why. */
+  public String awaitFailure() {
+    CompletableFuture<String> first = new CompletableFuture<>();
+    for (Peer peer : peers) {
+      var _ = peer.failure().thenAccept(first::complete);
+    }
+    return first.join();
+  }
+
   private void writePid(Path file) throws IOException {
     Files.createDirectories(Objects.requireNonNull(file.getParent()));
     Path next = file.resolveSibling(file.getFileName() + ".next");

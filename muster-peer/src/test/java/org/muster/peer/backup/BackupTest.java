@@ -82,6 +82,7 @@ class BackupTest {
           .hasSameBinaryContentAs(root.resolve("old").resolve(file));
     }
     assertThat(root.resolve("new/state/spill")).doesNotExist();
+    assertThat(StateFolder.isRestored(root.resolve("new/state"))).isTrue();
     assertThat(Files.getPosixFilePermissions(archive))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     try (SiteStore store = SiteStore.open(root.resolve("new/state/logs"), "clinic")) {

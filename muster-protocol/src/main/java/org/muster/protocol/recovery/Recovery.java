@@ -70,6 +70,9 @@ public final class Recovery {
   /** Whether a member had a note that cannot have come from its own backup. */
   private boolean witnessHadNote;
 
+  /** Whether this run began on a restored backup. */
+  private boolean isRestored;
+
   private boolean hasRefilled;
   private int comparisonsUnderWay;
 
@@ -116,6 +119,26 @@ public final class Recovery {
     }
     markedAtStart.ifPresent(this::compare);
     witness.start();
+  }
+
+  /**
+   * Tells the site, before its start, that its disk is a restored backup. It then vouches for none
+   * of the notes in it, which may be as old as those of other restored sites.
+   *
+   * @param settled runs once the disk itself says what has followed from that
+   */
+  public void wasRestored(Runnable settled) {
+    isRestored = true;
+    diskWentBack();
+    afterCheck.add(
+        () ->
+            file.save(
+                incarnation::toByteString,
+                saved -> {
+                  if (saved) {
+                    settled.run();
+                  }
+                }));
   }
 
   /** Has a change in the number of this peer's copies of answers raise its {@link Edition}. */
@@ -173,7 +196,12 @@ public final class Recovery {
     if (sequence > Math.max(markedSequence, atStart.sequence())) {
       mark();
     }
-    requireNonNull(announcer).whenQuorumHas(sequence, once);
+    if (isRestored) {
+      // The peer whose backup this is may still run, and then only the witnesses know its batches.
+      requireNonNull(announcer).whenQuorumHasRepliedAnew(once);
+    } else {
+      requireNonNull(announcer).whenQuorumHas(sequence, once);
+    }
     if (!once.done) {
       limitWait(once);
     }
@@ -199,7 +227,20 @@ public final class Recovery {
     if (history.newest().sequence() > markedSequence) {
       Note note = Notes.sign(overlay, present().build());
       markedSequence = note.getSequence();
-      markedNote.save(note::toByteString, _ -> {});
+      saveMark(note);
+    }
+  }
+
+  /** Tries until the note is written, or a later one has taken its place. */
+  private void saveMark(Note note) {
+    if (note.getSequence() == markedSequence) {
+      markedNote.save(
+          note::toByteString,
+          saved -> {
+            if (!saved) {
+              loop.schedule(RETRY_MILLIS, () -> saveMark(note));
+            }
+          });
     }
   }
 
@@ -392,7 +433,8 @@ public final class Recovery {
       diskWentBack();
     }
     Mark noted = new Mark(note.getSequence(), note.getChain());
-    if (note.getRecovering() || noted.sequence() > atStart.sequence()) {
+    // A second peer with this site's key may note batches that this run has stored since its start.
+    if (note.getRecovering() || noted.sequence() > history.newest().sequence()) {
       judge(note, true);
     } else if (noted.sequence() == atStart.sequence()) {
       judge(note, !noted.equals(atStart));

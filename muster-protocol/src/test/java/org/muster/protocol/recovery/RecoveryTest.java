@@ -914,7 +914,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("two-peers-with-one-key")
   void aRestoredCopyThatRunsTooDoesNotDiscreditTheRealSite() {
     Site real = startPact();
     real.ingest();
@@ -926,15 +925,70 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("two-peers-with-one-key")
   void aRestoredCopyIsNotCountedOnceTheRealSiteHasGotFurther() {
     Site copy = startPact();
     copy.ingest();
+    copy.knowsOfItsRestore = true;
+    assertThat(copy.restart()).isEqualTo(INTACT);
+    assertThat(copy.knowsOfItsRestore).isFalse();
+    assertIsNotCountedBehindItsTwin(copy);
+  }
+
+  @Test
+  @ExpectedFailure("two-peers-with-one-key")
+  void norIsACopyThatDoesNotKnowThatItIsOne() {
+    Site copy = startPact();
+    copy.ingest();
+    assertIsNotCountedBehindItsTwin(copy);
+  }
+
+  private void assertIsNotCountedBehindItsTwin(Site copy) {
     copy.hasTwinWith(new Mark(2, ByteString.copyFromUtf8("a batch that the copy lacks")));
 
     Standing whenItAnswers =
         world.await(5_000, done -> copy.recovery.whenNoted(1, () -> done.accept(copy.standing())));
     assertThat(whenItAnswers).isNotEqualTo(INTACT);
+  }
+
+  @Test
+  void aMarkThatCouldNotBeWrittenIsWrittenLater() {
+    roster = SeededPact.of(1).roster();
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.host.keyDisk().setFull(true);
+    site.ingest();
+    world.runFor(3_000);
+    site.host.keyDisk().setFull(false);
+    world.runFor(3_000);
+
+    SimulatedDisk.Backup marks = site.host.keyDisk().backUp();
+    site.restore(old);
+    site.host.keyDisk().restore(marks);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  /** The backups of f9e5d496 have neither an edition nor anything else to tell their age by. */
+  @Test
+  void aPactThatIsRestoredFromBackupsOfAnEarlierReleaseIsNotCountedUnasked() throws IOException {
+    roster = SeededPact.of(3).roster();
+    startPact();
+    List<Site> all = List.copyOf(sites.values());
+    all.forEach(Site::ingest);
+    List<Backup> backups = all.stream().map(Site::backUp).toList();
+    all.forEach(Site::ingest);
+    for (int index = 0; index < all.size(); index++) {
+      Site site = all.get(index);
+      site.restore(backups.get(index));
+      site.host.disk().delete("edition");
+      site.host.disk().delete("incarnation");
+      site.knowsOfItsRestore = true;
+    }
+    all.forEach(Site::boot);
+    world.runFor(10_000);
+    assertThat(all).allMatch(site -> site.standing() == RECOVERING);
+
+    assertThat(all).allMatch(Site::accept);
+    assertThat(all).allMatch(site -> site.restart() == INTACT);
   }
 
   @Test
@@ -1050,6 +1104,7 @@ class RecoveryTest {
     Overlay overlay;
     Recovery recovery;
     boolean missesItsRoster;
+    boolean knowsOfItsRestore;
     int copies;
 
     Site(String name) {
@@ -1168,6 +1223,9 @@ class RecoveryTest {
       }
       overlay.start();
       recovery.countCopiesWith(() -> copies);
+      if (knowsOfItsRestore) {
+        recovery.wasRestored(() -> knowsOfItsRestore = false);
+      }
       recovery.start(missesItsRoster);
       recovery.check();
     }

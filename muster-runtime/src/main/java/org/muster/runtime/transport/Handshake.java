@@ -36,7 +36,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   private final Consumer<AuthenticatedSocket> done;
   private final long startedAt;
   private Cancellable timeout = Cancellable.NOTHING;
-  private boolean refused;
+  private boolean isOver;
 
   Handshake(Handshaker handshaker, @Nullable Dialled dialled, Consumer<AuthenticatedSocket> done) {
     this.handshaker = handshaker;
@@ -58,17 +58,20 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (dialled != null && event instanceof SslHandshakeCompletionEvent tls && tls.isSuccess()) {
-      handshaker
-          .loop()
-          .schedule(dialled.delayMillis(), () -> say(context.channel(), handshaker.hello()));
+      Hello hello = dialledSelf() ? handshaker.helloToSelf() : handshaker.hello();
+      handshaker.loop().schedule(dialled.delayMillis(), () -> say(context.channel(), hello));
     }
+  }
+
+  private boolean dialledSelf() {
+    return dialled != null && handshaker.credentials().site().equals(dialled.site());
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf chunk)
       throws IOException, GeneralSecurityException {
     Channel channel = context.channel();
-    if (refused || !channel.isActive()) {
+    if (isOver || !channel.isActive()) {
       return;
     }
     if (!chunk.isReadable() || chunk.readByte() != Chunks.HELLO) {
@@ -76,8 +79,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     Hello hello = Hello.parseFrom(ByteBufUtil.getBytes(chunk));
+    if (dialledSelf() || !hello.getProofToSelf().isEmpty()) {
+      meetSelf(channel, hello);
+      return;
+    }
     if (dialled != null && !hello.getRefusal().isEmpty()) {
-      refused = true;
+      isOver = true;
       handshaker.warn(
           channel.remoteAddress() + " turned this peer away: " + printable(hello.getRefusal()));
       handshaker.credentials().directory().introduced(hello.getRecords());
@@ -89,17 +96,34 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       if (dialled == null) {
         say(channel, handshaker.hello());
       }
-      long clockOrigin = hello.getClockMillis() - handshaker.loop().now();
       context.pipeline().remove(this);
-      done.accept(
-          new AuthenticatedSocket(
-              channel,
-              member.get(),
-              dialled != null,
-              startedAt,
-              clockOrigin,
-              printable(hello.getRelease())));
+      done.accept(authenticated(channel, member.get(), hello));
     }
+  }
+
+  /** Serves both ends of a dial of {@link OwnAddress}, which never becomes a link. */
+  private void meetSelf(Channel channel, Hello hello) throws IOException, GeneralSecurityException {
+    isOver = true;
+    Optional<Member> self =
+        handshaker.credentials().identifySelf(hello, Tls.certificateOfOtherEnd(channel));
+    if (self.isPresent() && dialled == null) {
+      say(channel, handshaker.helloToSelf());
+    } else if (self.isPresent() && dialledSelf()) {
+      done.accept(authenticated(channel, self.get(), hello));
+    }
+    channel.close();
+  }
+
+  private AuthenticatedSocket authenticated(Channel channel, Member member, Hello hello)
+      throws IOException, GeneralSecurityException {
+    return new AuthenticatedSocket(
+        channel,
+        member,
+        Tls.certificateOfOtherEnd(channel),
+        dialled != null,
+        startedAt,
+        hello.getClockMillis() - handshaker.loop().now(),
+        printable(hello.getRelease()));
   }
 
   private Optional<Member> admit(Channel channel, Hello hello)
@@ -137,7 +161,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private Optional<Member> refuse(Channel channel, String reason, ByteString records) {
-    refused = true;
+    isOver = true;
     handshaker.warn("Turned " + channel.remoteAddress() + " away: " + reason);
     if (dialled == null) {
       Hello refusal =
@@ -168,7 +192,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("The handshake of {} failed", context.channel().remoteAddress(), cause);
-    refused = true;
+    isOver = true;
     context.close();
   }
 }

@@ -54,6 +54,14 @@ final class Handshaker {
         .build();
   }
 
+  Hello helloToSelf() {
+    return hello().toBuilder().clearProof().setProofToSelf(proof).build();
+  }
+
+  ByteString certificate() {
+    return tls.certificate();
+  }
+
   /** Logs a warning, at a limited rate, because anyone can cause a flood of failed handshakes. */
   void warn(String message) {
     if (loop.now() < quietUntil) {

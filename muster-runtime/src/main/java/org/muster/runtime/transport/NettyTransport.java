@@ -38,6 +38,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Traffic ofClosedLinks = new Traffic();
   private final Listener listener;
   private @Nullable Receiver receiver;
+  private Cancellable ownAddress = Cancellable.NOTHING;
   private boolean closed;
   private boolean reviewIsDue;
   private long reviewedAt = -REVIEW_GAP_MILLIS;
@@ -70,6 +71,27 @@ public final class NettyTransport implements Transport, AutoCloseable {
     credentials.directory().onChange(() -> loop.execute(this::reviewLinksSoon));
     listener.open();
     retireIdleLinks();
+  }
+
+  /**
+   * Closes this transport as soon as another process is found to run this site. See {@link
+   * OwnAddress}.
+   *
+   * @param yielded is then given the address of that process
+   */
+  public void yieldToTwin(Consumer<String> yielded) {
+    OwnAddress watch =
+        new OwnAddress(
+            loop,
+            names,
+            handshaker,
+            settings,
+            address -> {
+              close();
+              yielded.accept(address);
+            });
+    ownAddress = watch;
+    watch.start();
   }
 
   @Override
@@ -151,6 +173,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   public void close() {
     if (loop.eventLoop().inEventLoop()) {
       closed = true;
+      ownAddress.cancel();
       listener.close();
       for (Link link : List.copyOf(links.values())) {
         uplink.writeLastWords(link);

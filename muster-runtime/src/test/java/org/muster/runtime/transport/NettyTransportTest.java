@@ -17,6 +17,9 @@ import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,33 @@ class NettyTransportTest {
     assertThat(sender.ask(sender.transport::totals).bytesSent())
         .isEqualTo(receiver.ask(receiver.transport::totals).bytesReceived())
         .isGreaterThan(Transport.MAX_FRAME_BYTES);
+  }
+
+  @Test
+  void aSecondPeerWithASitesKeyYieldsToTheOneAtItsAddress() throws Exception {
+    BlockingQueue<String> yielded = new LinkedBlockingQueue<>();
+    Endpoint real = network.start(0);
+    Endpoint copy = network.start(0, _ -> LinkSettings.listeningOn(network.address(9)));
+    real.run(() -> real.transport.yieldToTwin(_ -> yielded.add("the real one")));
+    copy.run(() -> copy.transport.yieldToTwin(yielded::add));
+
+    assertThat(next(yielded)).isEqualTo(network.details(0).getAddress());
+    Endpoint other = network.start(1);
+    copy.send(name(1), frame(1, 10), 0);
+    real.reach(other);
+    assertThat(yielded).isEmpty();
+    assertThat(real.ask(real.transport::dialsAccepted)).isZero();
+  }
+
+  @Test
+  void nobodyWithoutItsKeyCanMakeAPeerYield() throws Exception {
+    BlockingQueue<String> yielded = new LinkedBlockingQueue<>();
+    network.start(0, network.pact.key(name(1)), Tls.create(), UnaryOperator.identity());
+    Endpoint peer = network.start(0, _ -> LinkSettings.listeningOn(network.address(9)));
+    peer.run(() -> peer.transport.yieldToTwin(yielded::add));
+
+    assertThat(yielded.poll(1, TimeUnit.SECONDS)).isNull();
+    peer.reach(network.start(1));
   }
 
   @Test
