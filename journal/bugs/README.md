@@ -18,6 +18,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
 - **Partly fixed:** [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
+- **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
@@ -32,6 +33,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
 - [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
 - [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
+- [A note that could not be written beside the site's key counted as written](failed-mark-was-not-written-again.md)
 - [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
 - [Rotated files that began like the live one were skipped, and a line after zeros was lost](files-that-began-alike-were-skipped.md)
 - [A followed ASA or FortiGate log stopped at the first batch with both a connection and a refusal](followed-firewall-log-stopped.md)
@@ -53,7 +55,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Wrong answers
 
-- **Open:** [A restored copy that runs beside the real site takes that site out of answers, and can give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
 - **Partly fixed:** [An import stored its rows twice when it was run again on a grown file, or with another option](import-run-again-stored-twice.md)
@@ -62,6 +63,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
 - **Partly fixed:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
 - **Partly fixed:** [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
+- **Partly fixed:** [A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A founder that had lost its disk answered as the whole pact](wiped-founder-was-the-whole-pact.md)
 - [Two `array_agg` or `string_agg` of the same rows did not line up](aggregates-out-of-step.md)
 - [An amendment that was published at a member that was behind undid an expulsion and an admission](amendment-at-a-stale-member-voided-records.md)
@@ -190,9 +192,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
-- **Open:** [While a machine's clock is slow, the limit on size spares the newest logs](size-limit-waits-under-a-slow-clock.md)
 - **Open:** [An upgraded site cannot resign while most others run the previous release](upgraded-site-could-not-resign.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)

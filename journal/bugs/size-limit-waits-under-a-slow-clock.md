@@ -1,14 +1,20 @@
-# While a machine's clock is slow, the limit on size spares the newest logs
+# Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come
 
-**Open.** Owed answer. It was found by an independent tester of the operator's commands.
+**Partly fixed.** Lost data. It was found by two independent testers of the operator's commands.
 
-**How it showed.** With a limit of 100 MB and a clock that was a day slow, 169 MB of logs stayed whole.
+**How it showed.** With a limit of 100 MB and a clock that was a day slow, 169 MB of logs stayed whole. With one that was a day ahead, and that also dated the records, the limit moved the retention mark into tomorrow.
+Once the clock was put right, all current rows were acknowledged as `expired_rows`, and were in no answer.
 
-**Cause.** The limit never moves the retention mark past the last minute by the machine's clock.
+**Cause.** The limit moved the mark as far as the last minute by the machine's own clock.
 
-**Fix.** Counting that minute back from the newest record would bring back [a worse bug](acknowledged-below-the-retention-mark.md): a flood from one device whose date is ahead would hide every current record.
-A site cannot tell the two cases apart by itself. It could go by the clocks of other members, where there are any, which has not been tried.
+**Fix.** It goes by a time that more than half of the clocks have reached, among the site's own and those of its linked members. A site that hears none counts on from the last such time, or from the time that retention believed at its start.
+The only member of a pact has no such help. A slow clock beside right records looks to it just like a right clock beside a flood from a device whose date is ahead, and dropping by the records' dates would then [hide every current record](acknowledged-below-the-retention-mark.md).
+Likewise, a clock and records that are both ahead look just like a stop of that length, after which the limit [must not wait](size-limit-waited-after-a-stop.md).
 
-**Test.** `RetentionTest.norForAMachineWhoseClockIsSlow`.
+**Test.** `RetentionTest.itGoesByTheGivenPresentAndNotByTheMachinesClock`, `RetentionClockTest.theLimitOnSizeGoesByTheMembersTimeEvenAfterTheyFallSilent` and `HealthReportTest.theLimitOnSizeGoesByATimeThatMostClocksHaveReached`.
+`RetentionTest.norDoesItWaitForALoneMachineWhoseClockIsSlow` is expected to fail.
 
-**Still open.** The limit on the size of the logs spares records that are dated after the machine's clock. So while that clock is slow, the logs can pass the limit, and a disk that fills refuses batches.
+**Cost.** Reasoned: a site that starts after a long stop and reaches no member spares as much of its newest logs as the stop was long, until it reaches one.
+
+**Still open.** The limit on the size of the logs needs most clocks to be right. In a pact of one or two, a slow clock lets the logs pass the limit, and a disk that fills refuses batches. In a pact of one, a clock that is ahead,
+and dates enough records to fill the limit, makes the site count new rows as `expired_rows` until that date has come.

@@ -1,25 +1,28 @@
-# A restored copy that runs beside the real site takes that site out of answers, and can give a wrong answer
+# A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer
 
-**Open.** Wrong answer. It was found by an independent tester of the operator's tools.
+**Partly fixed.** Wrong answer. It was found by an independent tester of the operator's tools.
 
 **How it showed.** In a pact of three, one site's backup was restored on a second machine and started while the site ran on.
 
-- The real site, whose disk was whole, reported that it had lost logs. Every answer left it out, also after the copy was stopped and the site restarted (3 of 3 runs). Its status advised a restore, which would have lost the batches since the backup.
-- The real site acknowledged a batch, and the next question, asked at the copy, got an answer that covered the site without that batch: 100 of 101 rows (2 of 2 runs). No wrong answer was seen at another member.
+- The real site, whose disk was whole, reported that it had lost logs. Every answer left it out, also after the copy was stopped and the site restarted.
+- The real site acknowledged a batch, and the next question, asked at the copy, got an answer that covered the site without that batch: 100 of 101 rows.
 - While both ran, they took each other's links, and half to nearly all answers left the site out. That also happened when the old machine was started again after `muster site move`.
 
-**Cause.** Nothing detects two peers with one key, and `Recovery` takes every other run for an earlier one. `Recovery.compare` therefore takes a note of another run for a loss if its sequence is beyond the one
-at this run's start, even if this run has committed that very batch since. And a peer that has passed its check answers without asking its witnesses again, so the copy learns of the real site's batches only with its next note.
+**Cause.** Nothing detected two peers with one key. `Recovery.compare` took any note of another run for a loss if it was beyond the batches at this run's start, even if this run had stored that very batch since.
+And a peer that had passed its check answered without asking its witnesses again.
 
-**Fix.** None has been tried yet. These could be:
+**Fix.** The site is the peer at its address in the roster. Every peer dials that address (`OwnAddress`), at its start and when the roster changes it, and every 5 s until it has reached itself. If another process proves the site's key there,
+the peer cuts its links and exits with the reason. Two more changes cover the time until then, and sites that cannot be dialled. A note is compared with the batches that the disk has now, by their hash chain.
+And a peer that was started from `muster restore` asks a quorum of its witnesses again before each of its contributions.
 
-- Compare such a note with the batches that the disk has now, by their hash chain. That would clear the real site for as long as the copy takes in no logs of its own.
-- Have the witnesses grant one run at a time a lease, without which a peer neither acknowledges batches nor answers. That would end the wrong answer. It changes the protocol, and a restart after a crash would wait for the old lease to end.
-- Have a restored peer first dial its own address in the roster, and refuse to start if its own key answers there. Likewise, a peer could stop when the roster shows that its site has moved. Neither helps across a cut network.
+A copy that was made by other means cannot tell that it is one, so every site would have to ask before every contribution, or hold a lease. The first adds eight calls to each site's part in each question.
+The second makes every restart after a crash wait for the old lease, and stops the intake of a site that is cut off. Neither was built.
 
-**Test.** `RecoveryTest.aRestoredCopyThatRunsTooDoesNotDiscreditTheRealSite` and `aRestoredCopyIsNotCountedOnceTheRealSiteHasGotFurther` are expected to fail. They stand in for the second peer by sending its note to the witnesses, so they do not show the fight over links.
+**Test.** `NettyTransportTest.aSecondPeerWithASitesKeyYieldsToTheOneAtItsAddress` and `nobodyWithoutItsKeyCanMakeAPeerYield`; `RecoveryTest.aRestoredCopyThatRunsTooDoesNotDiscreditTheRealSite` and
+`aRestoredCopyIsNotCountedOnceTheRealSiteHasGotFurther`, whose peer is now told of its restore. `norIsACopyThatDoesNotKnowThatItIsOne` is that test as it was, and is expected to fail.
 
-**Cost.** None, since nothing has changed.
+**Cost.** Reasoned: one more TLS handshake at each start, and a failed dial every 5 s at a site that cannot reach its own address. Until it is restarted, a restored peer waits one round trip to its witnesses in each question, or a second if they are away.
+The hello has a new field. Earlier releases turn such a dial away, so a copy does not notice a site that still runs one.
 
-**Still open.** Nothing stops two peers from running with one site's key, as when a restored backup is started while the site still runs. Answers then often leave the site out, the real site can report a loss that it has not had,
-and a question that is asked at the copy can miss the site's newest batches. Try a backup only on a machine that cannot reach the pact. If it has happened, stop the copy, and run `muster site accept-loss` at the real site instead of restoring it.
+**Still open.** A second peer with a site's key stops only if it can reach the real one at the site's address. If it cannot, as when the site is behind NAT or runs a build up to f9e5d496, the two take each other's links, and answers often leave the site out.
+Such a copy can also answer without the site's newest batches, unless it was started straight from `muster restore`. So try a backup only on a machine that cannot reach the pact.

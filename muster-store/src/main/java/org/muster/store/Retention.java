@@ -46,9 +46,11 @@ public final class Retention {
    * To be called about once a minute, by one thread at a time. Mostly it finds nothing to do.
    *
    * @param nowMillis must not be ahead: what it makes look old is gone for good. See {@link
-   *     RetentionClock}
+   *     RetentionClock#believe}
+   * @param presentMillis for the limit on size, which cannot wait for a time that lags. See {@link
+   *     RetentionClock#present}
    */
-  public void apply(long nowMillis) throws StoreException {
+  public void apply(long nowMillis, long presentMillis) throws StoreException {
     long cutoff = Math.floorDiv(nowMillis - maxAge.toMillis(), STEP_MILLIS) * STEP_MILLIS;
     // A younger store holds old records only if someone has imported them, to look at them.
     if (cutoff != checkedCutoff && store.createdAtMillis() <= nowMillis - maxAge.toMillis()) {
@@ -59,8 +61,7 @@ public final class Retention {
       }
       checkedCutoff = cutoff;
     }
-    // The given time lags after a stop, and would keep all the records since, whatever their size.
-    applySizeLimit(Math.max(nowMillis, System.currentTimeMillis()));
+    applySizeLimit(presentMillis);
   }
 
   /**
@@ -74,7 +75,7 @@ public final class Retention {
     }
   }
 
-  /** The part that is safe under a clock that may be wrong. */
+  /** The part that needs no confirmed time. It spares the records of the last minute and later. */
   public void applySizeLimit(long nowMillis) throws StoreException {
     try {
       if (store.deleteHiddenRecords() && maxBytes.isPresent()) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.muster.core.files.DurableFiles;
@@ -41,6 +42,9 @@ public final class RetentionClock {
   private long lastNanos;
 
   private long believedMillis;
+
+  /** What to add to the ticker to get the time on which the members last agreed. */
+  private long agreedOriginMillis;
 
   /** By how much the clock was ahead of the believed time when the present wait began. */
   private long jumpMillis;
@@ -72,6 +76,19 @@ public final class RetentionClock {
       dailySequences.add(store.head().sequence());
       save();
     }
+    agreedOriginMillis = believedMillis - TimeUnit.NANOSECONDS.toMillis(lastNanos);
+  }
+
+  /**
+   * Returns the time for the limit on size. It must not be ahead either, or records that are yet to
+   * come would be hidden. So a site that is cut off counts on from what it last knew.
+   *
+   * @param agreed the time by most members' clocks, if any can be heard
+   */
+  public long present(OptionalLong agreed, long ownMillis) {
+    long runMillis = TimeUnit.NANOSECONDS.toMillis(ticker.read());
+    agreed.ifPresent(millis -> agreedOriginMillis = millis - runMillis);
+    return agreed.orElse(Math.min(ownMillis, agreedOriginMillis + runMillis));
   }
 
   /**

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.plan.Table;
 import org.muster.core.testing.ExpectedFailure;
 
@@ -30,21 +32,21 @@ class RetentionTest {
       store.append(blocklist("10.0.0.0/8"));
       Receipt last = store.append(flows(now + 5 * DAY, 5));
 
-      retention.apply(now + DAY);
+      retention.apply(now + DAY, now);
       assertThat(store.head().snapshot())
           .as("an import into a young store")
           .isEqualTo(last.snapshot());
 
-      retention.apply(now + 8 * DAY);
+      retention.apply(now + 8 * DAY, now);
       Head dropped = store.head();
       assertThat(dropped.snapshot()).isNotEqualTo(last.snapshot());
       assertThat(dropped.sequence()).isEqualTo(3);
       assertThat(count(store, Table.FLOWS)).isEqualTo(5);
 
-      retention.apply(now + 9 * DAY);
+      retention.apply(now + 9 * DAY, now);
       assertThat(store.head()).isEqualTo(dropped);
 
-      retention.apply(now + 20 * DAY);
+      retention.apply(now + 20 * DAY, now);
       retention.forgetBatchesBefore(Long.MAX_VALUE, now + 20 * DAY);
       assertThat(count(store, Table.FLOWS)).isZero();
       assertThat(store.head().newestRecord()).isEmpty();
@@ -61,7 +63,7 @@ class RetentionTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       long now = System.currentTimeMillis();
       store.append(flows(now, 10));
-      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty()).apply(now + 365 * DAY);
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty()).apply(now + 365 * DAY, now);
 
       Receipt receipt = store.append(flows(now + 7, 10).withKey("partly late"));
 
@@ -126,7 +128,7 @@ class RetentionTest {
       }
       Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(6 << 20));
       try (Snapshot running = store.pin()) {
-        retention.apply(DAY);
+        retention.apply(DAY, DAY);
         assertThat(running.covered().hasRetainedFromMillis()).isFalse();
       }
       assertThat(retention.shareOfLimit()).isEqualTo(1);
@@ -134,11 +136,11 @@ class RetentionTest {
       try (Snapshot running = store.pin();
           Statement statement = running.connection().createStatement()) {
         statement.execute("BEGIN; SELECT count(*) FROM flows");
-        retention.apply(DAY);
-        retention.apply(DAY);
+        retention.apply(DAY, DAY);
+        retention.apply(DAY, DAY);
         statement.execute("COMMIT");
       }
-      retention.apply(DAY);
+      retention.apply(DAY, DAY);
       assertThat(store.head()).isEqualTo(once);
       store.append(flows(DAY, 1));
     }
@@ -154,18 +156,35 @@ class RetentionTest {
     long now = System.currentTimeMillis();
     try (SiteStore store = SiteStore.open(folder, "site")) {
       store.append(flows(now - DAY, 250_000));
-      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20)).apply(now - 3 * DAY);
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20))
+          .apply(now - 3 * DAY, now);
       assertThat(count(store, Table.FLOWS)).isLessThan(250_000);
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "1, 1"})
+  void itGoesByTheGivenPresentAndNotByTheMachinesClock(int presentDays, int recordDays)
+      throws Exception {
+    long machine = System.currentTimeMillis();
+    long present = machine + presentDays * DAY;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(machine + recordDays * DAY - DAY / 2, 250_000));
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20)).apply(0, present);
+      assertThat(count(store, Table.FLOWS) < 250_000).isEqualTo(present > machine);
+      assertThat(store.append(flows(present, 1)).expiredRows()).isZero();
+    }
+  }
+
+  /** The only member has no other clock to go by. */
   @Test
   @ExpectedFailure("size-limit-waits-under-a-slow-clock")
-  void norForAMachineWhoseClockIsSlow() throws Exception {
+  void norDoesItWaitForALoneMachineWhoseClockIsSlow() throws Exception {
     long slowClock = System.currentTimeMillis();
     try (SiteStore store = SiteStore.open(folder, "site")) {
       store.append(flows(slowClock + DAY, 250_000));
-      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20)).apply(slowClock);
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20))
+          .apply(slowClock, slowClock);
       assertThat(count(store, Table.FLOWS)).isLessThan(250_000);
     }
   }
@@ -180,15 +199,15 @@ class RetentionTest {
       Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit));
       try (Snapshot running = store.pin()) {
         assertThat(Retention.usedBytes(running.connection())).isGreaterThan(limit);
-        retention.apply(DAY);
+        retention.apply(DAY, DAY);
         Head once = store.head();
-        retention.apply(DAY);
+        retention.apply(DAY, DAY);
         assertThat(store.head())
             .as("room that is not freed yet costs no more rows")
             .isEqualTo(once);
         assertThat(count(running, Table.FLOWS)).isEqualTo(1_500_000);
       }
-      retention.apply(DAY);
+      retention.apply(DAY, DAY);
       try (Snapshot after = store.pin()) {
         assertThat(Retention.usedBytes(after.connection())).isLessThanOrEqualTo(limit);
         assertThat(count(after, Table.FLOWS))

@@ -24,7 +24,10 @@ public final class Callers implements Caller.Directory {
   private final String operatorSha256;
   private final TokenFile file;
   private final Map<String, Caller> byHash = new HashMap<>();
-  private List<?> versionRead = List.of();
+  private List<?> versionSeen = List.of();
+
+  /** False after a failure to read that version, which may pass without a change of the file. */
+  private boolean isRead;
 
   public Callers(String operatorSha256, TokenFile file) {
     this.operatorSha256 = operatorSha256;
@@ -56,15 +59,19 @@ public final class Callers implements Caller.Directory {
 
   private void refresh() {
     List<?> version = version();
-    if (!version.equals(versionRead)) {
-      versionRead = version;
+    if (!isRead || !version.equals(versionSeen)) {
       byHash.clear();
       try {
         file.read().forEach(entry -> byHash.put(entry.sha256(), entry.caller()));
+        isRead = true;
       } catch (IOException e) {
-        LoggerFactory.getLogger(Callers.class)
-            .warn("Only the operator's token works, because of this: {}", e.getMessage());
+        isRead = false;
+        if (!version.equals(versionSeen)) {
+          LoggerFactory.getLogger(Callers.class)
+              .warn("Only the operator's token works, because of this: {}", e.getMessage());
+        }
       }
+      versionSeen = version;
     }
   }
 

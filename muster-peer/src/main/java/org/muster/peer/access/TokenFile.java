@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import org.muster.core.files.DurableFiles;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.configuration.Ownership;
@@ -107,8 +106,7 @@ public record TokenFile(Path path) {
         return false;
       }
       String text = entries.stream().map(Entry::line).collect(joining("", HEADING, ""));
-      DurableFiles.replace(path, ByteString.copyFromUtf8(text));
-      Ownership.inherit(path);
+      Ownership.replace(path, ByteString.copyFromUtf8(text));
       Ownership.inherit(lockFile);
       return true;
     }

@@ -97,15 +97,22 @@ public final class HealthMonitor {
   }
 
   /**
-   * Returns a time that the other members' clocks confirm to have passed, or empty while none of
-   * them can be heard.
+   * The time by the members' clocks. Both are empty while no other member can be heard.
+   *
+   * @param confirmed has passed by this site's clock and by nearly all others
+   * @param agreed has passed by most clocks, whatever this site's says
    */
-  public CompletableFuture<OptionalLong> confirmedTime() {
+  public record PactTime(OptionalLong confirmed, OptionalLong agreed) {}
+
+  public CompletableFuture<PactTime> pactTime() {
     return CompletableFuture.supplyAsync(
         () -> {
           long own = loop.wallClock();
-          boolean alone = stack.isReady() && overlay.roster().members().size() == 1;
-          return alone ? OptionalLong.of(own) : network().confirmedTime(own);
+          if (stack.isReady() && overlay.roster().members().size() == 1) {
+            return new PactTime(OptionalLong.of(own), OptionalLong.of(own));
+          }
+          HealthReport.Network network = network();
+          return new PactTime(network.confirmedTime(own), network.agreedTime(own));
         },
         loop::execute);
   }

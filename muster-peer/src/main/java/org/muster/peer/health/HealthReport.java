@@ -73,6 +73,15 @@ record HealthReport(
       return ownMillis + sorted.get(sorted.size() / 2);
     }
 
+    /** A time that has come by more than half of the clocks, of which this site's is one. */
+    OptionalLong agreedTime(long ownMillis) {
+      List<Long> sorted =
+          Stream.concat(clocksAheadMillis.stream(), Stream.of(0L)).sorted().toList();
+      return clocksAheadMillis.isEmpty()
+          ? OptionalLong.empty()
+          : OptionalLong.of(ownMillis + sorted.get((sorted.size() - 1) / 2));
+    }
+
     /** A time that has come by this clock, and by those of three quarters of the linked sites. */
     OptionalLong confirmedTime(long ownMillis) {
       List<Long> sorted = clocksAheadMillis.stream().sorted().toList();

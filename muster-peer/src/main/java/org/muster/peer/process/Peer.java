@@ -148,7 +148,7 @@ final class Peer implements Closeable {
       loop.execute(() -> transport.yieldToTwin(twin::complete));
       loop.execute(() -> stack.start(contacts, identity.expelledSites()));
       loop.execute(monitor::start);
-      logs.keepTidy(monitor::confirmedTime);
+      logs.keepTidy(monitor::pactTime);
 
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       Routes routes = new Routes(callers);

@@ -29,6 +29,7 @@ import org.muster.ingest.sources.Sources;
 import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.LogSource;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.health.HealthMonitor.PactTime;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.Compaction;
 import org.muster.store.Retention;
@@ -78,11 +79,11 @@ final class PeerLogs implements Closeable {
    * Starts applying retention at intervals. It uses a time that other members confirm, so that a
    * clock that is wrong for a minute cannot cost the site its logs.
    */
-  void keepTidy(Supplier<CompletableFuture<OptionalLong>> confirmedTime) {
+  void keepTidy(Supplier<CompletableFuture<PactTime>> pactTime) {
     Future<?> regularly =
         logKeeping.scheduleWithFixedDelay(
             () -> {
-              var _ = confirmedTime.get().thenAcceptAsync(this::tidy, logKeeping);
+              var _ = pactTime.get().thenAcceptAsync(this::tidy, logKeeping);
             },
             ThreadLocalRandom.current().nextInt(TIDY_EVERY_SECONDS),
             TIDY_EVERY_SECONDS,
@@ -144,14 +145,15 @@ final class PeerLogs implements Closeable {
     return gigabytes == null ? OptionalLong.empty() : OptionalLong.of((long) (gigabytes * 1e9));
   }
 
-  private void tidy(OptionalLong confirmedTime) {
+  private void tidy(PactTime time) {
+    long present = clock.present(time.agreed(), System.currentTimeMillis());
     try {
-      if (confirmedTime.isPresent()) {
-        long now = clock.believe(confirmedTime.getAsLong());
-        retention.apply(now);
+      if (time.confirmed().isPresent()) {
+        long now = clock.believe(time.confirmed().getAsLong());
+        retention.apply(now, present);
         retention.forgetBatchesBefore(clock.sequenceAWeekAgo(), now);
       } else {
-        retention.applySizeLimit(System.currentTimeMillis());
+        retention.applySizeLimit(present);
       }
       store.releaseMemory();
     } catch (StoreException e) {

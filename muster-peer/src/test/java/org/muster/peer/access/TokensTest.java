@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,21 @@ class TokensTest {
     Files.writeString(file.path(), "half a line", APPEND);
     assertThat(callers.find(sensor)).isEmpty();
     assertThat(callers.find("secret").orElseThrow().rights()).contains(Right.ADMINISTER);
+  }
+
+  /** A change of a file's owner, for one, changes neither its size nor its time. */
+  @Test
+  void aFileThatCouldNotBeReadIsReadAgain() throws IOException {
+    TokenFile file = new TokenFile(folder.resolve("tokens"));
+    Callers callers = new Callers(Tokens.sha256("secret"), file);
+    String alice = file.add("alice", Set.of(Right.ASK));
+    String text = Files.readString(file.path());
+    FileTime time = Files.getLastModifiedTime(file.path());
+    Files.setLastModifiedTime(Files.writeString(file.path(), "?".repeat(text.length())), time);
+    assertThat(callers.find(alice)).isEmpty();
+
+    Files.setLastModifiedTime(Files.writeString(file.path(), text), time);
+    assertThat(callers.find(alice)).isPresent();
   }
 
   @Test

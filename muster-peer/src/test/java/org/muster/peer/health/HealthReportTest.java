@@ -138,6 +138,15 @@ class HealthReportTest {
   }
 
   @Test
+  void theLimitOnSizeGoesByATimeThatMostClocksHaveReached() {
+    assertThat(new Network(List.of(-500L, -500L), false).agreedTime(1_000)).hasValue(500);
+    assertThat(new Network(List.of(500L, 500L), false).agreedTime(1_000)).hasValue(1_500);
+    assertThat(new Network(List.of(0L, 9_000L), false).agreedTime(1_000)).hasValue(1_000);
+    assertThat(new Network(List.of(500L), false).agreedTime(1_000)).hasValue(1_000);
+    assertThat(new Network(List.of(), false).agreedTime(1_000)).isEmpty();
+  }
+
+  @Test
   void aCancelledJobThatRunsOnIsAProblem() {
     Duration stuck = Duration.ofSeconds(20);
     assertThat(new HealthReport("a", standing, network, storage, answers, stuck, 0).problems())
