@@ -1,14 +1,14 @@
-# An upgraded site cannot resign while most others run the previous release
+# An upgraded site could not resign while most others ran the previous release
 
-**Open.** Owed answer. It was found by an independent tester of the operator's commands.
+**Fixed.** Owed answer. It was found by an independent tester of the operator's commands.
 
 **How it showed.** Beside two members of f9e5d496 that held every answer, a resignation was held back each time that it was published.
 
-**Cause.** That build does not answer `take-over`, so its sites never count as holders in [the handover](departing-sites-took-the-last-copies.md).
+**Cause.** That build does not answer `take-over`, so its sites never counted as holders in [the handover](departing-sites-took-the-last-copies.md).
 
-**Fix.** Counting a silent successor as a holder if its digests equal those of the leaving site was written, and dropped. Digests cover names and not bytes, so the last sound copy could leave.
-Asking such a member for a receipt for each copy, with `confirm`, would be safe, and has not been tried.
+**Fix.** A successor that has not answered for 2 s is asked for a signed receipt for each copy, with `confirm`, which both builds serve by reading the copy from disk (`ReceiptSurvey`). It counts as a holder if it has them all.
+One that lacks some gets them by ordinary repair, and counts at a later attempt. Comparing the ranges' digests instead was written, and dropped: they cover names and not bytes, so the last sound copy could have left.
 
-**Test.** `DeparturesTest.membersOfAnEarlierReleaseThatHaveItsAnswersLetASiteResign`.
+**Test.** `DeparturesTest.membersOfAnEarlierReleaseThatHaveItsAnswersLetASiteResign`, which fails without the fix, and `butNotIfTheyLackOne`.
 
-**Still open.** A running site that holds answers cannot resign while most of its neighbours still run a build up to f9e5d496. Upgrade them first, or stop its peer and publish the resignation at another, which skips the handover.
+**Cost.** Reasoned: both ends read the offered copies once, and the successor signs a receipt for each, 32 to a call. With many copies the resignation must be published more than once, within two minutes of the survey's end.

@@ -84,7 +84,14 @@ public final class Answers implements Archive {
     this.repair =
         new Repair(overlay, placement, replicaStore, fetcher, rivals, catchUp::isIncomplete);
     this.handoffCleanup = new HandoffCleanup(placement, replicaStore, signatures);
-    this.departures = new Departures(overlay, placement, replicaStore, fetcher, handoffCleanup);
+    this.departures =
+        new Departures(
+            overlay,
+            placement,
+            replicaStore,
+            fetcher,
+            handoffCleanup,
+            new ReceiptSurvey(replicaStore, signatures));
     Replica replica =
         new Replica(
             placement,

@@ -33,6 +33,17 @@ final class Notes {
     return overlay.notary().verify(key, PURPOSE, content(note), note.getSignature());
   }
 
+  /**
+   * The notes of f9e5d496 name no generation. One that the site's present key has signed belongs to
+   * the present generation, and may follow those of a later release if the upgrade was undone. The
+   * result serves only to order notes, since its signature may no longer fit.
+   */
+  static Note withGeneration(Overlay overlay, String site, Note note) {
+    return note.getGeneration() == 0 && isSignedBy(overlay, site, note)
+        ? note.toBuilder().setGeneration(overlay.roster().generationOf(site)).build()
+        : note;
+  }
+
   private static ByteString content(Note note) {
     return note.toBuilder().clearSignature().build().toByteString();
   }

@@ -450,9 +450,13 @@ public final class Recovery {
 
   /** Whether the note is from before a loss that this site has already found. */
   private boolean isObsolete(Note note) {
-    return note.getGeneration() == incarnation.getGeneration()
+    long generation =
+        note.getGeneration() < incarnation.getGeneration()
+            ? Notes.withGeneration(overlay, overlay.self(), note).getGeneration()
+            : note.getGeneration();
+    return generation == incarnation.getGeneration()
         ? note.getIncarnation() < incarnation.getNumber()
-        : note.getGeneration() < incarnation.getGeneration();
+        : generation < incarnation.getGeneration();
   }
 
   private void noted(NoteReply reply) {

@@ -217,11 +217,18 @@ final class Witness {
     Note earlier = held.get(site);
     return note.getSerializedSize() <= LARGEST_NOTE_BYTES
         && note.getGeneration() <= overlay.roster().generationOf(site)
-        && (earlier == null
-            || earlier.getSignature().isEmpty()
-            || Notes.PROGRESS.compare(note, earlier) > 0)
+        && (earlier == null || earlier.getSignature().isEmpty() || isLater(site, note, earlier))
         // The link may have been proved with a key that has only just been replaced.
         && (note.getGeneration() == 0 || Notes.isSignedBy(overlay, site, note));
+  }
+
+  private boolean isLater(String site, Note note, Note earlier) {
+    return note.getGeneration() == earlier.getGeneration()
+        ? Notes.PROGRESS.compare(note, earlier) > 0
+        : Notes.PROGRESS.compare(
+                Notes.withGeneration(overlay, site, note),
+                Notes.withGeneration(overlay, site, earlier))
+            > 0;
   }
 
   /**

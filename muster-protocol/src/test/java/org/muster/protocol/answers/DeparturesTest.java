@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SiteRecords;
-import org.muster.core.testing.ExpectedFailure;
 
 /** Every holder of an answer leaves the pact, faster than repair can follow. */
 class DeparturesTest {
@@ -189,7 +188,6 @@ class DeparturesTest {
   }
 
   @Test
-  @ExpectedFailure("upgraded-site-could-not-resign")
   void membersOfAnEarlierReleaseThatHaveItsAnswersLetASiteResign() {
     ReplicaPact small = new ReplicaPact(3);
     small.store(THIN);
@@ -197,6 +195,25 @@ class DeparturesTest {
     small.world.runFor(30_000);
 
     assertThat(IntStream.range(0, 3).anyMatch(_ -> canResign(small))).isTrue();
+  }
+
+  @Test
+  void butNotIfTheyLackOne() {
+    ReplicaPact small = new ReplicaPact(3);
+    String onTheSecondPage =
+        IntStream.rangeClosed(0, Replica.MOST_CONFIRMED)
+            .mapToObj(_ -> Copies.locator(small.store(THIN)))
+            .max(String::compareTo)
+            .orElseThrow();
+    small.world.runFor(30_000);
+    for (String site : small.sites().stream().filter(site -> !site.equals(THIN)).toList()) {
+      small.disk(site).delete(onTheSecondPage);
+      small.disk(site).setCapacity(0);
+    }
+    small.restartWithUnheardCalls(THIN, AnswerProcedures.TAKE_OVER);
+    small.world.runFor(30_000);
+
+    assertThat(IntStream.range(0, 3).anyMatch(_ -> canResign(small))).isFalse();
   }
 
   @Test

@@ -262,6 +262,18 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(INTACT);
   }
 
+  /** The notes of that release, like a twin's here, name no generation. */
+  @Test
+  void batchesAreNotedAfterAnUpgradeFromF9e5d496HasBeenUndone() {
+    Site site = startPact();
+    replaceFirstSitesKey();
+    site.restart();
+    site.ingest();
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS);
+    site.hasTwinWith(new Mark(2, ByteString.copyFromUtf8("taken by the earlier release")));
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
   @Test
   void aWitnessCannotInventANote() {
     Site site = startPact();
@@ -1111,7 +1123,7 @@ class RecoveryTest {
     all.forEach(Site::ingest);
     for (int index = 0; index < all.size(); index++) {
       Site site = all.get(index);
-      site.restore(backups.get(index));
+      site.restoreOnANewMachine(backups.get(index));
       site.host.disk().delete("edition");
       site.host.disk().delete("incarnation");
       site.knowsOfItsRestore = true;
