@@ -51,6 +51,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
+- [After an upgrade had been undone, a site's witnesses ignored its notes](undone-upgrade-blinded-the-witnesses.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
 
 ## Wrong answers
@@ -194,7 +195,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
-- **Open:** [An upgraded site cannot resign while most others run the previous release](upgraded-site-could-not-resign.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
@@ -221,3 +221,4 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A site that was still starting never got credit for rows of over 1 MB](starting-site-got-no-credit.md)
 - [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)
 - [The default policy declined averages of ratios that it used to allow](sums-of-ratios-were-declined.md)
+- [An upgraded site could not resign while most others ran the previous release](upgraded-site-could-not-resign.md)
