@@ -144,6 +144,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [After heavy questions, an idle site failed light ones with "Failed to register scalar function"](functions-were-added-again-for-each-connection.md)
 - [Storing an answer that was within the limits ended the asking peer, or other sites' peers](large-answers-filled-the-heap.md)
 - [A few large request bodies exhausted the heap](large-bodies-exhausted-the-heap.md)
+- [If no founder was left, a new key at every member stopped the pact for good](last-members-could-not-change-their-keys.md)
 - [A short LIKE never ended, and a few of them stopped the pact](like-never-ended.md)
 - [A valid question that joined a list to `sites` got a 500](list-joined-to-sites-got-a-500.md)
 - [A founder that was alone never became ready again after its key was replaced](lone-founder-with-a-new-key-never-started.md)
@@ -161,6 +162,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A short regular expression exhausted the heap of every site](repeats-hid-in-a-character-class.md)
 - [Host names that did not resolve stalled healthy peers](silent-name-servers-stalled-peers.md)
 - [After a stop, the limit on size spared the records of as long a time](size-limit-waited-after-a-stop.md)
+- [A stalled backup filled the site's disk, and the store stayed shut](stalled-backup-filled-the-disk.md)
 - [One site whose disk stalled made its cell-mates' questions fail](stalled-disk-failed-its-cells-questions.md)
 - [Standing questions with wide answers filled the heap](standing-questions-filled-the-heap.md)
 - [A large statement kept DuckDB planning long after the deadline](statement-took-minutes-to-prepare.md)
@@ -172,6 +174,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Security
 
+- **Partly fixed:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
 - **Partly fixed:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
 - **Partly fixed:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
 - **Partly fixed:** [One member could make a peer ready too soon](one-member-makes-a-peer-ready.md)
@@ -192,6 +195,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Outside the Debian service, every user of the machine could read the unmasked logs](state-readable-by-every-user.md)
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
 - [A wiped site believed expelled members and former stewards](wiped-site-forgot-who-had-lost-power.md)
+- [After a wrong clock, a new key replaced nothing, and its publication said that it had](wrong-clock-voided-a-new-key.md)
 
 ## Answers that were owed
 

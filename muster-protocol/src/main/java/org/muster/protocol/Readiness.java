@@ -5,8 +5,8 @@ public enum Readiness {
   /** The peer is copying the roster from its contacts. */
   AWAITING_CONTACTS,
   /**
-   * The peer is a founder that has lost its roster, as has every member that it knows. It waits to
-   * hear from those who may have joined since.
+   * The peer has a new key or is a founder that has lost its roster, and no member that it knows
+   * has a vote. It waits to hear from those who may have joined since.
    */
   AWAITING_FORMER_MEMBERS,
   /**

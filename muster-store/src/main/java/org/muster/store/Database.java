@@ -239,9 +239,11 @@ final class Database {
   /**
    * Checks that the folder still names the open files.
    *
-   * @param checkpoints whether to make any: DuckDB's automatic ones, and those that are asked for
+   * @param isBeingCopied whether to put off checkpoints, both DuckDB's automatic ones and those
+   *     that are asked for. That ends once the log is longer than the room that is left, which its
+   *     replay and its checkpoint may need. The copy then fails
    */
-  void prepareToWrite(boolean checkpoints) throws SQLException, IOException {
+  void prepareToWrite(boolean isBeingCopied) throws SQLException, IOException {
     if (files != null) {
       files.checkDatabase();
       if (!files.isLogUntouched()) {
@@ -250,7 +252,9 @@ final class Database {
         throw new IOException("its write-ahead log was changed while it was open");
       }
     }
-    boolean cramped = folder.freeBytes() - ROOM_FOR_A_LONG_LOG < limits.reservedDiskBytes();
+    long room = folder.freeBytes() - limits.reservedDiskBytes();
+    boolean checkpoints = !isBeingCopied || folder.writeAheadLog().toFile().length() > room;
+    boolean cramped = room < ROOM_FOR_A_LONG_LOG;
     String threshold = !checkpoints ? "1000TB" : cramped ? "1MiB" : "16MiB";
     if (!threshold.equals(checkpointThreshold)) {
       execute("SET checkpoint_threshold = '" + threshold + "'");

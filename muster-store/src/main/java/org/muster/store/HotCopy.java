@@ -55,10 +55,10 @@ public final class HotCopy {
       try (InputStream content = Files.newInputStream(database)) {
         target.add(StoreFolder.DATABASE, content);
       }
-      // A store that closes makes a checkpoint whatever the lock says.
+      // A store that closes or runs out of room makes a checkpoint whatever the lock says.
       if (!Arrays.equals(headers, OpenFiles.headersOf(database))) {
         throw new IOException(
-            "The peer stopped or started while its logs were being copied. Try again.");
+            "The peer stopped, started or ran short of disk space while its logs were being copied. Try again.");
       }
     }
   }

@@ -109,7 +109,7 @@ final class ReopeningDatabase implements Closeable {
   private <T> T attempt(Open current, Work<T> work) throws SQLException, IOException {
     Database database = current.database();
     try (FileLock lock = folder.tryLockForCheckpoints()) {
-      database.prepareToWrite(lock != null);
+      database.prepareToWrite(lock == null);
       T result = work.run(current);
       note(new ConfirmedBatches(pins.newest().sequence()));
       return result;

@@ -26,7 +26,9 @@ final class StoreFolder implements Closeable {
   static final String DATABASE = "logs.duckdb";
   static final String WRITE_AHEAD_LOG = "logs.duckdb.wal";
 
-  /** The store makes a checkpoint only while it holds this file's lock. See {@link HotCopy}. */
+  /**
+   * The store puts off its checkpoints while another holds this file's lock. See {@link HotCopy}.
+   */
   static final String CHECKPOINT_LOCK = "checkpoint.lock";
 
   private static final String LOCK = "lock";

@@ -7,6 +7,7 @@ import static org.muster.store.SampleRows.flows;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
@@ -43,6 +44,23 @@ class HotCopyTest {
     try (SiteStore store = SiteStore.open(copy, "site")) {
       assertThat(store.head().snapshot()).isEqualTo(last.snapshot());
       assertThat(count(store, Table.FLOWS)).isEqualTo(300_010);
+    }
+  }
+
+  @Test
+  void aCopyGivesWayWhenTheLogIsLongerThanTheRoomThatIsLeft() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 10));
+    }
+    StoreLimits noRoom = new StoreLimits(512, 1, Long.MAX_VALUE / 2);
+    try (SiteStore store = SiteStore.open(folder, "site", noRoom, List.of())) {
+      HotCopy.Target stalled =
+          (_, _) -> {
+            store.retainFrom(5);
+            assertThat(store.deleteHiddenRecords()).as("makes a checkpoint").isTrue();
+          };
+
+      assertThatThrownBy(() -> HotCopy.take(folder, stalled)).hasMessageContaining("Try again");
     }
   }
 

@@ -33,13 +33,19 @@ public final class SiteCommand {
       // key, and the pseudonyms change with it. Turn it on if the key is lost, stolen or old. The
       // gain was not measured. See journal/roster.md.
       @Option(names = "--new-key", description = "Make a key to replace one that is lost or old.")
-          boolean newKey)
+          boolean newKey,
+      @Option(
+              names = "--after",
+              paramLabel = "GENERATION",
+              description = "Outrank the admission that `muster pact publish` has named.")
+          long generation)
       throws IOException {
-    writeRequest(configuration, newKey, out());
+    SiteFolder folder = new SiteFolder(configuration);
+    folder.supersede(generation);
+    writeRequest(folder, newKey, out());
   }
 
-  static void writeRequest(Path configuration, boolean newKey, PrintWriter out) throws IOException {
-    SiteFolder folder = new SiteFolder(configuration);
+  static void writeRequest(SiteFolder folder, boolean newKey, PrintWriter out) throws IOException {
     SignedRecord request = folder.request(newKey);
     Path file = Path.of(folder.site() + ".request");
     PublicFiles.write(file, Records.alone(request));

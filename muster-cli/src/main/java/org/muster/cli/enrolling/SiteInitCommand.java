@@ -22,6 +22,7 @@ import org.muster.peer.configuration.Ownership;
 import org.muster.peer.enrolment.NewSite;
 import org.muster.peer.enrolment.PublicFiles;
 import org.muster.peer.enrolment.RecordText;
+import org.muster.peer.enrolment.SiteFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -160,7 +161,8 @@ final class SiteInitCommand implements Callable<Integer> {
       PublicFiles.write(folder.resolve("charter"), pact.get());
       Ownership.inherit(folder.resolve("charter"));
       spec.commandLine().getOut().println(RecordText.of(pact.get(), Stewards.of(pact.get())));
-      SiteCommand.writeRequest(folder.resolve("muster.toml"), false, spec.commandLine().getOut());
+      SiteCommand.writeRequest(
+          new SiteFolder(folder.resolve("muster.toml")), false, spec.commandLine().getOut());
     }
     return ExitCode.OK;
   }

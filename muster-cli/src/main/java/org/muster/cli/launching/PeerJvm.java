@@ -29,6 +29,13 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
           "-XX:TrimNativeHeapInterval=10000");
 
   private static final long LEAST_MEGABYTES = 512;
+
+  /** What the JVM, the store and the jobs can take outside the heap, with their least shares. */
+  private static final long MEGABYTES_BESIDE_THE_HEAP = 620;
+
+  /** The heap is not cut below this to make room for them, as the largest answers need it. */
+  private static final long SMALL_HEAP_MEGABYTES = 340;
+
   private static final long MOST_YOUNG_MEGABYTES = 512;
 
   /** Prints the options for the jar that is its argument, one to a line, for the script. */
@@ -97,7 +104,8 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
       // Left to itself the young generation starts tiny, and a query's garbage is kept as old.
       return List.of("-Xmn48m", "-Xms144m");
     }
-    long heap = megabytes.getAsLong() / 2;
+    long all = megabytes.getAsLong();
+    long heap = Math.min(all / 2, Math.max(all - MEGABYTES_BESIDE_THE_HEAP, SMALL_HEAP_MEGABYTES));
     return List.of(
         "-Xmn" + Math.min(heap / 4, MOST_YOUNG_MEGABYTES) + "m",
         "-Xms" + heap + "m",

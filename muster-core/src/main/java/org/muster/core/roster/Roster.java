@@ -109,6 +109,24 @@ public final class Roster {
     return records.getRecordsList().stream().noneMatch(mandate.get()::isVoid);
   }
 
+  /**
+   * Whether the records only admit a key, and would change nothing, because the site is a member
+   * with another key by an admission that ranks higher.
+   */
+  public boolean outranks(SiteRecords records) {
+    List<Statement> statements =
+        records.getRecordsList().stream().map(Records::statementOf).toList();
+    Optional<ByteString> key =
+        with(List.of(records)).find(records.getSite()).map(Member::publicKey);
+    return key.isPresent()
+        && !statements.isEmpty()
+        && statements.stream()
+            .allMatch(
+                one ->
+                    one.hasAdmission()
+                        && !one.getAdmission().getDetails().getPublicKey().equals(key.get()));
+  }
+
   /** Whether an amendment among these records would void any record that this roster holds. */
   public boolean wouldLoseRecordsTo(List<SiteRecords> records) {
     Roster after = with(records);

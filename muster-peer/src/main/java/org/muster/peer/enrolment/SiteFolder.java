@@ -42,6 +42,7 @@ public final class SiteFolder {
 
   private final Records records;
   private final Set<String> expelledSites = new TreeSet<>();
+  private long superseded;
 
   public SiteFolder(Path configurationFile) throws IOException {
     SiteConfiguration configuration = ConfigurationFile.read(configurationFile);
@@ -72,6 +73,11 @@ public final class SiteFolder {
     return configurationFile.resolveSibling(site + ".site");
   }
 
+  /** Has later requests outrank an admission of this generation, which these files may lack. */
+  public void supersede(long generation) {
+    superseded = generation;
+  }
+
   public String site() {
     return site;
   }
@@ -93,7 +99,7 @@ public final class SiteFolder {
         .ifPresent(now -> details.setAddress(now.address()).setLinkMegabits(now.linkMegabits()));
     return records.request(
         details.build(),
-        after(roster.generationOf(site)),
+        after(Math.max(superseded, roster.generationOf(site))),
         key,
         roster.everyKey().get(site).asList());
   }

@@ -199,9 +199,9 @@ record HealthReport(
                   + " for good, name other members in links.contacts. Or, if the stewards confirm"
                   + " the list that `muster members` shows, run `muster site accept-loss`.";
           case AWAITING_FORMER_MEMBERS ->
-              "This founder's state folder was empty or older, or its key is new, so it waits to"
+              "This site's state folder was empty or older, or its key is new, so it waits to"
                   + " hear from the members that have joined since. Name one in links.contacts. If"
-                  + " the pact is new, or every member has lost its disk, run"
+                  + " the pact is new, or every member has a new disk or key, run"
                   + " `muster site accept-loss`. If some that had joined are gone for good, first"
                   + " delete the folder of marks beside the site's key, and restart.";
           case AWAITING_MAJORITY -> "This site waits for more than half of the members to answer.";

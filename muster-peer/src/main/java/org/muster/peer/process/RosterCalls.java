@@ -146,6 +146,13 @@ final class RosterCalls {
         throw refusal(
             "it was signed under former stewards. The present ones must sign it, with their latest amendment beside the charter");
       }
+      if (records.size() == 1 && overlay.roster().outranks(records.getFirst())) {
+        String site = records.getFirst().getSite();
+        throw refusal(
+            ("%s keeps another key, whose admission is later, or was dated by a wrong clock. To"
+                    + " replace that key, the site must run `muster site request` again, with `--after %d`")
+                .formatted(site, overlay.roster().generationOf(site)));
+      }
       if (records.size() > 1
           && records.stream().anyMatch(one -> one.getSite().equals(overlay.self()))) {
         throw refusal("it concerns this site among others, so publish it at another member");

@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,28 @@ class SiteFolderTest {
 
     Roster roster = Roster.founding(charter).with(List.of(first)).with(List.of(second));
     assertThat(roster.everyKey().get("clinic")).contains(firstKey);
+  }
+
+  @Test
+  void aNewKeyThatAWrongClockHasOutrankedIsKnownForThatAndCanBeAskedForAgain() throws IOException {
+    Charter charter = enrolClinic();
+    long nextYear = Instant.now().getEpochSecond() + 365 * 86_400;
+    SigningKey stolen = SigningKey.generate();
+    SiteDetails details =
+        PublicFiles.site(root.resolve("clinic/clinic.site")).toBuilder()
+            .setPublicKey(stolen.publicKey())
+            .build();
+    SiteRecords first =
+        Records.alone(
+            Records.sign(new Records(charter).request(details, nextYear, stolen), steward));
+    Roster roster = Roster.founding(charter).with(List.of(first));
+    assertThat(roster.outranks(first)).isFalse();
+
+    SiteFolder site = clinic();
+    assertThat(roster.outranks(Records.alone(Records.sign(site.request(false), steward)))).isTrue();
+    site.supersede(nextYear);
+    assertThat(roster.outranks(Records.alone(Records.sign(site.request(false), steward))))
+        .isFalse();
   }
 
   private Charter enrolClinic() throws IOException {

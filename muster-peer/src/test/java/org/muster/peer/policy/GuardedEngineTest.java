@@ -34,6 +34,7 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.audit.AuditEntry;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditFiles;
@@ -145,6 +146,28 @@ class GuardedEngineTest {
     assertThat(served).isEqualTo(8);
     assertThat(audit()).hasSize(served + 1);
     assertThat(ask(question("isp"))).isEqualTo(scanned);
+  }
+
+  @Test
+  void longSqlIsLoggedWhole() throws IOException {
+    assertLoggedWhole(1);
+  }
+
+  @Test
+  @ExpectedFailure("audit-log-cut-long-sql")
+  void evenAfterMuchOfIt() throws IOException {
+    assertLoggedWhole(3);
+  }
+
+  private void assertLoggedWhole(int questions) throws IOException {
+    policy = policy.with(Resource.AUDIT_BYTES, new Allowance(Long.MAX_VALUE, 100_000));
+    start();
+    scanned = rows(0);
+    String sql = " ".repeat(10_000) + "SELECT 1";
+    for (int question = 0; question < questions; question++) {
+      ask(question("isp").toBuilder().setSql(sql).build());
+    }
+    assertThat(onDisk()).filteredOn(entry -> entry.asked().sql().equals(sql)).hasSize(questions);
   }
 
   @Test

@@ -136,11 +136,12 @@ public final class Membership {
   }
 
   /**
-   * Whether this founder has lost its roster or has a new key, and every member that it knows has
-   * answered without a vote. It cannot tell by itself whether those are the whole pact.
+   * Whether this site has a new key, or is a founder that has lost its roster, and every member
+   * that it knows has answered without a vote. It cannot tell by itself whether those are the whole
+   * pact.
    */
   public boolean awaitsFormerMembers() {
-    return isFounderWithoutVote()
+    return hasLostItsVote()
         && hasTally
         && lastTally.getAnswered() + lastTally.getSilent() == 0
         && hasHadTimeToBeDialled();
@@ -437,8 +438,12 @@ public final class Membership {
     return overlay.loop().now() - startedAt >= SOLITUDE_MILLIS;
   }
 
-  private boolean isFounderWithoutVote() {
-    return !wasEstablished() && directory.get().isFounder(directory.site());
+  /** A newcomer has never had one. Every founder has, and so has a site whose disk says so. */
+  private boolean hasLostItsVote() {
+    long held = files.standing().getGeneration();
+    return !wasEstablished()
+        && (directory.get().isFounder(directory.site())
+            || (held > 0 && held < directory.get().generationOf(directory.site())));
   }
 
   static Standing standingOf(Directory directory) {

@@ -578,6 +578,30 @@ class MembershipTest {
     assertThat(pact.world.runUntil(20_000, founder::isReady)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soDoTheMembersThatAreLeftWithoutAFounder(int left) {
+    RosterPeers pact = RosterPeers.founded(11, 1);
+    List<Replica> members = new ArrayList<>();
+    for (int number = 1; number <= left; number++) {
+      members.add(pact.join(pact.get(0)));
+      assertThat(pact.world.runUntil(60_000, members.getLast()::isReady)).isTrue();
+    }
+    publish(pact, 1, pact.pact.expel(siteName(0)));
+    pact.get(0).host.crash();
+    for (int number = 1; number <= left; number++) {
+      SiteRecords newKey = pact.pact.admit(SeededPact.plainDetails(number), 7);
+      members.forEach(member -> member.directory.learn(List.of(newKey)));
+    }
+    pact.world.runFor(10_000);
+    members.forEach(Replica::restart);
+    assertThat(pact.world.runUntil(20_000, members.getFirst()::isReady)).isFalse();
+
+    members.forEach(member -> member.membership.acceptLoss());
+    pact.world.runFor(20_000);
+    assertThat(members).allMatch(Replica::isReady);
+  }
+
   @Test
   void aPeerLearnsOfAConfirmedExpulsionFromAMajorityOrSaysThatItCannot() {
     RosterPeers pact = RosterPeers.founded(8, 5);
