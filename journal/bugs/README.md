@@ -130,7 +130,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Crashes and hangs
 
-- **Open:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
+- **Partly fixed:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)

@@ -31,10 +31,10 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
   private static final long LEAST_MEGABYTES = 512;
 
   /** What the JVM, the store and the jobs can take outside the heap, with their least shares. */
-  private static final long MEGABYTES_BESIDE_THE_HEAP = 620;
+  private static final long MEGABYTES_BESIDE_THE_HEAP = 590;
 
-  /** The heap is not cut below this to make room for them, as the largest answers need it. */
-  private static final long SMALL_HEAP_MEGABYTES = 340;
+  /** The heap is not cut below this to make room for them, as the largest lists need it. */
+  private static final long SMALL_HEAP_MEGABYTES = 400;
 
   private static final long MOST_YOUNG_MEGABYTES = 512;
 

@@ -30,6 +30,14 @@ class PeerJvmTest {
         .doesNotContain("TieredStop");
   }
 
+  /** A peer with the least shares was seen to hold 571 MB outside its heap. */
+  @Test
+  void aSmallPeersHeapLeavesRoomForAllElse() {
+    assertThat(options("", "1g")).contains("-Xmx434m");
+    assertThat(options("", "1365m")).contains("-Xmx682m");
+    assertThat(options("", "512m")).contains("-Xmx256m");
+  }
+
   @Test
   void aCacheIsUsedOnlyWithTheJarThatItWasMadeFor() throws IOException {
     Path jar = Files.createFile(folder.resolve("muster.jar"));

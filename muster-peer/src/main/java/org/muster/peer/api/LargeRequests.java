@@ -16,6 +16,14 @@ public record LargeRequests(Executor threads) {
 
   private static final long SHORT_BYTES = 32 << 10;
 
+  /** The largest list takes about 200 MB while it is read, and the peer's other work goes on. */
+  private static final long HEAP_BYTES_FOR_A_THREAD = 320 << 20;
+
+  /** How many lists a peer with this heap can read at once. */
+  public static int threadsFor(long heapBytes) {
+    return Math.clamp(heapBytes / HEAP_BYTES_FOR_A_THREAD, 1, 2);
+  }
+
   /** Serves a short request at once, and a longer one in its turn. */
   public void serve(Routes.Call call, Routes.Endpoint endpoint) throws HttpException, IOException {
     Exchange exchange = call.exchange();

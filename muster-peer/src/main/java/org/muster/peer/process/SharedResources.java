@@ -30,6 +30,7 @@ import org.muster.engine.Workers;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ThreadPriority;
 import org.muster.engine.run.PhysicalPlanner;
+import org.muster.peer.api.LargeRequests;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.runtime.transport.Tls;
@@ -112,7 +113,7 @@ final class SharedResources implements Closeable {
             1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     pauseDetector = new PauseDetector(httpThreads);
     planningThreads = new Lanes("planning", 2, MAX_WAITING_TASKS, 0);
-    listThreads = pool("list", 2);
+    listThreads = pool("list", LargeRequests.threadsFor(Runtime.getRuntime().maxMemory()));
     replayThreads = pool("replay", 1);
     answerThreads = pool("answer", 2);
     recordsThread = pool("records", 1);
