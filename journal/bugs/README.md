@@ -16,6 +16,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
+- **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
@@ -32,6 +33,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
 - [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
 - [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
+- [A note that could not be written beside the site's key counted as written](failed-mark-was-not-written-again.md)
 - [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
 - [Rotated files that began like the live one were skipped, and a line after zeros was lost](files-that-began-alike-were-skipped.md)
 - [A followed ASA or FortiGate log stopped at the first batch with both a connection and a refusal](followed-firewall-log-stopped.md)
@@ -52,11 +54,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
+- [After an upgrade had been undone, a site's witnesses ignored its notes](undone-upgrade-blinded-the-witnesses.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
 
 ## Wrong answers
 
-- **Open:** [A restored copy that runs beside the real site takes that site out of answers, and can give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
 - **Partly fixed:** [An import stored its rows twice when it was run again on a grown file, or with another option](import-run-again-stored-twice.md)
@@ -65,6 +67,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
 - **Partly fixed:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
 - **Partly fixed:** [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
+- **Partly fixed:** [A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A founder that had lost its disk answered as the whole pact](wiped-founder-was-the-whole-pact.md)
 - [Two `array_agg` or `string_agg` of the same rows did not line up](aggregates-out-of-step.md)
 - [An amendment that was published at a member that was behind undid an expulsion and an admission](amendment-at-a-stale-member-voided-records.md)
@@ -130,7 +133,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Crashes and hangs
 
-- **Open:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
+- **Partly fixed:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
@@ -144,6 +147,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [After heavy questions, an idle site failed light ones with "Failed to register scalar function"](functions-were-added-again-for-each-connection.md)
 - [Storing an answer that was within the limits ended the asking peer, or other sites' peers](large-answers-filled-the-heap.md)
 - [A few large request bodies exhausted the heap](large-bodies-exhausted-the-heap.md)
+- [If no founder was left, a new key at every member stopped the pact for good](last-members-could-not-change-their-keys.md)
 - [A short LIKE never ended, and a few of them stopped the pact](like-never-ended.md)
 - [A valid question that joined a list to `sites` got a 500](list-joined-to-sites-got-a-500.md)
 - [A founder that was alone never became ready again after its key was replaced](lone-founder-with-a-new-key-never-started.md)
@@ -161,6 +165,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A short regular expression exhausted the heap of every site](repeats-hid-in-a-character-class.md)
 - [Host names that did not resolve stalled healthy peers](silent-name-servers-stalled-peers.md)
 - [After a stop, the limit on size spared the records of as long a time](size-limit-waited-after-a-stop.md)
+- [A stalled backup filled the site's disk, and the store stayed shut](stalled-backup-filled-the-disk.md)
 - [One site whose disk stalled made its cell-mates' questions fail](stalled-disk-failed-its-cells-questions.md)
 - [Standing questions with wide answers filled the heap](standing-questions-filled-the-heap.md)
 - [A large statement kept DuckDB planning long after the deadline](statement-took-minutes-to-prepare.md)
@@ -172,6 +177,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Security
 
+- **Partly fixed:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
 - **Partly fixed:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
 - **Partly fixed:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
 - **Partly fixed:** [One member could make a peer ready too soon](one-member-makes-a-peer-ready.md)
@@ -192,12 +198,12 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Outside the Debian service, every user of the machine could read the unmasked logs](state-readable-by-every-user.md)
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
 - [A wiped site believed expelled members and former stewards](wiped-site-forgot-who-had-lost-power.md)
+- [After a wrong clock, a new key replaced nothing, and its publication said that it had](wrong-clock-voided-a-new-key.md)
 
 ## Answers that were owed
 
-- **Open:** [While a machine's clock is slow, the limit on size spares the newest logs](size-limit-waits-under-a-slow-clock.md)
-- **Open:** [An upgraded site cannot resign while most others run the previous release](upgraded-site-could-not-resign.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
@@ -222,3 +228,4 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A site that was still starting never got credit for rows of over 1 MB](starting-site-got-no-credit.md)
 - [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)
 - [The default policy declined averages of ratios that it used to allow](sums-of-ratios-were-declined.md)
+- [An upgraded site could not resign while most others ran the previous release](upgraded-site-could-not-resign.md)
