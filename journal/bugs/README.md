@@ -24,6 +24,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [After a restore or an upgrade, one record that a wrong clock had dated cost all the others](backup-forgot-the-time-of-retention.md)
 - [A backup without the site's key, or of an empty state, replaced the good archive](backup-without-key-replaced-a-good-one.md)
 - [A batch was committed without its rows while questions filled the store's memory](batch-committed-without-rows.md)
+- [Replaced blocklists counted towards the limit on size, and logs were dropped for them](blocklists-pushed-out-logs.md)
 - [One broken archive stopped a followed source for good](broken-archive-stopped-its-source.md)
 - [The charter, a site's keys and its configuration were not on the disk when their commands succeeded](confirmed-files-not-synced.md)
 - [A resignation was confirmed while one member had it, and only in memory](confirmed-resignation-was-lost.md)
@@ -202,6 +203,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
+- **Open:** [While questions overlap without a pause, the limit on size is not applied again](size-limit-waits-for-overlapping-questions.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)

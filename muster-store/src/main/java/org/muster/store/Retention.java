@@ -101,7 +101,7 @@ public final class Retention {
     OptionalLong cutoff = OptionalLong.empty();
     try (Snapshot snapshot = store.pin()) {
       AtomicLong inFile = new AtomicLong();
-      snapshot.read(reader -> inFile.set(usedBytes(reader.connection())));
+      snapshot.read(reader -> inFile.set(bytesOfLogs(reader.connection())));
       long used = inFile.get();
       if (used > limit) {
         used = (long) (used * liveShare(snapshot));
@@ -167,6 +167,17 @@ public final class Retention {
           found.set(Database.number(reader.connection(), sql));
         });
     return Objects.requireNonNull(found.get());
+  }
+
+  /** Blocklists and the ledger do not count, since dropping logs would free none of their room. */
+  private static long bytesOfLogs(Connection connection) throws SQLException {
+    String others =
+        """
+        SELECT count(DISTINCT block) * (SELECT block_size FROM pragma_database_size()) FROM (
+          SELECT unnest(list_append(additional_block_ids, block_id)) AS block
+          FROM (FROM pragma_storage_info('blocklist') UNION ALL FROM pragma_storage_info('ledger')))
+        WHERE block >= 0""";
+    return Math.max(0, usedBytes(connection) - Database.number(connection, others).orElse(0));
   }
 
   /** The file itself seldom shrinks: freed blocks are used again. */

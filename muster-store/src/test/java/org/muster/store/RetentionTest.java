@@ -1,16 +1,20 @@
 package org.muster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.muster.store.SampleRows.blocklist;
 import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
+import com.google.common.net.InetAddresses;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +177,40 @@ class RetentionTest {
       new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20)).apply(0, present);
       assertThat(count(store, Table.FLOWS) < 250_000).isEqualTo(present > machine);
       assertThat(store.append(flows(present, 1)).expiredRows()).isZero();
+    }
+  }
+
+  @Test
+  void blocklistsCostNoLogs() throws Exception {
+    Random random = new Random(1);
+    String[] networks =
+        Stream.generate(() -> InetAddresses.fromInteger(random.nextInt()).getHostAddress() + "/32")
+            .limit(100_000)
+            .toArray(String[]::new);
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 1_000));
+      for (int list = 0; list < 8; list++) {
+        store.append(SampleRows.blocklist(networks));
+      }
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(2 << 20)).apply(DAY, DAY);
+      store.reorganise(0, _ -> {});
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(2 << 20)).apply(DAY, DAY);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(1_000);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("size-limit-waits-for-overlapping-questions")
+  void theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 250_000));
+      store.retainFrom(1);
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20));
+      try (Snapshot running = store.pin()) {
+        running.read(
+            _ -> assertThatCode(() -> retention.apply(DAY, DAY)).doesNotThrowAnyException());
+      }
+      assertThat(count(store, Table.FLOWS)).isLessThan(249_999);
     }
   }
 

@@ -1,0 +1,15 @@
+# While questions overlap without a pause, the limit on size is not applied again
+
+**Open.** Owed answer. It was found by an independent tester of the operator's commands.
+
+**How it showed.** With a limit of 100 MB, three analysts asked one long question after another. The retention mark moved once, and after five minutes the file had 451 MB. Without questions it stayed under 170 MB.
+
+**Cause.** The room of deleted rows is freed by a checkpoint, which needs a moment at which no statement reads the store. That is tried once a minute, and the limit waits for it.
+
+**Fix.** None has been tried. Applying the limit meanwhile would free no room, and could drop too much, since the blocks of dropped segments still count as used. Holding back new readings until the running ones have ended would work, at the price of stalling questions.
+
+**Test.** `RetentionTest.theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning` is expected to fail.
+
+**Cost.** None, since nothing has changed.
+
+**Still open.** While long questions overlap at a site without a pause, its logs can grow past `retention.gigabytes`, and a disk that fills refuses batches. The limit is applied again at the first check that finds no question running.
