@@ -33,6 +33,7 @@ import org.muster.core.roster.SiteDetails;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Steward;
 import org.muster.core.roster.Stewards;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.Launcher;
 
 /**

@@ -44,12 +44,14 @@ final class ReceiptSurvey {
     Map<Integer, Long> known = confirmed.computeIfAbsent(site, _ -> new HashMap<>());
     Map<Integer, Long> wanted = new TreeMap<>(offer.getDigestByRangeMap());
     wanted.entrySet().removeAll(known.entrySet());
+    long losses = replicaStore.losses();
     ask(
         site,
         ListRequest.newBuilder().addAllRanges(wanted.keySet()).build(),
         holdsAll -> {
           beingAsked.remove(site);
-          if (holdsAll) {
+          // A copy that this peer could not read was not asked about.
+          if (holdsAll && losses == replicaStore.losses() && !replicaStore.hasUnreadableCopies()) {
             known.putAll(wanted);
             overlay.loop().schedule(FRESH_MILLIS, () -> wanted.forEach(known::remove));
             task.run();
@@ -75,6 +77,10 @@ final class ReceiptSurvey {
   }
 
   private void askForPage(String site, Listing page, Consumer<Boolean> done) {
+    if (page.getPartial()) {
+      done.accept(false);
+      return;
+    }
     replicaStore.digestsOf(
         page.getLocatorsList(),
         digests ->
@@ -82,10 +88,11 @@ final class ReceiptSurvey {
                 .call(
                     site,
                     AnswerProcedures.CONFIRM,
-                    ConfirmRequest.newBuilder().addAllLocators(digests.keySet()).build(),
+                    ConfirmRequest.newBuilder().addAllLocators(page.getLocatorsList()).build(),
                     reply ->
                         done.accept(
-                            reply.filter(kept -> proves(site, kept, digests)).isPresent())));
+                            digests.size() == page.getLocatorsCount()
+                                && reply.filter(kept -> proves(site, kept, digests)).isPresent())));
   }
 
   private boolean proves(String site, Kept kept, Map<String, ByteString> digests) {
