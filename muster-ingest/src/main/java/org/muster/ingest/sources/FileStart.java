@@ -1,6 +1,7 @@
 package org.muster.ingest.sources;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +34,12 @@ record FileStart(ByteString bytes) {
   boolean matches(Fingerprint fingerprint) {
     int length = fingerprint.getLength();
     return length > 0 && length <= bytes.size() && fingerprint(length).equals(fingerprint);
+  }
+
+  /** It is empty if it does not end within these bytes. */
+  String firstLine() {
+    int end = Bytes.indexOf(bytes.toByteArray(), (byte) '\n');
+    return bytes.substring(0, Math.max(0, end)).toStringUtf8().stripTrailing();
   }
 
   private Fingerprint fingerprint(int length) {
