@@ -8,10 +8,11 @@
 
 **Fix.** A site writes its note to the marks for every batch that it acknowledges, or that an answer counts. It does not wait for that write.
 A site whose marks are gone, or were copied back, learns that from its [anchor](older-disk-counted-without-its-batches.md), and then vouches for nobody.
+The backups of f9e5d496 know no anchor, so `muster restore` also leaves a file, `.restored`, which has the same effect until the peer has checked its disk.
 
-**Test.** `RecoveryTest.theMarksShowTheLossWhenEveryStateFolderGoesBack`, which fails without the fix. So does `aPactThatIsRestoredOnNewMachinesIsNotCountedUnasked`.
+**Test.** `RecoveryTest.theMarksShowTheLossWhenEveryStateFolderGoesBack`, which fails without the fix. So does `aPactThatIsRestoredOnNewMachinesIsNotCountedUnasked`, and so does `aPactThatIsRestoredFromBackupsOfAnEarlierReleaseIsNotCountedUnasked`.
 
-**Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key.
+**Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key. A site that is restored when nobody has a note of it, such as the only member on a new machine, needs `muster site accept-loss`.
 
 Machines that are set back to images of their file systems remain [a known issue](older-disk-counted-without-its-batches.md).
 

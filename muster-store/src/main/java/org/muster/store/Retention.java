@@ -46,9 +46,11 @@ public final class Retention {
    * To be called about once a minute, by one thread at a time. Mostly it finds nothing to do.
    *
    * @param nowMillis must not be ahead: what it makes look old is gone for good. See {@link
-   *     RetentionClock}
+   *     RetentionClock#believe}
+   * @param presentMillis for the limit on size, which cannot wait for a time that lags. See {@link
+   *     RetentionClock#present}
    */
-  public void apply(long nowMillis) throws StoreException {
+  public void apply(long nowMillis, long presentMillis) throws StoreException {
     long cutoff = Math.floorDiv(nowMillis - maxAge.toMillis(), STEP_MILLIS) * STEP_MILLIS;
     // A younger store holds old records only if someone has imported them, to look at them.
     if (cutoff != checkedCutoff && store.createdAtMillis() <= nowMillis - maxAge.toMillis()) {
@@ -59,8 +61,7 @@ public final class Retention {
       }
       checkedCutoff = cutoff;
     }
-    // The given time lags after a stop, and would keep all the records since, whatever their size.
-    applySizeLimit(Math.max(nowMillis, System.currentTimeMillis()));
+    applySizeLimit(presentMillis);
   }
 
   /**
@@ -74,7 +75,7 @@ public final class Retention {
     }
   }
 
-  /** The part that is safe under a clock that may be wrong. */
+  /** The part that needs no confirmed time. It spares the records of the last minute and later. */
   public void applySizeLimit(long nowMillis) throws StoreException {
     try {
       if (store.deleteHiddenRecords() && maxBytes.isPresent()) {
@@ -100,7 +101,7 @@ public final class Retention {
     OptionalLong cutoff = OptionalLong.empty();
     try (Snapshot snapshot = store.pin()) {
       AtomicLong inFile = new AtomicLong();
-      snapshot.read(reader -> inFile.set(usedBytes(reader.connection())));
+      snapshot.read(reader -> inFile.set(bytesOfLogs(reader.connection())));
       long used = inFile.get();
       if (used > limit) {
         used = (long) (used * liveShare(snapshot));
@@ -166,6 +167,17 @@ public final class Retention {
           found.set(Database.number(reader.connection(), sql));
         });
     return Objects.requireNonNull(found.get());
+  }
+
+  /** Blocklists and the ledger do not count, since dropping logs would free none of their room. */
+  private static long bytesOfLogs(Connection connection) throws SQLException {
+    String others =
+        """
+        SELECT count(DISTINCT block) * (SELECT block_size FROM pragma_database_size()) FROM (
+          SELECT unnest(list_append(additional_block_ids, block_id)) AS block
+          FROM (FROM pragma_storage_info('blocklist') UNION ALL FROM pragma_storage_info('ledger')))
+        WHERE block >= 0""";
+    return Math.max(0, usedBytes(connection) - Database.number(connection, others).orElse(0));
   }
 
   /** The file itself seldom shrinks: freed blocks are used again. */

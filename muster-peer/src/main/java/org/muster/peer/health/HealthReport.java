@@ -73,6 +73,15 @@ record HealthReport(
       return ownMillis + sorted.get(sorted.size() / 2);
     }
 
+    /** A time that has come by more than half of the clocks, of which this site's is one. */
+    OptionalLong agreedTime(long ownMillis) {
+      List<Long> sorted =
+          Stream.concat(clocksAheadMillis.stream(), Stream.of(0L)).sorted().toList();
+      return clocksAheadMillis.isEmpty()
+          ? OptionalLong.empty()
+          : OptionalLong.of(ownMillis + sorted.get((sorted.size() - 1) / 2));
+    }
+
     /** A time that has come by this clock, and by those of three quarters of the linked sites. */
     OptionalLong confirmedTime(long ownMillis) {
       List<Long> sorted = clocksAheadMillis.stream().sorted().toList();
@@ -190,9 +199,9 @@ record HealthReport(
                   + " for good, name other members in links.contacts. Or, if the stewards confirm"
                   + " the list that `muster members` shows, run `muster site accept-loss`.";
           case AWAITING_FORMER_MEMBERS ->
-              "This founder's state folder was empty or older, or its key is new, so it waits to"
+              "This site's state folder was empty or older, or its key is new, so it waits to"
                   + " hear from the members that have joined since. Name one in links.contacts. If"
-                  + " the pact is new, or every member has lost its disk, run"
+                  + " the pact is new, or every member has a new disk or key, run"
                   + " `muster site accept-loss`. If some that had joined are gone for good, first"
                   + " delete the folder of marks beside the site's key, and restart.";
           case AWAITING_MAJORITY -> "This site waits for more than half of the members to answer.";

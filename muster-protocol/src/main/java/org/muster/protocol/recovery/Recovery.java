@@ -71,6 +71,9 @@ public final class Recovery {
   /** Whether a member had a note that is neither from a backup nor older than the site's mark. */
   private boolean witnessHadNote;
 
+  /** Whether this run began on a restored backup. */
+  private boolean isRestored;
+
   private boolean hasRefilled;
   private int comparisonsUnderWay;
 
@@ -118,6 +121,26 @@ public final class Recovery {
     }
     markedAtStart.ifPresent(this::compare);
     witness.start();
+  }
+
+  /**
+   * Tells the site, before its start, that its disk is a restored backup. It then vouches for none
+   * of the notes in it, which may be as old as those of other restored sites.
+   *
+   * @param settled runs once the disk itself says what has followed from that
+   */
+  public void wasRestored(Runnable settled) {
+    isRestored = true;
+    diskWentBack();
+    afterCheck.add(
+        () ->
+            file.save(
+                incarnation::toByteString,
+                saved -> {
+                  if (saved) {
+                    settled.run();
+                  }
+                }));
   }
 
   /** Has a change in the number of this peer's copies of answers raise its {@link Edition}. */
@@ -175,7 +198,12 @@ public final class Recovery {
     if (sequence > Math.max(markedSequence, atStart.sequence())) {
       mark();
     }
-    requireNonNull(announcer).whenQuorumHas(sequence, once);
+    if (isRestored) {
+      // The peer whose backup this is may still run, and then only the witnesses know its batches.
+      requireNonNull(announcer).whenQuorumHasRepliedAnew(once);
+    } else {
+      requireNonNull(announcer).whenQuorumHas(sequence, once);
+    }
     if (!once.done) {
       limitWait(once);
     }
@@ -201,7 +229,20 @@ public final class Recovery {
     if (history.newest().sequence() > markedSequence) {
       Note note = Notes.sign(overlay, present().build());
       markedSequence = note.getSequence();
-      markedNote.save(note::toByteString, _ -> {});
+      saveMark(note);
+    }
+  }
+
+  /** Tries until the note is written, or a later one has taken its place. */
+  private void saveMark(Note note) {
+    if (note.getSequence() == markedSequence) {
+      markedNote.save(
+          note::toByteString,
+          saved -> {
+            if (!saved) {
+              loop.schedule(RETRY_MILLIS, () -> saveMark(note));
+            }
+          });
     }
   }
 
@@ -409,9 +450,13 @@ public final class Recovery {
 
   /** Whether the note is from before a loss that this site has already found. */
   private boolean isObsolete(Note note) {
-    return note.getGeneration() == incarnation.getGeneration()
+    long generation =
+        note.getGeneration() < incarnation.getGeneration()
+            ? Notes.withGeneration(overlay, overlay.self(), note).getGeneration()
+            : note.getGeneration();
+    return generation == incarnation.getGeneration()
         ? note.getIncarnation() < incarnation.getNumber()
-        : note.getGeneration() < incarnation.getGeneration();
+        : generation < incarnation.getGeneration();
   }
 
   /**
@@ -462,7 +507,8 @@ public final class Recovery {
       diskWentBack();
     }
     Mark noted = new Mark(note.getSequence(), note.getChain());
-    if (note.getRecovering() || noted.sequence() > atStart.sequence()) {
+    // A second peer with this site's key may note batches that this run has stored since its start.
+    if (note.getRecovering() || noted.sequence() > history.newest().sequence()) {
       judge(note, true);
     } else if (noted.sequence() == atStart.sequence()) {
       judge(note, !noted.equals(atStart));
