@@ -17,6 +17,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
 - **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
+- **Partly fixed:** [A standing question's event that the disk had refused was lost in a restart](standing-event-lost-on-a-full-disk.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
@@ -33,6 +34,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
 - [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
 - [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
+- [An empty value in the configuration silently meant the default](empty-setting-meant-the-default.md)
 - [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
 - [A note that could not be written beside the site's key counted as written](failed-mark-was-not-written-again.md)
 - [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
@@ -185,6 +187,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Accepting a loss at a site that was cut off let expelled sites capture it](accepted-loss-ended-the-wait-for-contacts.md)
 - [An honest aggregator could lose the signatures that would clear it](aggregator-lost-its-receipts.md)
 - [A coordinator could use up an honest asker's quota and share at the replicas](coordinator-used-up-the-askers-quota.md)
+- [A restart under a fast clock refilled the hourly budgets](fast-clock-refilled-the-budgets.md)
 - [The simulator noticed a missing check of seals only by luck](forged-seal-was-tried-only-by-luck.md)
 - [A site could inflate its own records, so that no peer could read the roster after its expulsion](inflated-records-spoilt-the-roster.md)
 - [One lying reducer got an honest site left out, or the question refused](lying-reducer-cost-an-honest-site.md)
@@ -203,7 +206,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
-- **Open:** [While questions overlap without a pause, the limit on size is not applied again](size-limit-waits-for-overlapping-questions.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
@@ -216,13 +218,16 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The ID of a large answer could not be fetched over a thin link, though every replica was up](large-answer-could-not-be-fetched.md)
 - [A hung aggregator whose backup crashed cost its whole cell](lost-backup-was-not-replaced.md)
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
+- [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)
 - [Blocks found no relay round a partial cut, and the question was refused](no-relay-was-found-round-a-partial-cut.md)
 - [After a site's clock was set back by over an hour, every member declined its questions as replays](questions-declined-after-clock-went-back.md)
 - [A healthy reducer got a backup as soon as a new round began](reducer-was-blamed-for-an-earlier-round.md)
 - [A root that was partly cut off kept thinking that the cut had healed, and refused the question](relay-was-taken-for-a-healed-cut.md)
+- [A replay missed its audit entry if the site's clock had been slow](replay-missed-its-entry-under-a-slow-clock.md)
 - [For 20 s after a pause or a restart, a site had 0.6 s to reply](returning-site-left-out.md)
 - [A cell's rows no longer set out while it waited for a paused site](rows-wait-for-a-paused-site.md)
 - [Scores, sums of products and averages of nothing failed](scores-of-quotients-were-too-complex.md)
+- [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)

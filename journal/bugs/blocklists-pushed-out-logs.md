@@ -8,6 +8,6 @@
 
 **Fix.** It leaves out the blocks of those two tables.
 
-**Test.** `RetentionTest.blocklistsCostNoLogs`, which fails without the fix.
+**Test.** `RetentionTest.blocklistsCostNoLogs`, which fails without the fix. `norDoTheBookmarksOfAQuietFile` does the same for the ledger, which has a bookmark for each batch of a followed file.
 
 **Cost.** Reasoned: one more statement a minute. The file can pass the limit by the size of those tables.

@@ -127,6 +127,13 @@ public final class Roster {
                         && !one.getAdmission().getDetails().getPublicKey().equals(key.get()));
   }
 
+  /** Whether the records hold a resignation that is void, because its admission was replaced. */
+  public boolean ignoresResignation(SiteRecords records) {
+    return records.getRecordsList().stream()
+            .anyMatch(record -> Records.statementOf(record).hasResignation())
+        && with(List.of(records)).find(records.getSite()).isPresent();
+  }
+
   /** Whether an amendment among these records would void any record that this roster holds. */
   public boolean wouldLoseRecordsTo(List<SiteRecords> records) {
     Roster after = with(records);

@@ -9,9 +9,13 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.MutableCoercionConfig;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.google.common.base.CaseFormat;
 import com.google.common.base.Throwables;
@@ -35,6 +39,9 @@ public final class ConfigurationFile {
   private static final ObjectMapper TOML =
       TomlMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .withCoercionConfig(LogicalType.Boolean, ConfigurationFile::refuseEmptyText)
+          .withCoercionConfig(LogicalType.Integer, ConfigurationFile::refuseEmptyText)
+          .withCoercionConfig(LogicalType.Float, ConfigurationFile::refuseEmptyText)
           .addModule(
               new SimpleModule()
                   .addDeserializer(Path.class, new PathReader())
@@ -70,6 +77,11 @@ public final class ConfigurationFile {
     } catch (JacksonException mistake) {
       throw new IOException(file + ": " + describe(mistake) + ".", mistake);
     }
+  }
+
+  /** Otherwise {@code days = ""} would silently mean the default. */
+  private static void refuseEmptyText(MutableCoercionConfig coercion) {
+    coercion.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail);
   }
 
   private static String describe(JacksonException mistake) {

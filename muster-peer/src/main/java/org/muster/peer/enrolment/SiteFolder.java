@@ -139,14 +139,14 @@ public final class SiteFolder {
             .setAddress(address)
             .setLinkMegabits(megabits == 0 ? member.linkMegabits() : megabits)
             .build();
-    keep(withAdmission(records.move(site, move, SigningKey.read(keyFile))));
+    keep(withAdmission(roster, records.move(site, move, SigningKey.read(keyFile))));
   }
 
   /** Makes the site's resignation, which takes effect when a peer publishes it. */
   public SiteRecords resignation() throws IOException {
     memberOf(roster);
     return withAdmission(
-        records.resignation(site, roster.generationOf(site), SigningKey.read(keyFile)));
+        roster, records.resignation(site, roster.generationOf(site), SigningKey.read(keyFile)));
   }
 
   private void keep(SiteRecords own) throws IOException {
@@ -154,8 +154,9 @@ public final class SiteFolder {
     Ownership.inherit(recordsFile);
   }
 
-  private SiteRecords withAdmission(SignedRecord record) {
+  static SiteRecords withAdmission(Roster roster, SignedRecord record) {
     SiteRecords.Builder both = Records.alone(record).toBuilder();
+    String site = both.getSite();
     roster.recordsOf(site).stream()
         .flatMap(own -> own.getRecordsList().stream())
         .filter(own -> Records.statementOf(own).hasAdmission())

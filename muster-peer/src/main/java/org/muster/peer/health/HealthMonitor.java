@@ -122,6 +122,12 @@ public final class HealthMonitor {
     return network().medianTime(loop.wallClock());
   }
 
+  /** A time that most linked sites have reached, or else this site's own. Call it on the loop. */
+  public long agreedTime() {
+    long own = loop.wallClock();
+    return network().agreedTime(own).orElse(own);
+  }
+
   private HealthReport.Standing standing() {
     Membership membership = stack.membership();
     return new HealthReport.Standing(

@@ -5,8 +5,10 @@ import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Decline.Rule;
@@ -47,6 +50,9 @@ public final class PolicyLedger implements AutoCloseable {
   /** SQL is cut short if logging it whole would leave less of the asker's hourly budget. */
   private static final double SHARE_KEPT_FROM_LONG_SQL = 0.75;
 
+  /** Older charges than these are dated by this site's clock alone, to bound the memory. */
+  private static final int MOST_RECALLED = 50_000;
+
   private static final int CUT_SQL_CHARACTERS = 2_000;
   private static final int MAX_TEXT_CHARACTERS = 200;
 
@@ -58,6 +64,9 @@ public final class PolicyLedger implements AutoCloseable {
 
   /** The copies that were asked for while rows were handed over, and wait for the rows' entry. */
   private record Handover(Query query, List<String> recipients, List<Consumer<Boolean>> waiting) {}
+
+  /** What an audit entry says was taken, and when by this site's clock. */
+  private record Charge(String asker, Map<String, Long> amounts, long atMillis) {}
 
   private final Loop loop;
   private final Disk disk;
@@ -77,6 +86,10 @@ public final class PolicyLedger implements AutoCloseable {
   private final Set<Query> loggedWhole =
       Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
+  /** What the log had since the floors were saved, until {@link #budgets()} has charged it. */
+  private final Deque<Charge> recalled = new ArrayDeque<>();
+
+  private volatile LongSupplier agreedMillis = () -> Long.MAX_VALUE;
   private @Nullable Handover handover;
 
   /**
@@ -109,7 +122,7 @@ public final class PolicyLedger implements AutoCloseable {
     String asker = query.getAskingSite();
     if (!log.hasRoom()
         || exceedsShare(asker)
-        || budgets.allowed(asker, Resource.AUDIT_BYTES) == 0) {
+        || budgets().allowed(asker, Resource.AUDIT_BYTES) == 0) {
       done.accept(false);
       return;
     }
@@ -131,8 +144,8 @@ public final class PolicyLedger implements AutoCloseable {
   /** The share of its hourly budgets for disclosure that an asking site has left here. */
   public double disclosureLeft(String asker) {
     return Math.min(
-        budgets.shareLeft(asker, Resource.DISCLOSED_ROWS),
-        budgets.shareLeft(asker, Resource.DISCLOSED_BYTES));
+        budgets().shareLeft(asker, Resource.DISCLOSED_ROWS),
+        budgets().shareLeft(asker, Resource.DISCLOSED_BYTES));
   }
 
   /** The earliest date that a new question from this site can bear, and not pass for a replay. */
@@ -153,8 +166,32 @@ public final class PolicyLedger implements AutoCloseable {
     return meters;
   }
 
+  /**
+   * Sets the source of a time that most linked members have reached. It is called on the loop, and
+   * keeps a start under a fast clock from refilling the budgets.
+   */
+  public void checkClockAgainst(LongSupplier agreedMillis) {
+    this.agreedMillis = agreedMillis;
+  }
+
+  /** The charges from before the start are dated at first use, when other clocks are known. */
   Budgets budgets() {
+    chargeRecalled(0, this::earlierTime);
     return budgets;
+  }
+
+  private void chargeRecalled(int kept, LongSupplier clock) {
+    if (recalled.size() > kept) {
+      long now = clock.getAsLong();
+      while (recalled.size() > kept) {
+        Charge charge = recalled.removeFirst();
+        long age = Math.max(0, now - charge.atMillis());
+        for (Resource resource : Resource.values()) {
+          long amount = charge.amounts().getOrDefault(resource.key(), 0L);
+          budgets.charge(charge.asker(), resource, amount, age);
+        }
+      }
+    }
   }
 
   /** Whether the audit log takes entries. Thread-safe. */
@@ -171,7 +208,7 @@ public final class PolicyLedger implements AutoCloseable {
     String asker = query.getAskingSite();
     double kept = SHARE_KEPT_FROM_LONG_SQL * policy.allowance(Resource.AUDIT_BYTES).perHour();
     if (query.getSql().length() > CUT_SQL_CHARACTERS
-        && budgets.allowed(asker, Resource.AUDIT_BYTES) - AuditFiles.bytesOf(query.getSql())
+        && budgets().allowed(asker, Resource.AUDIT_BYTES) - AuditFiles.bytesOf(query.getSql())
             >= kept) {
       loggedWhole.add(query);
     }
@@ -185,7 +222,7 @@ public final class PolicyLedger implements AutoCloseable {
           !exceedsShare(asker),
           Rule.AUDIT_BYTES,
           "the audit log is full, and its site has more than an equal share of it");
-      budgets.require(asker, entry);
+      budgets().require(asker, entry);
       recent.admit(
           asker, query.getKey(), query.getIssuedAtMillis(), query.getTerms().getDeadlineMillis());
     } catch (Declined no) {
@@ -199,7 +236,7 @@ public final class PolicyLedger implements AutoCloseable {
 
   void charge(Query query, Map<Resource, Long> amounts) {
     amounts.forEach(
-        (resource, amount) -> budgets.charge(query.getAskingSite(), resource, amount, 0));
+        (resource, amount) -> budgets().charge(query.getAskingSite(), resource, amount, 0));
     meters.charged(query, amounts);
   }
 
@@ -274,7 +311,7 @@ public final class PolicyLedger implements AutoCloseable {
         cost.putAll(isShownToAsker ? disclosure.ofShowing(rows) : disclosure.ofCopying(rows));
         cost.put(Resource.TRANSIT_BYTES, (long) rows.getSerializedSize());
       }
-      budgets.require(asker, cost);
+      budgets().require(asker, cost);
     } catch (Declined no) {
       done.accept(false);
       return;
@@ -321,16 +358,19 @@ public final class PolicyLedger implements AutoCloseable {
     }
     Map<String, Long> charged = entry.charged();
     if (charged != null) {
-      for (Resource resource : Resource.values()) {
-        budgets.charge(asked.site(), resource, charged.getOrDefault(resource.key(), 0L), age);
-      }
+      recalled.add(new Charge(asked.site(), charged, entry.time().toEpochMilli()));
+      chargeRecalled(MOST_RECALLED, loop::wallClock);
     }
+  }
+
+  private long earlierTime() {
+    return Math.min(loop.wallClock(), agreedMillis.getAsLong());
   }
 
   private void tidy() {
     budgets.forgetIdle();
     lastTurnedAway.values().removeIf(last -> loop.now() - last >= TURNED_AWAY_GAP_MILLIS);
-    ByteString floors = recent.floors().toByteString();
+    ByteString floors = recent.floors(earlierTime()).toByteString();
     loop.offload(
         () -> {
           try {

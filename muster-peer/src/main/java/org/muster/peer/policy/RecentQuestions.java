@@ -87,10 +87,10 @@ final class RecentQuestions {
     return latest.getOrDefault(asker, Long.MIN_VALUE);
   }
 
-  Floors floors() {
+  Floors floors(long nowMillis) {
     forgetOld();
     return Floors.newBuilder()
-        .setUntilMillis(loop.wallClock() - HOUR_MILLIS)
+        .setUntilMillis(nowMillis - HOUR_MILLIS)
         .putAllIssuedAtMillis(floors)
         .build();
   }

@@ -31,11 +31,21 @@ record LoggedRelease(List<Release> entries) {
         snapshot.hasNewestRecordMillis()
             ? Math.min(subject.asOfMillis(), snapshot.getNewestRecordMillis())
             : subject.asOfMillis();
+    List<Release> found =
+        since(Instant.ofEpochMilli(after).minus(CLOCK_SLACK), audit, subject, snapshot);
+    // This site's clock, which dates the entries, may have been slower still.
+    return new LoggedRelease(
+        found.isEmpty() ? since(Instant.EPOCH, audit, subject, snapshot) : found);
+  }
+
+  private static List<Release> since(
+      Instant earliest, AuditFiles audit, Subject subject, CoveredSite snapshot)
+      throws IOException {
     String key = HexFormat.of().toHexDigits(subject.key());
     String snapshotId = HexFormat.of().formatHex(snapshot.getSnapshot().toByteArray());
     List<Release> found = new ArrayList<>();
     audit.read(
-        Instant.ofEpochMilli(after).minus(CLOCK_SLACK),
+        earliest,
         entry -> {
           if (entry.release() != null
               && entry.release().snapshot().equals(snapshotId)
@@ -44,7 +54,7 @@ record LoggedRelease(List<Release> entries) {
             found.add(entry.release());
           }
         });
-    return new LoggedRelease(found);
+    return found;
   }
 
   Optional<byte[]> hintedPlan() {

@@ -144,6 +144,7 @@ final class Peer implements Closeable {
       stack.dateQuestionsFrom(
           () -> Math.max(monitor.medianTime(), ledger.earliestIssueTime(configuration.site())),
           () -> ledger.latestIssueTime(configuration.site()));
+      ledger.checkClockAgainst(monitor::agreedTime);
       reportRestore(stack);
       loop.execute(() -> transport.yieldToTwin(twin::complete));
       loop.execute(() -> stack.start(contacts, identity.expelledSites()));

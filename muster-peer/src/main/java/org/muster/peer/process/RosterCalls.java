@@ -153,6 +153,11 @@ final class RosterCalls {
                     + " replace that key, the site must run `muster site request` again, with `--after %d`")
                 .formatted(site, overlay.roster().generationOf(site)));
       }
+      if (records.stream().anyMatch(overlay.roster()::ignoresResignation)) {
+        throw refusal(
+            "the site has been admitted again since the admission that it resigns. It must run"
+                + " `muster site join` with its latest signed request, or with a new one, and resign again");
+      }
       if (records.size() > 1
           && records.stream().anyMatch(one -> one.getSite().equals(overlay.self()))) {
         throw refusal("it concerns this site among others, so publish it at another member");

@@ -14,6 +14,7 @@ import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.SiteRecords;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.peer.enrolment.OwnMove;
 
 /** Who a site is, and whom it knows before it has read its disk or heard from anyone. */
 record SiteIdentity(
@@ -31,7 +32,9 @@ record SiteIdentity(
     Directory directory = new Directory(site, resources.foundingRoster(files.charter()));
     Set<String> expelledSites = Set.of();
     if (files.admission() != null && Files.exists(files.admission())) {
-      expelledSites = Set.copyOf(admit(directory, files.admission()).getExpelledSitesList());
+      SiteRecords own = admit(directory, files.admission());
+      expelledSites = Set.copyOf(own.getExpelledSitesList());
+      OwnMove.uphold(own, key, directory);
     }
     Member member =
         directory

@@ -46,10 +46,13 @@ final class StandingQuestion {
   private static final int MOST_ANSWER_BYTES = 8 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(StandingQuestion.class);
+  private static final String UNSAVED =
+      "The peer cannot write to its disk, so a restart would lose the events that are waiting.";
   private static final int DELIVERED_KEPT = 20;
   private static final int OVERLOADS_BEFORE_REPORT = 3;
   private static final long OVERLOAD_RETRY_MILLIS = 10_000;
   private static final long FIRST_RETRY_MILLIS = 1_000;
+  private static final long SAVE_RETRY_MILLIS = 1_000;
   private static final long LONGEST_RETRY_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long OLDEST_REPEATED_MILLIS = Duration.ofHours(1).toMillis();
   private static final long KEPT_AFTER_EXPIRY_MILLIS = Duration.ofDays(7).toMillis();
@@ -69,6 +72,8 @@ final class StandingQuestion {
   private final State state;
   private Settings settings;
   private boolean isDeleted;
+  private boolean isUnsaved;
+  private long failedSaveMillis;
   private @Nullable String webhookProblem;
   private long retryGapMillis;
   private long lastCallMillis;
@@ -112,6 +117,13 @@ final class StandingQuestion {
     if (!state.hasExpired && now() >= state.expiresAtMillis) {
       state.hasExpired = true;
       state.outbox.add(events().expired());
+      save();
+    }
+  }
+
+  /** Repeats a write that failed, so that events are safe as soon as the disk has room. */
+  synchronized void saveIfDue() {
+    if (isUnsaved && hasElapsed(SAVE_RETRY_MILLIS, failedSaveMillis)) {
       save();
     }
   }
@@ -356,7 +368,7 @@ final class StandingQuestion {
             .put("name", settings.name())
             .put("analyst", settings.analyst())
             .put("state", stateName(pause.isPresent()))
-            .put("problem", pause.orElse(state.problem))
+            .put("problem", isUnsaved ? UNSAVED : pause.orElse(state.problem))
             .put("every_ms", settings.everyMillis())
             .put("paced_every_ms", intervalMillis(mostLoad))
             .put("expires_at", Timestamps.format(state.expiresAtMillis))
@@ -394,8 +406,13 @@ final class StandingQuestion {
       if (!isDeleted) {
         services.records().write(settings.name(), new Stored(settings, state));
       }
+      isUnsaved = false;
     } catch (IOException trouble) {
-      LOG.warn("Cannot save a standing question: {}", trouble.toString());
+      if (!isUnsaved) {
+        LOG.warn("Cannot save a standing question: {}", trouble.toString());
+      }
+      isUnsaved = true;
+      failedSaveMillis = now();
     }
   }
 

@@ -157,6 +157,7 @@ public final class StandingQuestions implements Closeable {
             .toList();
     for (StandingQuestion question : inTurn) {
       question.expireIfDue();
+      question.saveIfDue();
       if (mayAsk
           && ticking.size() < MOST_TICKS_AT_ONCE
           && !ticking.contains(question)

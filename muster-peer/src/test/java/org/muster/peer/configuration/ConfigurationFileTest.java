@@ -60,6 +60,20 @@ class ConfigurationFileTest {
         .withMessageNotContaining("\n");
   }
 
+  /** A template leaves such a value where its variable was not set. */
+  @ParameterizedTest
+  @CsvSource({
+    "retention, days, ''",
+    "retention, gigabytes, ' '",
+    "policy, mask, ''",
+    "policy, audit_megabytes, ''"
+  })
+  void anEmptyValueIsNotTakenForTheDefault(String section, String setting, String value) {
+    assertThatIOException()
+        .isThrownBy(() -> read(SMALLEST + "[%s]\n%s = \"%s\"".formatted(section, setting, value)))
+        .withMessageContaining(section + "." + setting + " has a value of the wrong kind");
+  }
+
   private SiteConfiguration read(String text) throws IOException {
     return ConfigurationFile.read(Files.writeString(folder.resolve("site.toml"), text));
   }

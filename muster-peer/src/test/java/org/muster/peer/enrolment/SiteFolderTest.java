@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.CharterRules;
+import org.muster.core.roster.Directory;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteDetails;
@@ -93,6 +94,44 @@ class SiteFolderTest {
     site.supersede(nextYear);
     assertThat(roster.outranks(Records.alone(Records.sign(site.request(false), steward))))
         .isFalse();
+  }
+
+  @Test
+  void aMoveFromARestoredFolderCountsThoughTheSiteWasAdmittedAgainSince() throws IOException {
+    Charter charter = enrolClinic();
+    clinic().join(admission(charter, 1_000));
+    clinic().move("new.example:7400", 0);
+    SiteRecords own = PublicFiles.records(root.resolve("clinic/admission"));
+    Directory directory = new Directory("clinic", Roster.founding(charter).with(List.of(own)));
+    OwnMove.uphold(own, SigningKey.read(root.resolve("clinic/site.key")), directory);
+
+    directory.learn(List.of(admission(charter, 2_000)));
+    assertThat(directory.get().find("clinic").orElseThrow().address())
+        .isEqualTo("new.example:7400");
+    directory.learn(List.of(admission(charter, Instant.now().getEpochSecond() + 60)));
+    assertThat(directory.get().find("clinic").orElseThrow().address())
+        .as("an admission that came after the move")
+        .isEqualTo("clinic.example:7400");
+  }
+
+  @Test
+  void aResignationFromSuchAFolderIsKnownToBeVoid() throws IOException {
+    Charter charter = enrolClinic();
+    clinic().join(admission(charter, 1_000));
+    SiteRecords later = admission(charter, 2_000);
+    Roster roster = Roster.founding(charter).with(List.of(later));
+    assertThat(roster.ignoresResignation(clinic().resignation())).isTrue();
+
+    clinic().join(later);
+    assertThat(roster.ignoresResignation(clinic().resignation())).isFalse();
+    assertThat(roster.ignoresResignation(later)).isFalse();
+  }
+
+  private SiteRecords admission(Charter charter, long generation) throws IOException {
+    SiteDetails details = PublicFiles.site(root.resolve("clinic/clinic.site"));
+    SigningKey key = SigningKey.read(root.resolve("clinic/site.key"));
+    return Records.alone(
+        Records.sign(new Records(charter).request(details, generation, key), steward));
   }
 
   private Charter enrolClinic() throws IOException {

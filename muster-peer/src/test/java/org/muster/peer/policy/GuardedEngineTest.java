@@ -88,6 +88,22 @@ class GuardedEngineTest {
   }
 
   @Test
+  void norByRestartsUnderAFastClock() throws IOException {
+    for (int page = 0; page < 5; page++) {
+      ask(question("isp"));
+    }
+    host.setClockError(HOURS.toMillis(2));
+    for (int run = 0; run < 2; run++) {
+      restart();
+      ledger.checkClockAgainst(() -> World.EPOCH_MILLIS + world.now());
+      assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+      world.runFor(MINUTES.toMillis(15));
+    }
+    world.runFor(MINUTES.toMillis(62));
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
+  }
+
+  @Test
   void aDeclineSaysWhatIsLeftAndWhenToRetry() {
     for (int page = 0; page < 5; page++) {
       ask(question("isp"));

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome.Refusal;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
@@ -254,11 +256,44 @@ class StandingQuestionTest {
     assertThat(costly.intervalWithin(mostLoad)).isEqualTo(16 * MINUTE);
   }
 
+  @Test
+  void anEventThatTheDiskRefusedIsSavedOnceItHasRoom() throws Exception {
+    tickWhileTheDiskRefusesWrites();
+    assertThat(status().path("problem").asText()).contains("cannot write to its disk");
+    now += 1_000;
+    question.saveIfDue();
+    assertThat(status().path("problem").isNull()).isTrue();
+    restart();
+    pass(1);
+
+    assertThat(values("answer")).containsExactly("answer-1");
+  }
+
+  @Test
+  @ExpectedFailure("standing-event-lost-on-a-full-disk")
+  void norIsItLostIfThePeerIsKilledBeforeThat() throws Exception {
+    tickWhileTheDiskRefusesWrites();
+    restart();
+    pass(1);
+
+    assertThat(posted).hasSize(1);
+  }
+
+  /** Only this one tick finds the row. */
+  private void tickWhileTheDiskRefusesWrites() throws Exception {
+    Path away = Files.move(folder.resolve("standing"), folder.resolve("away"));
+    pact.rows = SCAN;
+    question.tick();
+    pact.rows = "";
+    Files.move(away, folder.resolve("standing"));
+  }
+
   /** Lets minutes pass, and after each does whatever is due. */
   private void pass(int minutes) throws InterruptedException {
     for (int minute = 0; minute < minutes; minute++) {
       now += MINUTE;
       question.expireIfDue();
+      question.saveIfDue();
       if (question.isTickDue(1)) {
         question.tick();
       }

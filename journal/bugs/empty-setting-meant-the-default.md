@@ -1,0 +1,13 @@
+# An empty value in the configuration silently meant the default
+
+**Fixed.** Lost data. An independent tester of the operator's commands saw that it was accepted.
+
+**How it showed.** With `days = ""`, as a template leaves it when its variable is not set, the peer started, and kept its logs for only seven days. `gigabytes = ""` meant no limit.
+
+**Cause.** The parser read an empty or blank text as a missing number or switch.
+
+**Fix.** It is an error that names the setting. `unlimited = 1` is still read as true, and `0` as false, which is what their writer means.
+
+**Test.** `ConfigurationFileTest.anEmptyValueIsNotTakenForTheDefault`, which fails without the fix.
+
+**Cost.** A peer with such a value does not start until the line is mended or removed.
