@@ -10,8 +10,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Lost data
 
-- **Open:** [A followed archive that grows by whole members loses the later ones](growing-archive-loses-its-end.md)
-- **Open:** [A short sample that was imported makes the follower leave out the lines before it](imported-sample-hides-its-file.md)
 - **Partly fixed:** [After an upgrade, a row was dropped if it merely equalled one that the earlier build had stored](equal-rows-taken-for-old-ones.md)
 - **Partly fixed:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
@@ -33,6 +31,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [With one flipped bit in the write-ahead log, a backup or a start dropped acknowledged batches without a word](damaged-log-dropped-batches-unnoticed.md)
 - [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
 - [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
+- [A day's folder that passed while the peer was down was skipped](dated-folder-was-skipped.md)
 - [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
 - [An empty value in the configuration silently meant the default](empty-setting-meant-the-default.md)
 - [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
@@ -40,13 +39,20 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
 - [Rotated files that began like the live one were skipped, and a line after zeros was lost](files-that-began-alike-were-skipped.md)
 - [A followed ASA or FortiGate log stopped at the first batch with both a connection and a refusal](followed-firewall-log-stopped.md)
+- [A followed archive that grew by whole members lost the later ones](growing-archive-loses-its-end.md)
+- [A short sample that was imported made the follower leave out the lines before it](imported-sample-hides-its-file.md)
 - [An interrupted restore left half a site, or an empty key](interrupted-restore-left-half-a-site.md)
 - [An idempotency key that was taken under a slow clock was forgotten within a minute](key-forgotten-after-slow-clock.md)
 - [A member that knew an answer's ID could stop its repair](known-id-stopped-repair.md)
 - [A rotated file was skipped if it began like an archive from before the first start](later-file-taken-for-an-old-archive.md)
 - [Whole files of a followed log passed by with no report](missed-files-not-reported.md)
+- [A new source took files that had been written since its start for old archives](new-source-took-new-files-for-old.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
+- [nfdump's records after a summary vanished without being counted](nfdump-rows-after-a-summary-vanished.md)
 - [One failed reading made a peer forget a sound copy, and its resignation left that behind](passing-read-error-forgot-copies.md)
+- [A power cut amid `copytruncate` lost lines, or stored them twice](power-cut-amid-copytruncate.md)
+- [Rotated files were not read while the live file was empty](quiet-log-held-back-its-rotations.md)
+- [A quote at the start of a tab-separated value swallowed the lines up to the next](quote-in-tsv-swallowed-lines.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
@@ -57,6 +63,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
+- [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - [After an upgrade had been undone, a site's witnesses ignored its notes](undone-upgrade-blinded-the-witnesses.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
 
@@ -65,11 +72,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
 - **Partly fixed:** [An import stored its rows twice when it was run again on a grown file, or with another option](import-run-again-stored-twice.md)
+- **Partly fixed:** [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
 - **Partly fixed:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
-- **Partly fixed:** [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
 - **Partly fixed:** [A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A founder that had lost its disk answered as the whole pact](wiped-founder-was-the-whole-pact.md)
 - [Two `array_agg` or `string_agg` of the same rows did not line up](aggregates-out-of-step.md)
@@ -77,21 +84,28 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [An archive whose last blocks were zeros gave thousands of false rows](archive-of-zeros-gave-false-rows.md)
 - [A file passed for a new log when its first rows had changed](archive-passed-for-a-new-log.md)
 - [Without a UTF-8 locale, `muster query` asked another question than it was given](argument-misread-without-a-locale.md)
+- [A blocklist's line with several networks kept only the first](blocklist-line-kept-one-network.md)
 - [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
 - [A correlated subquery counted 0, or its outer row vanished, if it read an inexact measure](correlated-subquery-lost-its-outer-row.md)
+- [A blocklist that was cut or zeroed replaced the good one without a complaint](cut-blocklist-blocked-too-much.md)
+- [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
 - [A damaged archive gave wrong rows before its checksum failed](damaged-archive-gave-wrong-rows.md)
 - [A demand for coverage was dropped without a word](demand-for-coverage-dropped.md)
+- [A difference of times plus a time was converted the wrong way](difference-plus-time-converted-backwards.md)
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
 - [A peer of an earlier build took part in plans that it computes wrongly](earlier-build-computed-a-new-plan-wrongly.md)
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
+- [Two exporters at one address got each other's sampling rate, boot time and running totals](exporters-at-one-address-were-mixed.md)
 - [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
 - [After an upgrade, a follower stored lines that the earlier build had stored already](follower-repeated-an-old-import.md)
+- [A FortiGate's message that a relay had cut was stored as whole](fortigate-message-cut-by-a-relay.md)
 - [After one record from the future, a site was never stale again](future-record-hid-a-dead-feed.md)
 - [A group of 2^31 rows or more vanished from the answer](group-of-two-billion-rows-vanished.md)
 - [A line that was imported before its end was written was stored again, or stopped all later imports](half-written-line-imported-twice.md)
 - [The average of intervals could be a microsecond off](interval-quotient-a-microsecond-off.md)
+- [Joined CSV files with different headers had their columns swapped](joined-tables-swapped-columns.md)
 - [A NetFlow capture was stored twice when an earlier capture's data had waited for its template](late-template-stored-a-capture-twice.md)
 - [Members with no role in a question could hide an address under a leased filter](leased-filter-hid-addresses.md)
 - [A file of indicators lost addresses without a note](list-lost-indicators-without-a-note.md)
@@ -105,9 +119,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
+- [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
 - [An answer left out a site that had resigned and was admitted again](readmitted-site-was-not-named.md)
 - [Two rare forms of regular expression matched other rows than in PostgreSQL](regular-expressions-misread.md)
 - [A captured group that was repeated with `+` gave another text](repeated-group-captured-other-text.md)
+- [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)
 - [A member whose clock was set right while it ran stored a repeated batch twice](repeated-key-stored-twice-after-clock-was-set.md)
 - [A replay showed other rows than the site had sent, and did not say so](replay-showed-other-rows.md)
 - [A double that rounds to zero loses its minus sign](rounded-double-lost-the-sign-of-zero.md)
@@ -124,9 +140,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A driver read a stored answer with the columns of an earlier one](stored-answer-read-with-earlier-columns.md)
 - [Sums and averages of intervals counted the days of NULL rows](sum-of-intervals-counted-null-rows.md)
 - [Sums and differences of quotients were wrong by whole units](sums-of-quotients-off-by-units.md)
+- [Repeated messages counted once, and three other forms of log gave wrong rows](syslog-wrappers-were-misread.md)
+- [A table that was given twice lost its first file](table-given-twice-lost-its-first-file.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
+- [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
 - [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
+- [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
+- [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
 - [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)
 - [A sound answer failed `muster verify` once one of its signers had left or changed its key](verify-failed-after-a-signer-left.md)
@@ -148,17 +169,20 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A statement that met DuckDB's limit on memory could abort the process](full-database-aborted-the-process.md)
 - [Once logs had filled the disk, dropping them did not let batches in again](full-disk-stayed-full.md)
 - [After heavy questions, an idle site failed light ones with "Failed to register scalar function"](functions-were-added-again-for-each-connection.md)
+- [A hostile line in a file of indicators stalled the HTTP port](hostile-indicator-stalled-the-http-port.md)
 - [Storing an answer that was within the limits ended the asking peer, or other sites' peers](large-answers-filled-the-heap.md)
 - [A few large request bodies exhausted the heap](large-bodies-exhausted-the-heap.md)
 - [If no founder was left, a new key at every member stopped the pact for good](last-members-could-not-change-their-keys.md)
 - [A short LIKE never ended, and a few of them stopped the pact](like-never-ended.md)
 - [A valid question that joined a list to `sites` got a 500](list-joined-to-sites-got-a-500.md)
 - [A founder that was alone never became ready again after its key was replaced](lone-founder-with-a-new-key-never-started.md)
+- [A long text that was used many times ended the asked peer](long-constant-killed-the-asker.md)
 - [One question with a long LIKE pattern killed every peer](long-like-killed-every-peer.md)
 - [The trees of long statements filled the asked peer's memory](long-statements-filled-the-heap.md)
 - [One question took gigabytes of native memory at every site](long-texts-took-gigabytes.md)
 - [One question with many exchanges killed every peer](many-exchanges-filled-the-heap.md)
 - [A nested CASE of under 1 kB took the asked peer's memory](nested-case-took-the-askers-memory.md)
+- [A question of 566 bytes ended the asked peer](nested-cubes-killed-the-asker.md)
 - [Forty nested groups kept DuckDB planning for good](nested-groups-doubled-the-planning.md)
 - [One address without a token shut the HTTP and PostgreSQL ports](one-address-shut-the-client-ports.md)
 - [A surge of ordinary questions ended a busy site, because the rows that waited for its link had no bound](outgoing-rows-filled-the-heap.md)
@@ -166,6 +190,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Rows that went through a relay were sent again and again, which filled its heap and its link](relay-multiplied-rows.md)
 - [A batch that failed during a compaction could end the peer with SIGSEGV](reopening-crashed-beside-compaction.md)
 - [A short regular expression exhausted the heap of every site](repeats-hid-in-a-character-class.md)
+- [A run of operators held a planning thread for minutes](run-of-operators-held-the-parser.md)
 - [Host names that did not resolve stalled healthy peers](silent-name-servers-stalled-peers.md)
 - [After a stop, the limit on size spared the records of as long a time](size-limit-waited-after-a-stop.md)
 - [A stalled backup filled the site's disk, and the store stayed shut](stalled-backup-filled-the-disk.md)
@@ -231,6 +256,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)
+- [After a site's restart, a standing question missed changes for an hour](standing-question-silent-after-a-return.md)
 - [A peer that had just started on a busy machine replied over a second after the deadline](starting-peer-replied-late.md)
 - [A site that was still starting never got credit for rows of over 1 MB](starting-site-got-no-credit.md)
 - [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)

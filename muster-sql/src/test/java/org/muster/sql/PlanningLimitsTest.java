@@ -63,6 +63,56 @@ final class PlanningLimitsTest {
         .hasMessageContaining("too long for this peer's memory");
   }
 
+  static Stream<String> soMustTheTreeThatAShortStatementGrowsInto() {
+    String keys = "src_ip, dst_ip, src_port, dst_port, proto";
+    String cubes = "flows";
+    for (int level = 0; level < 3; level++) {
+      cubes = "(SELECT %1$s FROM %2$s GROUP BY CUBE (%1$s)) t".formatted(keys, cubes);
+    }
+    String fiftyUses = " SELECT * FROM w" + " UNION ALL SELECT * FROM w".repeat(49);
+    return Stream.of(
+        "SELECT count(*) FROM " + cubes,
+        "WITH w AS (SELECT 1 FROM flows WHERE proto IN (" + "1, ".repeat(4_000) + "1))" + fiftyUses,
+        "WITH w AS (SELECT * FROM generate_series(1, 20000) g)" + fiftyUses,
+        "SELECT %s x FROM (SELECT '%s'::text AS x FROM sites) t"
+            .formatted(
+                IntStream.range(0, 100)
+                    .mapToObj(n -> "x || " + n + ", ")
+                    .collect(Collectors.joining()),
+                "a".repeat(100_000)));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource
+  void soMustTheTreeThatAShortStatementGrowsInto(String sql) {
+    aTreeMustFitThePlannersMemory(sql);
+  }
+
+  @Test
+  void aPlanThatNoPeerWouldReadIsRejectedWithAdvice() {
+    String sql =
+        IntStream.range(0, 30)
+            .mapToObj(
+                n ->
+                    "SELECT g FROM flows JOIN generate_series(%1$d, %1$d + 19999) g ON g = bytes"
+                        .formatted(n))
+            .collect(Collectors.joining(" UNION ALL "));
+    assertThatThrownBy(() -> plan(sql)).hasMessageContaining("attach its values as a list");
+  }
+
+  @Test
+  void rowsOfNoValuesAreNotCompared() {
+    assertThatThrownBy(() -> plan("SELECT ROW() = ROW()"))
+        .isInstanceOf(InvalidQueryException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+", "/*", "+-", "<-"})
+  void aRunOfOperatorsIsNotGivenToTheParser(String mark) {
+    assertThatThrownBy(() -> plan("SELECT 1 " + mark.repeat(5_000) + "1"))
+        .hasMessageMatching("(?s).*(operator too long|unterminated /\\* comment)");
+  }
+
   @Test
   void longStatementsShareThePlannersMemoryAndLeaveRoomForShortOnes() {
     PlanningMemory memory = new PlanningMemory(8 << 20);

@@ -1,14 +1,18 @@
 package org.muster.ingest.lines;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
 
 /** Plain lists of addresses and networks, netsets, and DROP lists as text or as JSON lines. */
@@ -20,7 +24,16 @@ public final class BlocklistParser extends LineParser {
       Pattern.compile(
           "(?<first>[\\p{XDigit}.:]++)(?<joint>\\s*+(?:[-\u2013,/]|to|\\.\\.)?+\\s*+)"
               + "(?<second>[\\p{XDigit}.:]++)[\\s,]*+(?<third>\\d*+)");
+  private static final Splitter WORDS = Splitter.onPattern("[^\\w.:]++|\\.\\.");
   private static final Pattern SPACED_LENGTH = Pattern.compile("^([^\\s/]++)\\s*+/\\s*+(?=\\d)");
+
+  /** A prefix length that can take one more digit. */
+  private static final Pattern CUT_LENGTH =
+      Pattern.compile("[^#;:/]*+/\\s*+[1-3]|[^#;/:]*+:[^#;/]*+/\\s*+(?:[1-9]|1[0-2])");
+
+  /** An entry that ends in an address, or in a remark. */
+  private static final Pattern OPEN_END =
+      Pattern.compile("[\\s\uFEFF]*+\\p{XDigit}*+[.:](?:[^#;/]*+|[^#;]*+[#;].*+)(?<=\\S)");
 
   private final String listName;
 
@@ -43,10 +56,29 @@ public final class BlocklistParser extends LineParser {
     }
   }
 
+  @Override
+  boolean mayBeCut(String line) {
+    return CUT_LENGTH.matcher(line).matches();
+  }
+
+  /** Many whole lists lack their last newline, so an entry that only may be cut is kept. */
+  @Override
+  public void acceptUnterminated(String line, Supplier<String> place, RecordSink sink) {
+    super.acceptUnterminated(line, place, sink);
+    if (OPEN_END.matcher(line).matches()) {
+      sink.malformed(
+          place.get(),
+          new MalformedException(
+              DropReason.AMBIGUOUS,
+              "the last line has no end, and was read as it is; it may be cut"));
+    }
+  }
+
   /** Words after an entry, such as a count, are ignored. A second address never is. */
   private static List<IpNetwork> networks(String entry) {
     Matcher pair = TWO_ADDRESSES.matcher(entry);
     if (pair.lookingAt() && InetAddresses.isInetAddress(pair.group("second"))) {
+      checkHasNoAddress(entry.substring(pair.end("second")));
       IpAddress first = IpAddress.parse(pair.group("first"));
       IpAddress second = IpAddress.parse(pair.group("second"));
       return pair.group("joint").isBlank() || pair.group("joint").matches(".*[,/].*")
@@ -55,7 +87,15 @@ public final class BlocklistParser extends LineParser {
     }
     String joined = SPACED_LENGTH.matcher(entry).replaceFirst("$1/");
     int end = END_OF_NETWORK.indexIn(joined);
+    checkHasNoAddress(end < 0 ? "" : joined.substring(end));
     return List.of(IpNetwork.parseMasking(end < 0 ? joined : joined.substring(0, end)));
+  }
+
+  private static void checkHasNoAddress(String rest) {
+    if (WORDS.splitToStream(rest).anyMatch(InetAddresses::isInetAddress)) {
+      throw new MalformedException(
+          DropReason.BAD_SYNTAX, "several networks on one line; give each a line of its own");
+    }
   }
 
   private void parseJson(Fields fields, RecordSink sink) {

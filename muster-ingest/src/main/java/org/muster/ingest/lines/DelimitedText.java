@@ -7,13 +7,36 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.RecordSink;
 import org.muster.store.CsvRecords;
+import org.muster.store.CsvRows;
 
 /** CSV and its relatives, read through a {@link ColumnMapping}. The first line names the fields. */
 public final class DelimitedText {
   private static final String SEPARATORS = "\t,; ";
   private static final int LONGEST_HEADER_BYTES = 1 << 16;
+
+  /** The records of a text, each as its fields. */
+  interface Records {
+    /** Returns null at the end. */
+    @Nullable List<String> next() throws IOException;
+
+    /** Returns the line on which the last record started. */
+    long line();
+  }
+
+  private record Csv(CsvRecords records) implements Records {
+    @Override
+    public @Nullable List<String> next() {
+      return records.next();
+    }
+
+    @Override
+    public long line() {
+      return records.line();
+    }
+  }
 
   private DelimitedText() {}
 
@@ -21,29 +44,38 @@ public final class DelimitedText {
   public static void read(
       InputStream in, String name, ColumnMapping columns, ZoneId zone, RecordSink sink)
       throws IOException {
-    CsvRecords records = new CsvRecords(in, separator(in));
+    Records records = open(in);
     List<String> header = requireNonNullElse(records.next(), List.of());
     columns.checkHeader(header);
     for (List<String> values = records.next(); values != null; values = records.next()) {
-      if (values.equals(header)) {
-        continue; // Files that were joined together repeat their header.
+      if (values.equals(header) || CsvRows.isAnotherHeader(values, header)) {
+        header = CsvRows.withoutByteOrderMark(values);
+        columns.checkHeader(header);
+        continue;
       }
+      List<String> names = header;
       List<String> record = values;
       sink.begin(() -> String.join(",", record));
       LineParser.reportingProblems(
-          () -> columns.emit(Fields.of(header, record), zone, sink),
+          () -> columns.emit(Fields.of(names, record), zone, sink),
           () -> name + ":" + records.line(),
           sink);
     }
   }
 
-  /** Returns the first of the usual separators that the header has. */
-  private static char separator(InputStream in) throws IOException {
+  /**
+   * The separator is the first of the usual ones that the header has. Values may be quoted if it is
+   * a comma or a semicolon, or if the header is quoted. Otherwise that is not known.
+   */
+  private static Records open(InputStream in) throws IOException {
     in.mark(LONGEST_HEADER_BYTES);
     String header =
         new String(in.readNBytes(LONGEST_HEADER_BYTES), UTF_8).lines().findFirst().orElse("");
     in.reset();
-    return (char)
-        SEPARATORS.chars().filter(each -> header.indexOf(each) >= 0).findFirst().orElse(',');
+    char separator =
+        (char) SEPARATORS.chars().filter(each -> header.indexOf(each) >= 0).findFirst().orElse(',');
+    return Character.isWhitespace(separator) && !header.contains("\"")
+        ? new TabbedRecords(in, separator)
+        : new Csv(new CsvRecords(in, separator));
   }
 }

@@ -19,6 +19,11 @@ import org.muster.ingest.RecordSink;
 /** The traffic log of a FortiGate, in its default format of key=value pairs. */
 public final class FortiGateParser extends LineParser {
   private static final Pattern LOG_ID = Pattern.compile("logid=\"\\d");
+
+  /** Versions before 5.6 leave out the quotes, so a stranger's text can hold this too. */
+  private static final Pattern ANY_LOG_ID = Pattern.compile("logid=\"?\\d");
+
+  private static final Pattern DATE = Pattern.compile("date=\"?\\d{4}-");
   private static final Pattern PAIR =
       Pattern.compile("\\b(\\w++)=(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\\s,]*+))");
 
@@ -30,6 +35,18 @@ public final class FortiGateParser extends LineParser {
 
   /** Every field that is read comes before the counters. */
   private static final Pattern LAST_COUNTER = Pattern.compile("rcvdpkt=\\d{1,20}+[ ,]");
+
+  /** No whole message ends before its last counter, or inside the name of its policy. */
+  private static final Pattern AMID_COUNTERS =
+      Pattern.compile("[ ,](?:sentbyte|rcvdbyte|sentpkt)=\\d*+(?:[ ,](?:[rs][a-z]{0,7}+=?)?)?$");
+
+  private static final Pattern AMID_POLICY = Pattern.compile("[ ,]policyname=\"[^\"]*+$");
+
+  /** A whole message may end in these, but seldom one that is long enough for a relay to cut. */
+  private static final Pattern OPEN_END = Pattern.compile("[ ,](?:rcvdpkt|policyid)=\\d*+$");
+
+  /** RFC 3164 has a relay cut at 1,024 bytes, of which the header may have been replaced since. */
+  private static final int LENGTH_OF_A_CUT_LINE = 900;
 
   private static final ImmutableSet<String> OWN_ROLES = ImmutableSet.of("lan", "dmz");
 
@@ -51,7 +68,7 @@ public final class FortiGateParser extends LineParser {
 
   @Override
   void parse(String line, RecordSink sink) {
-    Fields fields = pairs(line);
+    Fields fields = pairs(line.substring(start(line)));
     if (!"traffic".equals(fields.find("type"))
         || SyslogTag.isQuotedByAProcess(
             line.substring(0, line.lastIndexOf(' ', line.indexOf('=')) + 1))
@@ -59,11 +76,20 @@ public final class FortiGateParser extends LineParser {
       sink.skipped();
       return;
     }
+    int other = SyslogHeaders.after(line, Math.max(1, line.indexOf("logid=")));
+    if (other > 0 && mayBeCut(line.substring(0, other))) {
+      throw joined();
+    }
     String action = fields.text("action");
     switch (action) {
-      case "deny" -> sink.row(denial(fields));
-      case "accept", "close", "timeout", "client-rst", "server-rst" ->
-          session(fields).forEach(sink::row);
+      case "deny" -> {
+        checkIsWhole(line, AMID_POLICY);
+        sink.row(denial(fields));
+      }
+      case "accept", "close", "timeout", "client-rst", "server-rst" -> {
+        checkIsWhole(line, AMID_COUNTERS);
+        session(fields).forEach(sink::row);
+      }
       // These announce a session, or a failure within one. Its end is logged separately.
       case "start", "dns", "ip-conn" -> sink.skipped();
       default ->
@@ -74,6 +100,15 @@ public final class FortiGateParser extends LineParser {
   @Override
   boolean mayBeCut(String line) {
     return !LAST_COUNTER.matcher(line).find();
+  }
+
+  /** A relay cuts a long message, and passes the rest on as a whole datagram or line. */
+  private void checkIsWhole(String line, Pattern earlyEnd) {
+    if (mayBeCut(line)
+        && (earlyEnd.matcher(line).find()
+            || (line.length() >= LENGTH_OF_A_CUT_LINE && OPEN_END.matcher(line).find()))) {
+      throw new MalformedException(DropReason.TRUNCATED, "the message is cut, perhaps by a relay");
+    }
   }
 
   private FirewallEvent denial(Fields fields) {
@@ -131,11 +166,31 @@ public final class FortiGateParser extends LineParser {
     return OWN_ROLES.contains(from) && to.equals("wan") ? Direction.OUTBOUND : null;
   }
 
+  /**
+   * Returns where the last date before the log ID is. The times follow it, and an earlier date is
+   * that of a line which was cut.
+   */
+  private static int start(String line) {
+    Matcher id = ANY_LOG_ID.matcher(line);
+    Matcher date = DATE.matcher(line).region(0, id.find() ? id.start() : 0);
+    int start = 0;
+    while (date.find()) {
+      start = date.start();
+    }
+    return start;
+  }
+
   /** Reads the pairs. Text within quotes, which a client may have chosen, is never a pair. */
   private static Fields pairs(String line) {
     Map<String, String> values = new HashMap<>();
     for (Matcher pair = PAIR.matcher(line); pair.find(); ) {
-      values.putIfAbsent(pair.group(1), pair.group(pair.group(2) == null ? 3 : 2));
+      String value = pair.group(pair.group(2) == null ? 3 : 2);
+      boolean again = values.putIfAbsent(pair.group(1), value) != null;
+      // A quote that was cut ends at the next line's first, and that line's text follows at once.
+      boolean runsOn = pair.end() < line.length() && " ,".indexOf(line.charAt(pair.end())) < 0;
+      if ((again && pair.group(1).equals("logid")) || (runsOn && DATE.matcher(value).find())) {
+        throw joined();
+      }
     }
     return name -> Strings.emptyToNull(values.get(name));
   }

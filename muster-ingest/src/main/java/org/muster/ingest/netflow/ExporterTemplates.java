@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,24 @@ final class ExporterTemplates {
    */
   private record PortKey(Key key, int port) {}
 
+  private record BootKey(Exporter exporter, int port) {}
+
+  /**
+   * When an exporter started; 0 if that is not known.
+   *
+   * @param stretch the messages among which it said so
+   */
+  record Boot(long millis, Numbering.Stretch stretch) {
+    static final Boot UNKNOWN = new Boot(0, Numbering.Stretch.UNKNOWN);
+  }
+
   private final Cache<PortKey, Template> templates =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MOST_TEMPLATE_BYTES)
           .<PortKey, Template>weigher((_, template) -> OVERHEAD_BYTES + template.record().size())
           .build();
-  private final Cache<Exporter, Long> bootMillis =
+  private final Cache<BootKey, Boot> boots =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_EXPORTERS).build();
   private long changes;
 
@@ -36,6 +48,10 @@ final class ExporterTemplates {
     Template latest = templates.getIfPresent(new PortKey(key, 0));
     Template own = templates.getIfPresent(new PortKey(key, port));
     return own != null ? own : latest;
+  }
+
+  boolean hasOwn(Key key, int port) {
+    return templates.getIfPresent(new PortKey(key, port)) != null;
   }
 
   void learn(Exporter exporter, int port, Template template) {
@@ -55,13 +71,19 @@ final class ExporterTemplates {
     return templates.asMap().keySet().stream().map(known -> known.key().exporter());
   }
 
-  long bootMillis(Exporter exporter) {
-    Long millis = bootMillis.getIfPresent(exporter);
-    return millis == null ? 0 : millis;
+  Boot boot(Exporter exporter, int port) {
+    return Objects.requireNonNullElse(
+        boots.getIfPresent(new BootKey(exporter, port)), Boot.UNKNOWN);
   }
 
-  void noteBoot(Exporter exporter, long millis) {
-    bootMillis.put(exporter, millis);
+  void noteBoot(Exporter exporter, int port, Boot boot) {
+    if (!exporter.isIpfix()) {
+      return;
+    }
+    if (boot.millis() != boot(exporter, port).millis()) {
+      changes++;
+    }
+    boots.put(new BootKey(exporter, port), boot);
   }
 
   long changes() {
@@ -81,6 +103,16 @@ final class ExporterTemplates {
                     .setPort(known.port())
                     .setOptions(template.options())
                     .setRecord(template.record()));
+    boots
+        .asMap()
+        .forEach(
+            (known, boot) ->
+                saved
+                    .addBootsBuilder()
+                    .setSender(known.exporter().sender())
+                    .setDomain(known.exporter().domain())
+                    .setPort(known.port())
+                    .setMillis(boot.millis()));
   }
 
   void restore(SavedTemplates saved) {
@@ -90,6 +122,12 @@ final class ExporterTemplates {
           Template.parse(
               entry.getRecord().asReadOnlyByteBuffer(), exporter.isIpfix(), entry.getOptions());
       remember(new PortKey(new Key(exporter, template.id()), entry.getPort()), template);
+    }
+    for (SavedTemplates.Boot boot : saved.getBootsList()) {
+      noteBoot(
+          new Exporter(boot.getSender(), Exporter.IPFIX, boot.getDomain()),
+          boot.getPort(),
+          new Boot(boot.getMillis(), Numbering.Stretch.UNKNOWN));
     }
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
@@ -146,12 +147,126 @@ class LineParsersTest {
     assertThat(kept).isPositive();
   }
 
+  /** In each line, # stands for a digit that tells the two apart. */
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      ufw | Jan  1 0#:00:00 fw kernel: [12.34] [DROP #] IN=a OUT= SRC=::# DST=::9 PROTO=TCP SPT=#1 DPT=#2 SYN
+      ufw | 2027-01-01T0#:00:00.50+01:00 fw kernel: DROP # IN=a OUT= SRC=::# DST=::9 PROTO=TCP SPT=#1 DPT=#2 SYN
+      pf | <134>1 2027-01-01T0#:00:00Z fw filterlog 12 - [meta id="1"] #,,,,em0,match,block,in,4,0x0,,64,1,0,none,6,tcp,60,10.0.0.#,10.0.0.9,#1,#2,0,S
+      pf | Jan  1 0#:00:00 fw filterlog[12]: #,,,,em0,match,block,in,4,0x0,,64,1,0,none,6,tcp,60,10.0.0.#,10.0.0.9,#1,#2,0,S
+      mikrotik | 2027-01-01T0#:00:00Z gw firewall,info drop # input: in:WAN out:LAN, proto TCP (SYN), 10.0.0.#:1->10.0.0.9:#2, len 60
+      asa | Jan 01 2027 0#:00:00 fw : %ASA-4-106023: Deny tcp src a:10.0.0.#/1 dst b:10.0.0.9/#2 by access-group "in#" [0x0, 0x0]
+      asa | 2027-01-01T0#:00:00Z fw %ASA-2-106006: Deny inbound UDP from 10.0.0.#/1 to 10.0.0.9/# on interface a
+      fortigate | date=2027-01-01 time=0#:00:00 devname="fw" eventtime=179900000# logid="0000000013" type="traffic" srcip=::# dstip=::9 dstport=#2 proto=6 action="deny" rcvdpkt=0 x=1
+      fortigate | date=2027-01-01 time=0#:00:00 logid=0000000013 type=traffic srcip=::# srcintf="port" dstip=1::# proto=1 action=deny policyid=# rcvdpkt=0 x=1
+      proxmox | 0 6 HOST-# 01/Jan/2027:0#:00:00 +0000 DROP: IN=a SRC=::# DST=::9 PROTO=TCP SPT=#1 DPT=#2 SYN
+      """)
+  void aLineThatIsCutAnywhereAndJoinedToTheNextGivesNoFalseRow(String format, String form) {
+    String first = form.replace('#', '1');
+    String second = form.replace('#', '2');
+    List<String> firstRows = parsed(format, first).lines();
+    List<String> secondRows = parsed(format, second).lines();
+    assertThat(secondRows).hasSize(1);
+    String other = "Jan  1 03:00:00 fw kernel: eth0 is up";
+    String otherOfItsForm = second.replaceFirst(" (fw|gw) .*", " $1 kernel: eth0 is up");
+    for (int length = 1; length < first.length(); length++) {
+      String piece = first.substring(0, length);
+      Findings joined = parsed(format, piece + second);
+      if (!joined.lines().equals(secondRows)) {
+        assertThat(joined.lines()).as(piece).isEmpty();
+        assertThat(joined.problems).as(piece).isNotEmpty();
+      }
+      assertThat(parsed(format, piece + other).lines()).as(piece).isIn(List.of(), firstRows);
+      if (!otherOfItsForm.equals(second)) {
+        assertThat(parsed(format, piece + otherOfItsForm).lines())
+            .as(piece)
+            .isIn(List.of(), firstRows);
+      }
+    }
+  }
+
+  @Test
+  void repeatsWithoutTheirTextAreReportedAfterAFirewallsMessage() {
+    String repeats = "Jan  1 01:00:00 fw last message repeated 3 times";
+    String packet = "Jan  1 01:00:00 fw kernel: IN= OUT= SRC=::1 DST=::2 PROTO=47";
+    Findings found = parsed("ufw", packet, repeats, "Jan  1 01:00:00 fw kernel: up", repeats);
+    assertThat(found.problems).singleElement().asString().endsWith("(ambiguous)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Summary\nflows,bytes,packets,avg_bps,avg_pps,avg_bpp\n1,40,1,0,0,40",
+        "No matching flows"
+      })
+  void nfdumpsRecordsGoOnAfterItsClosingLines(String closing) {
+    String record = "2027-01-04 10:00:00,::1,::2,47,40";
+    String text = String.join("\n", "ts,sa,da,pr,ibyt", record, closing, record, "rubbish");
+    Findings found = parsed("nfdump", text.split("\n", -1));
+    assertThat(found.rows).hasSize(2);
+    assertThat(found.problems).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      nfdump    | ts,sa,da,pr,ibyt    | 2027-01-04 10:00:00,::1,::2,47,123   | 0 | truncated
+      nfdump    | ts,sa,da,pr,ibyt,fl | 2027-01-04 10:00:00,::1,::2,47,123,1 | 1 | ''
+      blocklist | ; list              | 198.51.100.0/2                       | 0 | truncated
+      blocklist | ; list              | 192.0.0.0/2                          | 0 | truncated
+      blocklist | ; list              | 2001:db8::1/12                       | 0 | truncated
+      blocklist | ; list              | 198.51.100.0/24                      | 1 | ''
+      blocklist | ; list              | 10.0.0.0/8                           | 1 | ''
+      blocklist | ; list              | 2001:db8::/32                        | 1 | ''
+      blocklist | ; list              | ; see 10.0.0.0/2                     | 0 | ''
+      blocklist | ; list              | 192.0.2.1                            | 1 | ambiguous
+      blocklist | ; list              | 10.0.0.0/8 ; SBL1                    | 1 | ambiguous
+      """)
+  void aLastLineThatMayBeCutIsReported(
+      String format, String first, String last, int rows, String reason) {
+    Findings found = new Findings();
+    LineParser parser = LogFormat.named(format).newParser("log", Findings.OPTIONS);
+    parser.accept(first, () -> "here", found);
+    parser.acceptUnterminated(last, () -> "here", found);
+    assertThat(found.rows).hasSize(rows);
+    assertThat(String.join(" ", found.problems).replaceAll(".*\\(|\\)", "")).isEqualTo(reason);
+  }
+
+  @Test
+  void aFortiGatesMessageThatARelayHasCutGivesNoFalseCounts() {
+    String line =
+        "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
+            + " action=\"close\" note=\"%s\"".formatted("x".repeat(850))
+            + " duration=10 sentbyte=1234 rcvdbyte=5678 sentpkt=12 rcvdpkt=34 appcat=\"unscanned\"";
+    List<String> whole = parsed("fortigate", line).lines();
+    assertThat(whole).hasSize(2);
+    for (int length = line.indexOf(" srcip"); length < line.length(); length++) {
+      Findings cut = parsed("fortigate", line.substring(0, length));
+      assertThat(cut.lines())
+          .as(line.substring(length))
+          .isEqualTo(cut.problems.isEmpty() ? whole : List.of());
+    }
+  }
+
+  private static Findings parsed(String format, String... lines) {
+    Findings found = new Findings();
+    LineParser parser = LogFormat.named(format).newParser("log", Findings.OPTIONS);
+    Stream.of(lines).forEach(line -> parser.accept(line, () -> "here", found));
+    return found;
+  }
+
   /** In Paris, 02:00 to 03:00 comes twice on that day: at 00:00 and at 01:00 in UTC. */
   @ParameterizedTest(name = "{0} at {1}: {2}")
   @CsvSource({
     "true, 01:30, 02:30, 01:30",
     "true, 00:30, 02:30, 00:30",
     "false, 01:30, 01:10 02:30, 23:10 01:30",
+    "false, 01:20, 02:10 02:20 02:30 02:10, 00:10 00:20 00:30 01:10",
     "false, 09:00, 02:10 02:58 02:57 02:05 02:50, 00:10 00:58 00:57 01:05 01:50"
   })
   void theHourThatComesTwiceIsToldByTheClockOrTheLineBefore(
