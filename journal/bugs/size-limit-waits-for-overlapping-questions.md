@@ -1,6 +1,6 @@
 # While questions overlapped without a pause, the limit on size was not applied again
 
-**Fixed.** Owed answer. It was found by an independent tester of the operator's commands.
+**Partly fixed.** Owed answer. It was found by an independent tester of the operator's commands.
 
 **How it showed.** With a limit of 100 MB, three analysts asked one long question after another. The retention mark moved once, and after five minutes the file had 451 MB. Without questions it stayed under 170 MB.
 
@@ -10,6 +10,9 @@
 A reading now also counts as running until its transaction has ended, and not only its statements. Applying the limit without the checkpoint would free no room, and could drop too much, since the blocks of dropped segments still count as used.
 
 **Test.** In `RetentionTest`: `theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning` and `withoutALimitTheRoomOfOldRecordsIsFreedWithinAnHour`. Both fail without the fix.
+But on a real peer the tester's case still fails: the mark now moves each minute and questions are answered, yet the file reached 440 MB. It stood still for one minute, and then grew as fast as batches came. Why its room was not used again is not known.
+With the store alone, the file stopped growing at three to four times the limit, when each minute brought more than the limit. `theFileStaysNearTheLimitWhileQuestionsOverlapAndBatchesGoOn` shows only that lesser form, and is expected to fail.
 
 **Cost.** Reasoned: during such a pause, the site's questions wait for its longest running statement, which is ten minutes at worst. The site is named as missing from those whose deadlines pass. Batches go on.
-While questions overlap, the logs can pass their limit by a tenth, and by what comes in until the next check has ended.
+
+**Still open.** While long questions overlap at a site without a pause, its file of logs can grow far past `retention.gigabytes`, although the oldest records are dropped. A disk that fills refuses batches.

@@ -246,6 +246,24 @@ class RetentionTest {
   }
 
   @Test
+  @ExpectedFailure("size-limit-waits-for-overlapping-questions")
+  void theFileStaysNearTheLimitWhileQuestionsOverlapAndBatchesGoOn() throws Exception {
+    long limit = 4 << 20;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit));
+      whileQuestionsOverlap(
+          store,
+          () -> {
+            for (int minute = 0; minute < 2; minute++) {
+              store.append(flows(minute * 500_000L, 500_000));
+              retention.apply(DAY, DAY);
+            }
+          });
+      assertThat(folder.resolve("logs.duckdb").toFile().length()).isLessThan(2 * limit);
+    }
+  }
+
+  @Test
   void withoutALimitTheRoomOfOldRecordsIsFreedWithinAnHour() throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       store.append(flows(0, 1_000_000));
