@@ -62,13 +62,20 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 - **Open:** [A restored copy that runs beside the real site takes that site out of answers, and can give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
+- **Partly fixed:** [A blocklist that was cut or zeroed replaced the good one without a complaint](cut-blocklist-blocked-too-much.md)
+- **Partly fixed:** [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
+- **Partly fixed:** [Two exporters at one address got each other's sampling rate, boot time and running totals](exporters-at-one-address-were-mixed.md)
+- **Partly fixed:** [A FortiGate's message that a relay had cut was stored as whole](fortigate-message-cut-by-a-relay.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
 - **Partly fixed:** [An import stored its rows twice when it was run again on a grown file, or with another option](import-run-again-stored-twice.md)
 - **Partly fixed:** [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
+- **Partly fixed:** [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
+- **Partly fixed:** [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
 - **Partly fixed:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
+- **Partly fixed:** [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
 - **Partly fixed:** [A founder that had lost its disk answered as the whole pact](wiped-founder-was-the-whole-pact.md)
 - [Two `array_agg` or `string_agg` of the same rows did not line up](aggregates-out-of-step.md)
 - [An amendment that was published at a member that was behind undid an expulsion and an admission](amendment-at-a-stale-member-voided-records.md)
@@ -80,18 +87,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
 - [A correlated subquery counted 0, or its outer row vanished, if it read an inexact measure](correlated-subquery-lost-its-outer-row.md)
-- [A blocklist that was cut or zeroed replaced the good one without a complaint](cut-blocklist-blocked-too-much.md)
-- [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
 - [A damaged archive gave wrong rows before its checksum failed](damaged-archive-gave-wrong-rows.md)
 - [A demand for coverage was dropped without a word](demand-for-coverage-dropped.md)
 - [A difference of times plus a time was converted the wrong way](difference-plus-time-converted-backwards.md)
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
 - [A peer of an earlier build took part in plans that it computes wrongly](earlier-build-computed-a-new-plan-wrongly.md)
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
-- [Two exporters at one address got each other's sampling rate, boot time and running totals](exporters-at-one-address-were-mixed.md)
 - [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
 - [After an upgrade, a follower stored lines that the earlier build had stored already](follower-repeated-an-old-import.md)
-- [A FortiGate's message that a relay had cut was stored as whole](fortigate-message-cut-by-a-relay.md)
 - [After one record from the future, a site was never stale again](future-record-hid-a-dead-feed.md)
 - [A group of 2^31 rows or more vanished from the answer](group-of-two-billion-rows-vanished.md)
 - [A line that was imported before its end was written was stored again, or stopped all later imports](half-written-line-imported-twice.md)
@@ -110,11 +113,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
-- [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
 - [An answer left out a site that had resigned and was admitted again](readmitted-site-was-not-named.md)
 - [Two rare forms of regular expression matched other rows than in PostgreSQL](regular-expressions-misread.md)
 - [A captured group that was repeated with `+` gave another text](repeated-group-captured-other-text.md)
-- [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)
 - [A member whose clock was set right while it ran stored a repeated batch twice](repeated-key-stored-twice-after-clock-was-set.md)
 - [A replay showed other rows than the site had sent, and did not say so](replay-showed-other-rows.md)
 - [A double that rounds to zero loses its minus sign](rounded-double-lost-the-sign-of-zero.md)
@@ -137,7 +138,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
 - [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
-- [Running totals without a fixed start were counted again, or taken from another flow](totals-without-a-start-counted-again.md)
 - [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
 - [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)

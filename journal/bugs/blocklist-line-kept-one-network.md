@@ -6,8 +6,11 @@
 
 **Cause.** A second address was noticed only directly after the first, and not after a length or a range.
 
-**Fix.** A line is malformed if any word between its entry and its comment is an address.
+**Fix.** A line is malformed if its entry is directly followed by a network, or by an address outside the entry.
 
 **Test.** Four lines of `LineParsersTest.parses`, which fail without the fix.
 
-**Cost.** A feed that has another address in a later column, such as a name server's, is now reported line by line, and not loaded.
+**Cost.** Reasoned: a feed that has a foreign address in its second column is reported line by line, and not loaded.
+
+**Attempt to break it.** An independent tester found that the first form of the fix refused feeds with an address in any later column, even in a
+URL. Such columns are ignored again (three lines of `LineParsersTest.parses`).

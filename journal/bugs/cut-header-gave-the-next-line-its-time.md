@@ -1,6 +1,6 @@
 # A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one
 
-**Fixed.** Wrong answer. It was found by an independent tester of the connectors, who attacked [an earlier fix](cut-line-swallowed-the-next.md).
+**Partly fixed.** Wrong answer. It was found by an independent tester of the connectors, who attacked [an earlier fix](cut-line-swallowed-the-next.md).
 
 **How it showed.** A log ended inside a line's header or prefix, and its writer went on. The next packet was stored with the cut line's time,
 and could get its verdict. A piece that was joined to another program's line gave a row with a missing or wrong port. Two joined lines of a
@@ -8,15 +8,26 @@ FortiGate before 5.6 gave one row of both. A MikroTik line whose prefix held `: 
 
 **Cause.** A cut was known only by two of what a message has once. For MikroTik that mark could be in a prefix, and an old FortiGate has none.
 
-**Fix.** `SyslogHeaders` looks for the line's own form of header a second time. If that is before the message, the line is read from there,
-unless another program's tag precedes it, since a stranger may then have written it. If any program's header is inside the message, the piece gives a row only
-if its values are plainly whole. Otherwise the line is counted as `truncated`. A FortiGate's pairs are read from the last date before the log
-ID, and a second log ID is a cut. MikroTik's mark is the last `: in:` before the protocol.
+**Fix.** `SyslogHeaders` looks for the line's own form of header a second time. Before the message, that shows a cut if it is run into a word or
+into the first time, or if it repeats both the host and the tag. The line is then read from there, unless another program's tag precedes it,
+since a stranger may then have written it. If any program's header is inside the message, and not in a quoted value, the piece gives a row only
+if its values are plainly whole. Otherwise the line is counted as `truncated`. A FortiGate's pairs are read from a second date and time before
+the log ID, and a second log ID is a cut. MikroTik's mark is the last `: in:` before the protocol.
 
-One cut cannot be told. A time, a host and a space, followed by a whole line of another host, is also what a relay writes before a header
-that it does not understand. Such a line keeps the first time, since the second may be in another zone.
+**What cannot be told.** A time, some words and a whole line are what a cut between words leaves. They are also, byte for byte, what a relay
+writes for every line whose header it keeps. The first needs the second time. The other needs the first, since the second may be in another zone.
 
 **Test.** `LineParsersTest.aLineThatIsCutAnywhereAndJoinedToTheNextGivesNoFalseRow`, and four lines of `parses`, which fail without the fix.
 
-**Cost.** Reasoned: one more search of each line. If a relay repeats both the form of the time and the host's name, its lines are stored with
+**Cost.** Reasoned: one more search of each line. If a relay repeats the form of the time, the host and the tag, its lines are stored with
 the inner time, and each is also counted as `truncated`.
+
+**Attempt to break it.** An independent tester found that the first form of the fix took whole lines for cut ones, if a relay had put more than a
+time and a host before the header. Every line of such a log got the inner time, or gave no row. A FortiGate's fields before its date were dropped
+too. That was worse than the bug, so the fix was narrowed to what is said above (`LineParsersTest.aHeaderThatARelayHasKeptIsNoCut`, and three
+lines of `parses`).
+
+**Still open.** If a syslog file is cut at a space or a punctuation mark before the end of a line's tag, or anywhere between two words of another
+program's or host's line, and the next line is written on to it, that one line gets the cut line's time or is passed over. This is not reported.
+
+`LineParsersTest.aLineThatIsCutAfterItsHostDoesNotGiveTheNextItsTime` shows it.

@@ -1,6 +1,6 @@
 # Two exporters at one address got each other's sampling rate, boot time and running totals
 
-**Fixed.** Wrong answer. It was found by an independent tester of the connectors.
+**Partly fixed.** Wrong answer. It was found by an independent tester of the connectors.
 
 **How it showed.** An unsampled exporter's flow was stored with `sampling` 1000, and 58 hours early. If both exporters saw one connection,
 their running totals were taken for one flow's.
@@ -21,3 +21,9 @@ once, and is `ambiguous` if the sequence numbers do not go on.
 
 **Cost.** Reasoned: the collector's file has new fields. An exporter that sends its options from one port, and templates and flows from
 another with other numbers, has NULL for its rate.
+
+**Still open.** If a second exporter begins to send from the address and observation domain of another, and announces no sampling rate, its flows
+get the other's rate until the other has sent again. This is not reported. Give each exporter an observation domain of its own.
+
+`NetflowDecoderTest.aSecondExportersFirstFlowDoesNotGetItsNeighboursRate` shows it. The same datagrams come from one exporter that has restarted
+on a new port, and whose flows need that rate.

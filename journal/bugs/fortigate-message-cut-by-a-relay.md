@@ -1,6 +1,6 @@
 # A FortiGate's message that a relay had cut was stored as whole
 
-**Fixed.** Wrong answer. It was suspected by an independent tester of the connectors, and shown by the author of the fix.
+**Partly fixed.** Wrong answer. It was suspected by an independent tester of the connectors, and shown by the author of the fix.
 
 **How it showed.** A message that ended in `sentbyte=1`, for `sentbyte=1234`, gave a flow of one byte and no reply.
 
@@ -15,3 +15,9 @@ default.
 **Test.** `LineParsersTest.aFortiGatesMessageThatARelayHasCutGivesNoFalseCounts`, which fails without the fix.
 
 **Cost.** Reasoned: a whole message of that length that ends in one of those two fields is reported and not stored.
+
+**Still open.** If a relay cuts a FortiGate's message at under 900 characters, inside the number of `rcvdpkt` or `policyid`, the shortened number
+is stored. This is not reported.
+
+`LineParsersTest.aShortMessageOfAFortiGateThatIsCutInsideItsPolicyGivesNoRow` shows it. A message that is cut from `policyid=12` to `policyid=1`
+is, byte for byte, a whole one of policy 1, which must be stored.

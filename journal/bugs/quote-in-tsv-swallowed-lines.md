@@ -7,10 +7,12 @@ rows, 110 were stored, one of them with another line's bytes, and nothing was re
 
 **Cause.** CSV's quoting was applied to every separator, but most writers of tabs or spaces have none.
 
-**Fix.** Unless the header is quoted, `TabbedRecords` takes each line that has the header's number of fields for a record. Only other lines
-are read as CSV, and they never run on into such a line.
+**Fix.** Unless the header is quoted, `TabbedRecords` takes each line that has the header's number of fields for a record. Lines are
+joined as in CSV only if they make one whole record, and at most one of them is a record by itself.
 
 **Test.** `ColumnMappingTest.aQuoteInATabSeparatedValueSwallowsNoLine`, which fails without the fix.
 
-**Cost.** Reasoned: under an unquoted header, a quoted value of several lines in the first or last column is cut at the line's end, and the
-rest is reported as malformed.
+**Cost.** Reasoned: under an unquoted header, a quoted value is cut if two of its lines happen to have the header's number of fields.
+
+**Attempt to break it.** An independent tester found that a quoted value of several lines in the first or last column was cut. That is mended
+(`ColumnMappingTest.aQuotedTabSeparatedValueMayHaveSeveralLinesInAnyColumn`).

@@ -1,6 +1,6 @@
 # Raw NetFlow files of two routers shared their running totals
 
-**Fixed.** Wrong answer. It was suspected by an independent tester of the connectors, and shown by the author of the fix.
+**Partly fixed.** Wrong answer. It was suspected by an independent tester of the connectors, and shown by the author of the fix.
 
 **How it showed.** Two routers each reported 1,000 bytes of one connection. When their raw files were imported, 1,000 were stored, where
 their captures give 2,000.
@@ -16,3 +16,8 @@ nothing or only the growth. Only the operator knows.
 **Test.** `ImportedFlowsTest.rawFilesOfTwoRoutersHaveTheirOwnTotalsIfTheRoutersAreNamed`, whose files give 1,000 without the names.
 
 **Cost.** Reasoned: there is one more option. A file that is imported under two names has its totals counted twice.
+
+**Still open.** If raw NetFlow files of two routers that send running totals are imported without `--exporter`, a connection that both saw may
+count only for one. The import says that it takes the files to be of one router.
+
+`ImportedFlowsTest.rawFilesOfTwoRoutersThatAreNotNamedHaveTheirOwnTotals` shows it.

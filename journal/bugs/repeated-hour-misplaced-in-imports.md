@@ -1,6 +1,6 @@
 # An import put lines into the wrong one of the two hours at the end of summer time
 
-**Fixed.** Wrong answer. It was found by an independent tester of the connectors.
+**Partly fixed.** Wrong answer. It was found by an independent tester of the connectors.
 
 **How it showed.** Hourly files had their two equal hours swapped. In a sparse log that ended in the second hour, lines of the first were an
 hour late.
@@ -19,3 +19,8 @@ hour. It gets the first.
 `LineParsersTest.theHourThatComesTwiceIsToldByTheClockOrTheLineBefore`, which fail without the fix.
 
 **Cost.** Reasoned: on one night a year, a file is parsed twice. Rows that were stored with the wrong hour stay so.
+
+**Still open.** A log in local time that lies wholly in the second of the two equal hours at the end of summer time is dated an hour early, if it
+has lost its time of last change and is imported alone. This is not reported. Import it in one command with the file before it.
+
+`ImporterTest.aCopiedFileThatLiesWhollyInTheSecondHourIsPlacedThere` shows it.

@@ -17,4 +17,7 @@ and not taken for none. A decimal is read without an exponent.
 `ColumnMappingTest.aVerdictMayBeInAListAndATimeMayEndInZeros`, which fail without the fix.
 
 **Cost.** Reasoned: one line can now give 1,000 rows, which all have its time. Such lines give other rows than they did before, so an import of a
-file that an earlier build has stored may be refused. A list without a verdict is now reported, as a single word is.
+file that an earlier build has stored may be refused.
+
+**Attempt to break it.** An independent tester found that a list such as `["connection", "end"]`, or one of TCP flags, now cost the record its
+row. Only lists of ports, and lists with a verdict, are read now (`ColumnMappingTest.aListWithoutAVerdictCostsNoRow`).

@@ -1,6 +1,6 @@
 # Running totals without a fixed start were counted again, or taken from another flow
 
-**Fixed.** Wrong answer. Part was admitted by the author of [an earlier fix](running-totals-counted-again.md), and the rest was found
+**Partly fixed.** Wrong answer. Part was admitted by the author of [an earlier fix](running-totals-counted-again.md), and the rest was found
 by an independent tester of the connectors.
 
 **How it showed.** A record with neither a start nor a reason for its end counted in full each time. So did one whose stated start had moved
@@ -19,15 +19,18 @@ version 9 header gets the milliseconds of the flow's uptime, which tell flows ap
 hour around. If an imported total may as well be another flow, the import is refused until the operator decides, or says that it is
 `ambiguous`.
 
-**What cannot be told.** Two pairs of histories give the very same datagrams, and need different sums.
+**What cannot be told.** These pairs of histories give the very same datagrams, and need different sums.
 
 - Two records name no interface, have equal totals, and have starts 3 ms apart. They are one quiet flow whose start has moved, or one
   connection on two interfaces.
 - A record without a start says that 1,000 bytes have passed and that the flow goes on. Datagrams are lost. Then a record says 1,200. The
   lost ones held that flow's end and this is the next flow, or they held its further reports.
+- Two records have only a duration and totals, and are equal. They are two flows on fixed ports, or one quiet flow that is reported twice.
+- Two records have one start, but other output interfaces or flow IDs. They are two flows, or one whose exporter has changed that field.
 
-So no rule can be exact for both. Muster counts nothing twice, counts the record as `ambiguous`, and raises `source_failing` for a week,
-with the fields that the exporter should add.
+So no rule can be exact for both. In the first two cases Muster counts nothing twice, and in the third it counts both. In the fourth it takes
+them for one flow if the totals have grown and half a minute has passed. It counts each such record as `ambiguous`, and raises `source_failing`
+for a week, with the fields that the exporter should add.
 
 **Test.** The cases about running totals in `NetflowDecoderTest` and `ImportedFlowsTest`, and `SourcesTest.anAmbiguousRunningTotalIsTrouble`.
 Among those that fail without the last mending are `aFlowThatTwoInterfacesReportCountsForEach`, `aFlowWhoseStartMovesIsQuietOrOftenReported`,
@@ -35,9 +38,9 @@ Among those that fail without the last mending are `aFlowThatTwoInterfacesReport
 `aFlowWithoutAStartIsNotCountedAgainHoursAfterACrash`, `eachInterfaceHasItsOwnTotals` and
 `aFlowWithoutAStartThatAnImportLeftOpenMayGoOnHoursLater`.
 
-**Cost.** Reasoned, and only for exporters that send nothing but totals. In the two cases above, a second flow is undercounted, and reported,
-where a guess was sometimes right. An exporter that does not number its messages always seems to have lost some. One that changes a flow's
-interfaces in mid-life, against RFC 7012, has that flow counted again. Without a start, the first report of each flow is `ambiguous` for an
+**Cost.** Reasoned, and only for exporters that send nothing but totals. In the first two cases above, a second flow is undercounted, and reported,
+where a guess was sometimes right. An exporter that does not number its messages always seems to have lost some. One that changes the
+interface where it sees a flow in mid-life, against RFC 7012, has that flow counted again. Without a start, the first report of each flow is `ambiguous` for an
 hour after a crash, consecutive files must be imported in one command, and the collector writes up to 16 KB a second. An import sends a batch
 for each pair of interfaces. The totals take about twice the memory, up to 25 MB. Their saved form has changed, so the upgrade counts as a
 crash.
@@ -63,3 +66,20 @@ apart, and a lost last report were exact by collector and import. Without a star
 the collector counted a duplicated datagram again.
 
 **What came of it.** The limits gave way to the fix above.
+
+**Another attempt**, by an independent tester, on dbdd33bf. A flow that began at the same uptime as one of an earlier boot was silently taken off
+that. A SYN's retry, and flows on fixed ports without a start, were undercounted and reported. A flow whose output interface or flow ID changed
+was counted again. All had been exact before.
+
+**What came of it.** Starts by uptime are of two boots if their times differ by more than that uptime. The guess that an exporter still held a
+short flow is gone, unless it says so. A flow with a duration that began after the last report is a new one. Without a reason, a flow is awaited
+for an hour, as before. The output interface is part of the place only for a flow that was seen as it left. In `NetflowDecoderTest`,
+`aFlowIsNotTakenOffOneThatBeganAtTheSameUptimeOfAnEarlierBoot`, `aRetryThatIsReportedLaterIsAnotherFlow`,
+`flowsWithoutAStartThatFollowEachOtherCountInFull` and `aFlowWhoseRouteOrIdChangesIsNotCountedAgain` fail without these changes.
+
+**Still open.** An exporter that sends only running totals can be miscounted where one flow and two give the same records, mostly if it leaves
+out the start, the interfaces or the direction. Most such records are counted as `ambiguous`. These are not: a flow that begins at exactly the
+uptime of an unfinished one of an earlier boot, two equal records in one second from an exporter that does not number its messages, a quiet flow
+whose route or flow ID changes, and, in separate imported files, flows that differ only in those two fields. Deltas avoid all of this.
+
+`NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach` and `aQuietFlowThatHasOnlyADurationIsNotCountedAgain` show it.

@@ -24,7 +24,8 @@ public final class BlocklistParser extends LineParser {
       Pattern.compile(
           "(?<first>[\\p{XDigit}.:]++)(?<joint>\\s*+(?:[-\u2013,/]|to|\\.\\.)?+\\s*+)"
               + "(?<second>[\\p{XDigit}.:]++)[\\s,]*+(?<third>\\d*+)");
-  private static final Splitter WORDS = Splitter.onPattern("[^\\w.:]++|\\.\\.");
+  private static final Splitter WORDS =
+      Splitter.onPattern("[^\\w.:/]++|\\.\\.|\\bto\\b").omitEmptyStrings();
   private static final Pattern SPACED_LENGTH = Pattern.compile("^([^\\s/]++)\\s*+/\\s*+(?=\\d)");
 
   /** A prefix length that can take one more digit. */
@@ -74,25 +75,36 @@ public final class BlocklistParser extends LineParser {
     }
   }
 
-  /** Words after an entry, such as a count, are ignored. A second address never is. */
+  /** Further columns, such as a count, are ignored. A second entry never is. */
   private static List<IpNetwork> networks(String entry) {
     Matcher pair = TWO_ADDRESSES.matcher(entry);
     if (pair.lookingAt() && InetAddresses.isInetAddress(pair.group("second"))) {
-      checkHasNoAddress(entry.substring(pair.end("second")));
       IpAddress first = IpAddress.parse(pair.group("first"));
       IpAddress second = IpAddress.parse(pair.group("second"));
-      return pair.group("joint").isBlank() || pair.group("joint").matches(".*[,/].*")
-          ? List.of(AddressRanges.ofPair(first, second, pair.group("third")))
-          : AddressRanges.between(first, second);
+      List<IpNetwork> networks =
+          pair.group("joint").isBlank() || pair.group("joint").matches(".*[,/].*")
+              ? List.of(AddressRanges.ofPair(first, second, pair.group("third")))
+              : AddressRanges.between(first, second);
+      checkStandAlone(networks, entry.substring(pair.end("second")));
+      return networks;
     }
     String joined = SPACED_LENGTH.matcher(entry).replaceFirst("$1/");
     int end = END_OF_NETWORK.indexIn(joined);
-    checkHasNoAddress(end < 0 ? "" : joined.substring(end));
-    return List.of(IpNetwork.parseMasking(end < 0 ? joined : joined.substring(0, end)));
+    List<IpNetwork> networks =
+        List.of(IpNetwork.parseMasking(end < 0 ? joined : joined.substring(0, end)));
+    checkStandAlone(networks, end < 0 ? "" : joined.substring(end));
+    return networks;
   }
 
-  private static void checkHasNoAddress(String rest) {
-    if (WORDS.splitToStream(rest).anyMatch(InetAddresses::isInetAddress)) {
+  /** The addresses that directly follow an entry must be its own, as its first and last are. */
+  private static void checkStandAlone(List<IpNetwork> networks, String rest) {
+    if (WORDS
+        .splitToStream(rest)
+        .takeWhile(word -> InetAddresses.isInetAddress(word.replaceFirst("/.*", "")))
+        .anyMatch(
+            word ->
+                word.contains("/")
+                    || networks.stream().noneMatch(own -> own.contains(IpAddress.parse(word))))) {
       throw new MalformedException(
           DropReason.BAD_SYNTAX, "several networks on one line; give each a line of its own");
     }

@@ -193,8 +193,22 @@ public final class ColumnMapping {
       if (value != null && !NULLS.contains(value)) {
         return value;
       }
+      String list = record.findList(name);
+      if (list != null && matters(list, column)) {
+        return list;
+      }
     }
     return null;
+  }
+
+  /**
+   * A list of several values is passed over, unless it has a verdict. Several ports are read too,
+   * so that they are reported and not taken for none.
+   */
+  private static boolean matters(String list, String column) {
+    return column.equals("action")
+        ? new NetfilterPrefix(list).verdict().isPresent()
+        : column.endsWith("_port");
   }
 
   private static boolean isConstant(String name) {

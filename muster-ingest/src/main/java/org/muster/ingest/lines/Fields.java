@@ -29,6 +29,11 @@ interface Fields {
 
   @Nullable String find(String name);
 
+  /** Returns the values of a list of several, joined by commas; null for any other field. */
+  default @Nullable String findList(String name) {
+    return null;
+  }
+
   /** The object that ends the line, after a syslog header if there is one. */
   static JsonNode jsonObject(String line) {
     int start = line.indexOf('{');

@@ -24,6 +24,8 @@ public final class FortiGateParser extends LineParser {
   private static final Pattern ANY_LOG_ID = Pattern.compile("logid=\"?\\d");
 
   private static final Pattern DATE = Pattern.compile("date=\"?\\d{4}-");
+  private static final Pattern DATE_AND_TIME = Pattern.compile("date=\\S{10,12}[ ,]time=");
+  private static final Pattern FIRST_DATE = Pattern.compile("\\bdate=");
   private static final Pattern PAIR =
       Pattern.compile("\\b(\\w++)=(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\\s,]*+))");
 
@@ -167,12 +169,14 @@ public final class FortiGateParser extends LineParser {
   }
 
   /**
-   * Returns where the last date before the log ID is. The times follow it, and an earlier date is
+   * Returns where a second date and time begin before the log ID, or else 0. The first date is then
    * that of a line which was cut.
    */
   private static int start(String line) {
     Matcher id = ANY_LOG_ID.matcher(line);
-    Matcher date = DATE.matcher(line).region(0, id.find() ? id.start() : 0);
+    int end = id.find() ? id.start() : 0;
+    Matcher first = FIRST_DATE.matcher(line).region(0, end);
+    Matcher date = DATE_AND_TIME.matcher(line).region(first.find() ? first.end() : end, end);
     int start = 0;
     while (date.find()) {
       start = date.start();

@@ -17,25 +17,39 @@ public final class JsonLinesParser extends LineParser {
 
   @Override
   void parse(String line, RecordSink sink) {
-    JsonNode object = Fields.jsonObject(line);
-    options.columns().emit(name -> find(object, name), options.clock().getZone(), sink);
+    options.columns().emit(new Nested(Fields.jsonObject(line)), options.clock().getZone(), sink);
+  }
+
+  private record Nested(JsonNode object) implements Fields {
+    @Override
+    public @Nullable String find(String name) {
+      JsonNode value = at(object, name);
+      if (value == null || value.size() > 1) {
+        return null;
+      }
+      return Fields.textOf(value.isArray() ? value.get(0) : value);
+    }
+
+    @Override
+    public @Nullable String findList(String name) {
+      JsonNode value = at(object, name);
+      return value == null || value.size() < 2
+          ? null
+          : Streams.stream(value).map(Fields::textOf).collect(joining(","));
+    }
   }
 
   /**
-   * Finds a value by a path with dots. Elasticsearch treats {@code {"a.b": 1}} and {@code {"a":
-   * {"b": 1}}} alike, so each dot may or may not lead into an object. The values of a list are
-   * joined by commas.
+   * Finds a value or a list by a path with dots. Elasticsearch treats {@code {"a.b": 1}} and {@code
+   * {"a": {"b": 1}}} alike, so each dot may or may not lead into an object.
    */
-  private static @Nullable String find(JsonNode object, String path) {
+  private static @Nullable JsonNode at(JsonNode object, String path) {
     JsonNode value = object.path(path);
-    if (value.isValueNode()) {
-      return Fields.textOf(value);
-    }
-    if (value.isArray() && !value.isEmpty()) {
-      return Streams.stream(value).map(Fields::textOf).collect(joining(","));
+    if (value.isValueNode() || (value.isArray() && !value.isEmpty())) {
+      return value;
     }
     for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-      String found = find(object.path(path.substring(0, dot)), path.substring(dot + 1));
+      JsonNode found = at(object.path(path.substring(0, dot)), path.substring(dot + 1));
       if (found != null) {
         return found;
       }

@@ -20,8 +20,15 @@ final class SyslogHeaders {
           .map(Pattern::compile)
           .collect(ImmutableList.toImmutableList());
 
-  /** A time and a host, and nothing more. */
-  private static final Pattern RELAY = Pattern.compile(".{0,40}?" + CLOCK + "\\S*+ (\\S++) ");
+  /** A time that ends before its seconds, or in its fraction or its zone. */
+  private static final Pattern ONLY_A_TIME =
+      Pattern.compile(".{0,40}?\\d\\d:\\d\\d:(?:\\d\\d[-+.][-+.:\\d]*+)?");
+
+  /** The two words after a time, which are usually a host and a program's tag. */
+  private static final Pattern WRITER =
+      Pattern.compile(".{0,40}?" + CLOCK + "\\S*+( \\S++ \\S++ )");
+
+  private static final Pattern QUOTED_VALUE = Pattern.compile("=\"[^\"]*+\"(?=[ ,]|$)");
 
   /** A time of any form, a host and a program's tag. */
   private static final Pattern ANY_HEADER =
@@ -41,17 +48,34 @@ final class SyslogHeaders {
     if (start < 0) {
       return afterACutTime(line, end);
     }
-    // A relay puts its own time before a header that it does not understand, and a name for the
-    // host.
-    Matcher relay = RELAY.matcher(line).region(0, start);
-    Matcher inner = RELAY.matcher(line).region(start, line.length());
-    boolean relayed =
-        relay.matches() && !(inner.lookingAt() && inner.group(1).equals(relay.group(1)));
-    return relayed ? next(line, start + 1, end) : start;
+    while (start > 0 && !followsACut(line, start)) {
+      start = next(line, start + 1, end);
+    }
+    return start;
   }
 
-  /** Returns where any program's line begins after the given place, or -1. */
+  /**
+   * A relay may put any words of its own before the header that it was sent. But it does not run
+   * them into that header, nor give both the host and the tag that the header has.
+   */
+  private static boolean followsACut(String line, int start) {
+    Matcher outer = WRITER.matcher(line).region(0, start);
+    Matcher inner = WRITER.matcher(line).region(start, line.length());
+    return Character.isLetterOrDigit(line.charAt(start - 1))
+        || ONLY_A_TIME.matcher(line).region(0, start).matches()
+        || (outer.lookingAt() && inner.lookingAt() && inner.group(1).equals(outer.group(1)));
+  }
+
+  /** Returns where any program's line begins after the given place, outside quotes, or -1. */
   static int after(String line, int from) {
+    return anyHeader(line, from) < 0
+        ? -1
+        : anyHeader(
+            QUOTED_VALUE.matcher(line).replaceAll(value -> "=".repeat(value.group().length())),
+            from);
+  }
+
+  private static int anyHeader(String line, int from) {
     Matcher any = ANY_HEADER.matcher(line);
     int own = next(line, from, line.length());
     return own < 0 && any.find(from) ? any.start() : own;

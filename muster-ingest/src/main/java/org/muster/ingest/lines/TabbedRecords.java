@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,7 @@ import org.muster.store.CsvRecords;
 /**
  * Splits text whose writer may or may not quote values, as with tabs. ClickHouse writes a quote in
  * a value as it is, and pandas as CSV does. So a line with as many fields as the header is a
- * record, whatever quotes it has, and only other lines are read as CSV.
+ * record, whatever quotes it has, unless it makes one CSV record with lines that are none.
  */
 final class TabbedRecords implements DelimitedText.Records {
   private static final CharMatcher QUOTE = CharMatcher.is('"');
@@ -55,31 +56,49 @@ final class TabbedRecords implements DelimitedText.Records {
       return header;
     }
     List<String> fields = split(text);
-    if (fields.size() == width) {
-      return fields.stream().map(TabbedRecords::unquoted).toList();
+    List<String> continued = QUOTE.countIn(text) % 2 == 1 ? continued(text) : null;
+    if (continued != null) {
+      return continued;
     }
-    StringBuilder record = new StringBuilder(text);
-    int quotes = QUOTE.countIn(text);
-    while (quotes % 2 == 1 && record.length() < LineReader.MAX_LINE_BYTES && nextIsNoRecord()) {
+    return fields.size() == width
+        ? fields.stream().map(TabbedRecords::unquoted).toList()
+        : Objects.requireNonNullElse(asCsv(text), fields);
+  }
+
+  /** Reads on to the end of a quoted value. If that gives no record, the lines are put back. */
+  private @Nullable List<String> continued(String first) throws IOException {
+    List<String> taken = new ArrayList<>();
+    StringBuilder text = new StringBuilder(first);
+    int records = split(first).size() == width ? 1 : 0;
+    boolean open = true;
+    while (open && records < 2 && text.length() < LineReader.MAX_LINE_BYTES && peek() != null) {
       String more = take();
-      quotes += QUOTE.countIn(more);
-      record.append('\n').append(more);
+      taken.add(more);
+      text.append('\n').append(more);
+      records += split(more).size() == width ? 1 : 0;
+      open = QUOTE.countIn(more) % 2 == 0;
     }
+    List<String> fields = open || records == 2 ? null : asCsv(text.toString());
+    if (fields == null) {
+      taken.reversed().forEach(ahead::addFirst);
+      linesRead -= taken.size();
+    }
+    return fields;
+  }
+
+  /** Returns the fields if the text is one record of the header's width. */
+  private @Nullable List<String> asCsv(String text) {
     try {
-      return quoted(record.toString());
+      List<String> fields = quoted(text);
+      return fields.size() == width ? fields : null;
     } catch (BadRowException e) {
-      return fields; // It is then reported for its number of fields.
+      return null;
     }
   }
 
   @Override
   public long line() {
     return line;
-  }
-
-  private boolean nextIsNoRecord() throws IOException {
-    String next = peek();
-    return next != null && split(next).size() != width;
   }
 
   private List<String> split(String text) {

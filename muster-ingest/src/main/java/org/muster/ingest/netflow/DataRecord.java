@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Direction;
 import org.muster.core.schema.FirewallEvent;
@@ -36,14 +37,16 @@ final class DataRecord {
   private static final int FROM_RESPONDER = 2;
   private static final int FROM_OUTSIDE_THE_PERIMETER = 3;
 
+  /** The flowDirection of a flow that was seen as it left. */
+  private static final int EGRESS = 1;
+
   /** The flowEndReason of a flow that goes on. */
   private static final int ACTIVE_TIMEOUT = 2;
 
-  /** These keep the values of a flow's first packet (RFC 7012, section 5). */
+  /** These say where a flow was seen. */
   private static final ImmutableList<Element> PLACE =
       ImmutableList.of(
           Element.INPUT_INTERFACE,
-          Element.OUTPUT_INTERFACE,
           Element.FLOW_DIRECTION,
           Element.VLAN,
           Element.VRF,
@@ -155,7 +158,13 @@ final class DataRecord {
       sink.runningTotal(about, rows.get(i), added.get(i));
     }
     rows.forEach(row -> sink.reported(about, row));
-    if (increment.inDoubt()) {
+    if (increment.kinship() == Kinship.ALIKE) {
+      throw new MalformedException(
+          DropReason.AMBIGUOUS,
+          "a running total was stored as a new flow's, but may repeat a quiet one's; have the"
+              + " exporter send each flow's start, why it reports, or deltas");
+    }
+    if (increment.kinship() == Kinship.IN_DOUBT) {
       throw new MalformedException(
           DropReason.AMBIGUOUS,
           "a running total may be another flow's or exporter's, and only what it adds to the last was stored; "
@@ -170,12 +179,13 @@ final class DataRecord {
 
   private Report report(Header header, FlowTimes times, Flow flow, Volume totals) {
     long exporter = RunningTotals.hashOf(header.exporter());
+    OptionalLong ownStart = times.ownStart(this);
     long series =
         Hashing.farmHashFingerprint64()
             .newHasher()
             .putLong(exporter)
             .putLong(place())
-            .putLong(get(Element.FLOW_ID))
+            .putLong(ownStart.isPresent() ? 0 : labels())
             .putBytes(flow.source().toBytes())
             .putBytes(flow.destination().toBytes())
             .putInt(requireNonNullElse(flow.sourcePort(), -1))
@@ -191,7 +201,6 @@ final class DataRecord {
             .setNamed(get(Element.FLOW_ID) != 0)
             .setByUptime(FlowTimes.isByUptime(this))
             .setStartMillis(times.startMillis())
-            .setDurationMillis(requireNonNullElse(times.durationMillis(), 0))
             .setExportMillis(header.exportMillis())
             .setPort(header.port())
             .setSequence(header.sequence())
@@ -203,21 +212,39 @@ final class DataRecord {
             .setBytes(totals.bytes())
             .setPacketsBack(totals.packetsBack())
             .setBytesBack(totals.bytesBack());
+    if (times.durationMillis() != null) {
+      report.setDurationMillis(times.durationMillis());
+    }
     long sent = FlowTimes.startAsSent(this);
-    times
-        .ownStart(this)
-        .ifPresent(start -> report.setOwnStart(start).setStartAsSent(sent == 0 ? start : sent));
+    ownStart.ifPresent(
+        start ->
+            report.setOwnStart(start).setStartAsSent(sent == 0 ? start : sent).setLabels(labels()));
     return report.build();
   }
 
-  /** Returns a hash of where the flow was seen; 0 if the record does not say. */
+  /**
+   * Returns a hash of where the flow was seen; 0 if the record does not say. For a flow that was
+   * seen as it came in, the output interface only says where it was routed.
+   */
   private long place() {
-    if (PLACE.stream().allMatch(element -> get(element) == 0)) {
+    boolean leaving = get(Element.FLOW_DIRECTION) == EGRESS || get(Element.INPUT_INTERFACE) == 0;
+    long output = leaving ? get(Element.OUTPUT_INTERFACE) : 0;
+    if (output == 0 && PLACE.stream().allMatch(element -> get(element) == 0)) {
       return 0;
     }
-    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher().putLong(output);
     PLACE.forEach(element -> hasher.putLong(get(element)));
     return hasher.hash().asLong();
+  }
+
+  /** Returns a hash of the fields that tell flows apart, but that some exporters change in one. */
+  private long labels() {
+    return Hashing.farmHashFingerprint64()
+        .newHasher()
+        .putLong(get(Element.OUTPUT_INTERFACE))
+        .putLong(get(Element.FLOW_ID))
+        .hash()
+        .asLong();
   }
 
   private List<Flow> rowsOf(Flow flow, Volume volume) {

@@ -9,7 +9,7 @@ import org.muster.ingest.netflow.SavedTotals.Report;
 
 /**
  * Whether two reports of running totals are of one flow. They have the same exporter, addresses and
- * ports, and the same interfaces, direction and flow ID as far as they state those.
+ * ports, and were seen at the same place as far as they state that.
  */
 enum Kinship {
   SAME,
@@ -17,10 +17,16 @@ enum Kinship {
   /** One flow could have given these very records, and so could two. They count as one. */
   IN_DOUBT,
 
+  /** Likewise, but two flows are far more usual. They count as two. */
+  ALIKE,
+
   OTHER;
 
-  /** A flow is over if this long has passed with no report of it, and with no message lost. */
+  /** A flow that has said that it goes on is awaited this long, with no further message lost. */
   private static final long LONGEST_WAIT_MILLIS = 4 * LONGEST_PAUSE_MILLIS;
+
+  /** Two flows that began together are reported within this time of each other. */
+  private static final long LONGEST_ROUND_MILLIS = 30_000;
 
   /**
    * Compares a new report with an earlier one, whose start differs by a second at most.
@@ -28,6 +34,12 @@ enum Kinship {
    * @param stretch that of the new report
    */
   static Kinship of(Report last, Report next, Stretch stretch) {
+    if (areOfTwoBoots(last, next)) {
+      return OTHER;
+    }
+    if (last.getLabels() != next.getLabels()) {
+      return withOtherLabels(last, next);
+    }
     if (last.getReason() == Reason.ENDED) {
       return afterTheEnd(last, next);
     }
@@ -62,6 +74,28 @@ enum Kinship {
         : one.getExportMillis() > other.getExportMillis();
   }
 
+  /**
+   * A flow on fixed ports begins at about the same uptime after each boot, and the boots are at
+   * least that uptime apart. If an open flow's very start comes again, the clock has been set.
+   */
+  private static boolean areOfTwoBoots(Report last, Report next) {
+    long apart = Math.abs(next.getStartMillis() - last.getStartMillis());
+    return next.getByUptime()
+        && (!haveOneStart(last, next) || last.getReason() == Reason.ENDED)
+        && apart > Math.max(2 * JITTER_MILLIS, Math.min(end(last), end(next)));
+  }
+
+  /** A flow may get another route while it lasts, and some exporters number each record. */
+  private static Kinship withOtherLabels(Report last, Report next) {
+    boolean grown =
+        last.getReason() != Reason.ENDED
+            && haveOneStart(last, next)
+            && exceeds(next, last)
+            && !exceeds(last, next)
+            && next.getExportMillis() - last.getExportMillis() >= LONGEST_ROUND_MILLIS;
+    return grown ? IN_DOUBT : OTHER;
+  }
+
   /** Only a report that the end has overtaken, or a repeat of the end, is still that flow's. */
   private static Kinship afterTheEnd(Report last, Report next) {
     boolean oneStart = haveOneStart(last, next);
@@ -91,10 +125,8 @@ enum Kinship {
     boolean goesOn = last.getReason() == Reason.GOES_ON;
     boolean apart = Math.abs(next.getExportMillis() - last.getExportMillis()) > JITTER_MILLIS;
     // An exporter adds a packet to a flow that it still holds, and begins no other.
-    boolean wasHeld =
-        last.getExportMillis() - next.getStartMillis() > 2 * JITTER_MILLIS
-            && (goesOn || (apart && !next.getByUptime()));
-    boolean overlap = overlap(last, next);
+    boolean wasHeld = goesOn && last.getExportMillis() - next.getStartMillis() > 2 * JITTER_MILLIS;
+    boolean overlap = overlap(last, next) && (goesOn || lasts(last) || next.getPlaced());
     if (areSentTogether(last, next) || !(overlap || wasHeld)) {
       return OTHER;
     }
@@ -111,17 +143,23 @@ enum Kinship {
     }
     // A start that is worked out from a duration is late by as long as the flow has been idle.
     long beganAfter = next.getStartMillis() - last.getExportMillis();
-    boolean noneLost = last.getStretch() == stretch.id();
-    if (next.getNamed()
-        || (lasts(next) && beganAfter <= 0)
-        || (noneLost && last.getReason() == Reason.GOES_ON)) {
+    boolean goesOn = last.getReason() == Reason.GOES_ON;
+    if ((lasts(next) && beganAfter <= 0) || (goesOn && last.getStretch() == stretch.id())) {
       return SAME;
     }
     long heardFor =
         next.getExportMillis() - Math.max(stretch.sinceMillis(), last.getExportMillis());
-    boolean young =
-        next.getDurationMillis() > 0 && beganAfter > LONGEST_PAUSE_MILLIS && !areEqual(last, next);
-    return young || heardFor > LONGEST_WAIT_MILLIS ? OTHER : IN_DOUBT;
+    if (heardFor > (goesOn ? LONGEST_WAIT_MILLIS : LONGEST_PAUSE_MILLIS)) {
+      return OTHER;
+    }
+    if (next.getNamed()) {
+      return SAME;
+    }
+    if (next.hasDurationMillis() && beganAfter > (goesOn ? LONGEST_PAUSE_MILLIS : 0)) {
+      boolean quiet = areEqual(last, next) && last.getDurationMillis() == next.getDurationMillis();
+      return !quiet ? OTHER : goesOn ? IN_DOUBT : ALIKE;
+    }
+    return IN_DOUBT;
   }
 
   /** An exporter does not say the same of one flow twice in a second. */

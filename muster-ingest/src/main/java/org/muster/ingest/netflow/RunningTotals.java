@@ -60,20 +60,25 @@ final class RunningTotals {
    * What a report adds to the earlier ones.
    *
    * @param startMillis as the flow's first report gave it
-   * @param inDoubt the report may be another flow's, and should then have counted in full
+   * @param kinship with the earlier report that is most like this one
    */
-  record Increment(long startMillis, Volume added, boolean inDoubt) {}
+  record Increment(long startMillis, Volume added, Kinship kinship) {}
 
-  private record Key(long series, long ownStart, long startAsSent, int port) {
+  private record Key(long series, long ownStart, long startAsSent, int port, long labels) {
     static final Comparator<Key> ORDER =
         comparingLong(Key::series)
             .thenComparingLong(Key::ownStart)
             .thenComparingLong(Key::startAsSent)
-            .thenComparingInt(Key::port);
+            .thenComparingInt(Key::port)
+            .thenComparingLong(Key::labels);
 
     static Key of(Report report) {
       return new Key(
-          report.getSeries(), report.getOwnStart(), report.getStartAsSent(), report.getPort());
+          report.getSeries(),
+          report.getOwnStart(),
+          report.getStartAsSent(),
+          report.getPort(),
+          report.getLabels());
     }
   }
 
@@ -121,18 +126,18 @@ final class RunningTotals {
    */
   Increment increment(Report next, int offset, Header header) {
     if (isCopy(sharesItsAddress(header) ? next : next.toBuilder().clearPort().build(), offset)) {
-      return new Increment(next.getStartMillis(), Volume.NONE, false);
+      return new Increment(next.getStartMillis(), Volume.NONE, Kinship.SAME);
     }
     forgottenBefore.asMap().replace(next.getExporter(), UNTIL_NEXT_REPORT, next.getExportMillis());
     Match match = match(next, header);
     boolean forgotten = held || (match == null && mayBeForgotten(next));
-    boolean inDoubt = match != null && match.kinship() == Kinship.IN_DOUBT;
+    Kinship kinship = match == null ? Kinship.OTHER : match.kinship();
     Report last = match == null ? null : match.last();
     if (last != null && isOvertaken(next, last)) {
-      return new Increment(last.getStartMillis(), Volume.NONE, inDoubt);
+      return new Increment(last.getStartMillis(), Volume.NONE, kinship);
     }
     Report base =
-        last == null || Kinship.exceeds(last, next)
+        last == null || kinship == Kinship.ALIKE || Kinship.exceeds(last, next)
             ? Report.newBuilder().setStartMillis(next.getStartMillis()).build()
             : last;
     if (!next.hasOwnStart() && (last == null) != (next.getReason() == Reason.ENDED)) {
@@ -150,7 +155,7 @@ final class RunningTotals {
       throw new MalformedException(
           DropReason.AMBIGUOUS, "a running total, of a flow whose earlier reports are not known");
     }
-    return new Increment(base.getStartMillis(), since(base, next), inDoubt);
+    return new Increment(base.getStartMillis(), since(base, next), kinship);
   }
 
   /** While this is set, nothing is counted. */
@@ -213,8 +218,8 @@ final class RunningTotals {
   private @Nullable Match match(Report next, Header header) {
     Key key = Key.of(next);
     long reach = next.hasOwnStart() ? JITTER_MILLIS : 0;
-    Key from = new Key(key.series(), key.ownStart() - reach, Long.MIN_VALUE, 0);
-    Key to = new Key(key.series(), key.ownStart() + reach, Long.MAX_VALUE, Integer.MAX_VALUE);
+    Key from = new Key(key.series(), key.ownStart() - reach, Long.MIN_VALUE, 0, 0);
+    Key to = new Key(key.series(), key.ownStart() + reach, Long.MAX_VALUE, Integer.MAX_VALUE, 0);
     if (from.ownStart() > to.ownStart()) {
       throw new MalformedException(DropReason.BAD_VALUE, "the flow's start is out of range");
     }
@@ -227,6 +232,7 @@ final class RunningTotals {
         .filter(match -> match.kinship() != Kinship.OTHER)
         .min(
             comparing((Match match) -> match.last().getPort() != next.getPort())
+                .thenComparing(match -> match.last().getLabels() != next.getLabels())
                 .thenComparing(match -> !Kinship.haveOneStart(match.last(), next))
                 .thenComparingLong(match -> Math.abs(match.last().getOwnStart() - key.ownStart())))
         .orElse(null);
@@ -235,7 +241,10 @@ final class RunningTotals {
   /** A report from another port is that of a second exporter, or of one whose port has changed. */
   private Kinship kinship(Report last, Report next, Header header) {
     Kinship kinship = Kinship.of(last, next, header.stretch());
-    if (kinship == Kinship.OTHER || last.getPort() == next.getPort() || last.getPort() == 0) {
+    if (kinship == Kinship.OTHER
+        || kinship == Kinship.ALIKE
+        || last.getPort() == next.getPort()
+        || last.getPort() == 0) {
       return kinship;
     }
     if (sharesItsAddress(header) && numbering.isSeparate(header.exporter(), last.getPort())) {
@@ -265,7 +274,7 @@ final class RunningTotals {
       return known.getForgotten();
     }
     // Without a start or a duration, the flow may have begun at any time since it was last due.
-    boolean timeless = !report.hasOwnStart() && report.getDurationMillis() == 0;
+    boolean timeless = !report.hasOwnStart() && !report.hasDurationMillis();
     long began = report.getStartMillis() - (timeless ? LONGEST_PAUSE_MILLIS : 0);
     long exporter = report.getExporter();
     return began < forgottenBefore.asMap().getOrDefault(exporter, Long.MIN_VALUE)

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
@@ -266,6 +267,17 @@ class ImportedFlowsTest {
       importer.read(Files.write(folder.resolve("capture"), file), Findings.OPTIONS);
     }
     assertThat(bytes()).isEqualTo(2_000);
+  }
+
+  @Test
+  @ExpectedFailure("raw-files-of-two-routers-shared-totals")
+  void rawFilesOfTwoRoutersThatAreNotNamedHaveTheirOwnTotals() throws Exception {
+    for (int total : new int[] {1_000, 1_200}) {
+      Importer importer = new Importer(LogFormat.NETFLOW, new LocalSite(store), _ -> {});
+      byte[] file = record(60 * total, new int[] {START_SECONDS, TOTAL_BYTES}, BOOT_SECONDS, total);
+      importer.read(Files.write(folder.resolve("capture"), file), Findings.OPTIONS);
+    }
+    assertThat(bytes()).isEqualTo(2_200);
   }
 
   /** A template and a record, with two addresses and these elements. */

@@ -368,6 +368,12 @@ class ImporterTest {
     }
   }
 
+  @Test
+  @ExpectedFailure("repeated-hour-misplaced-in-imports")
+  void aCopiedFileThatLiesWhollyInTheSecondHourIsPlacedThere() throws Exception {
+    theHourThatComesTwiceIsToldInFinishedFiles("0:59", 1, true);
+  }
+
   private Path compressed(String kind, String text) throws IOException {
     Path file = folder.resolve("input");
     try (OutputStream out =

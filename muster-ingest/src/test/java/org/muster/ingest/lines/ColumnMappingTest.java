@@ -11,6 +11,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +105,33 @@ class ColumnMappingTest {
     Findings found = read(LogFormat.CSV, "ts=ts", text.replace(',', '\t'));
     assertThat(found.rows).map(row -> ((Flow) row).bytes()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
     assertThat(found.problems).singleElement().asString().startsWith("input:8:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 5})
+  void aQuotedTabSeparatedValueMayHaveSeveralLinesInAnyColumn(int column) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (String note : List.of("note", "\"a\nb\"", "\"a\n\nb\"", "\"a\tb\nc\td\"", "plain")) {
+      String others = text.isEmpty() ? "ts src_ip dst_ip proto bytes" : "1 ::1 ::2 1 7";
+      List<String> fields = new ArrayList<>(Splitter.on(' ').splitToList(others));
+      fields.add(column, note);
+      text.append(String.join("\t", fields)).append('\n');
+    }
+    Findings found = read(LogFormat.CSV, "ts=ts", text.toString());
+    assertThat(found.problems).isEmpty();
+    assertThat(found.rows).hasSize(4);
+  }
+
+  @Test
+  void aListWithoutAVerdictCostsNoRow() throws IOException {
+    Findings found =
+        read(
+            LogFormat.JSONL,
+            "action=type,src_ip=:::1,dst_ip=:::2,proto=:6",
+            """
+            {"ts": 1, "bytes": 5, "type": ["connection", "end"], "tcp_flags": ["SYN", "ACK"]}
+            """);
+    assertThat(found.sum(Flow::bytes)).isEqualTo(5);
   }
 
   @Test

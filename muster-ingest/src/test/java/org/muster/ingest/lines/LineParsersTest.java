@@ -9,6 +9,7 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -19,12 +20,17 @@ import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.FirewallEvent;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.ZeekLog;
 import org.muster.ingest.files.LogFormat;
 
 /** Variants and damage that the sample files do not have. */
 class LineParsersTest {
+  /** A time, and at most a host and a part of a tag that end as a relay's own words may. */
+  private static final Pattern RELAYS_WORDS =
+      Pattern.compile(".*:00:00\\S* (?:\\S+ )?(?:\\S*[^\\p{Alnum} ])?");
+
   @ParameterizedTest(name = "{1}")
   @CsvFileSource(resources = "lines.txt", delimiter = '|', quoteCharacter = '`')
   void parses(String format, String line, String expected) {
@@ -175,7 +181,7 @@ class LineParsersTest {
     for (int length = 1; length < first.length(); length++) {
       String piece = first.substring(0, length);
       Findings joined = parsed(format, piece + second);
-      if (!joined.lines().equals(secondRows)) {
+      if (!joined.lines().equals(secondRows) && !RELAYS_WORDS.matcher(piece).matches()) {
         assertThat(joined.lines()).as(piece).isEmpty();
         assertThat(joined.problems).as(piece).isNotEmpty();
       }
@@ -186,6 +192,53 @@ class LineParsersTest {
             .isIn(List.of(), firstRows);
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure("cut-header-gave-the-next-line-its-time")
+  void aLineThatIsCutAfterItsHostDoesNotGiveTheNextItsTime() {
+    String line = "Jan  1 02:00:00 fw kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=47";
+    assertThat(parsed("ufw", "Jan  1 01:00:00 fw " + line).lines())
+        .isEqualTo(parsed("ufw", line).lines());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "gw ",
+        "10.0.0.1 : ",
+        "10.0.0.1 :",
+        "10.0.0.1  ",
+        "10.0.0.1 <4>",
+        "10.0.0.1 4711: ",
+        "10.0.0.1 4711: *",
+        "gw pflog: ",
+        "10.0.0.1 local4.warning ",
+        "a Jan  1 05:00:00 b "
+      })
+  void aHeaderThatARelayHasKeptIsNoCut(String words) {
+    String message = " gw filterlog[1]: 5,,,,em0,match,block,in,6,0x0,0,64,gre,47,84,::1,::2,";
+    Findings found = parsed("pf", "Jan  1 01:00:00 " + words + "Jan 01 09:00:00" + message);
+    assertThat(found.problems).isEmpty();
+    assertThat(found.lines()).isEqualTo(parsed("pf", "Jan  1 01:00:00" + message).lines());
+  }
+
+  @Test
+  @ExpectedFailure("fortigate-message-cut-by-a-relay")
+  void aShortMessageOfAFortiGateThatIsCutInsideItsPolicyGivesNoRow() {
+    String line =
+        "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
+            + " action=\"deny\" policyid=12";
+    assertThat(parsed("fortigate", line.substring(0, line.length() - 1)).rows).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("cut-blocklist-blocked-too-much")
+  void aBlocklistThatIsCutInsideItsLastAddressDoesNotBlockAnother() {
+    Findings found = new Findings();
+    LineParser parser = LogFormat.named("blocklist").newParser("log", Findings.OPTIONS);
+    parser.acceptUnterminated("192.0.2.1", () -> "here", found);
+    assertThat(found.rows).isEmpty();
   }
 
   @Test
