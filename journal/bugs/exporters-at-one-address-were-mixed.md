@@ -22,8 +22,12 @@ once, and is `ambiguous` if the sequence numbers do not go on.
 **Cost.** Reasoned: the collector's file has new fields. An exporter that sends its options from one port, and templates and flows from
 another with other numbers, has NULL for its rate.
 
+**Attempt to break it.** An independent tester found that one lost or late datagram made two exporters of one that sends from several ports, so
+that its totals counted again. A port must now go on with its own numbers, after another's message that does not fit among them
+(`NetflowDecoderTest.aLostOrLateMessageDoesNotMakeTwoExportersOfOnesPorts`).
+
 **Still open.** If a second exporter begins to send from the address and observation domain of another, and announces no sampling rate, its flows
-get the other's rate until the other has sent again. This is not reported. Give each exporter an observation domain of its own.
+get the other's rate until their sequence numbers show that they are two. This is not reported. Give each exporter an observation domain of its own.
 
 `NetflowDecoderTest.aSecondExportersFirstFlowDoesNotGetItsNeighboursRate` shows it. The same datagrams come from one exporter that has restarted
 on a new port, and whose flows need that rate.

@@ -78,8 +78,9 @@ for an hour, as before. The output interface is part of the place only for a flo
 `flowsWithoutAStartThatFollowEachOtherCountInFull` and `aFlowWhoseRouteOrIdChangesIsNotCountedAgain` fail without these changes.
 
 **Still open.** An exporter that sends only running totals can be miscounted where one flow and two give the same records, mostly if it leaves
-out the start, the interfaces or the direction. Most such records are counted as `ambiguous`. These are not: a flow that begins at exactly the
-uptime of an unfinished one of an earlier boot, two equal records in one second from an exporter that does not number its messages, a quiet flow
-whose route or flow ID changes, and, in separate imported files, flows that differ only in those two fields. Deltas avoid all of this.
+out the start, the interfaces or the direction. Most such records are counted as `ambiguous`. These are not: a flow without a start that is
+reported again after an hour of silence (four if it said that it goes on and a message was lost), which counts anew; a flow that begins at
+exactly the uptime of an unfinished one of an earlier boot; two equal records in one second from an exporter that does not number its messages; a
+quiet flow whose route or flow ID changes; and, in separate imported files, flows that differ only in those two fields. Deltas avoid all of this.
 
 `NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach` and `aQuietFlowThatHasOnlyADurationIsNotCountedAgain` show it.

@@ -11,6 +11,9 @@ import org.muster.ingest.TotalReport;
 final class Numbering {
   private static final int MOST_EXPORTERS = 10_000;
 
+  /** The numbers of two messages that arrive out of order differ by no more than this. */
+  private static final int MOST_OVERTAKEN = 1_000;
+
   /**
    * A series of one exporter's messages of which none is missing.
    *
@@ -41,7 +44,8 @@ final class Numbering {
         && last != null
         && port != 0
         && last.port() != port
-        && sequence != last.next()
+        && sequence == own.next()
+        && !mayBeOfOneRow(last, sequence, exportMillis)
         && Math.abs(exportMillis - own.exportMillis()) <= TotalReport.LONGEST_PAUSE_MILLIS) {
       markSeparate(new Sender(exporter, port));
       markSeparate(new Sender(exporter, last.port()));
@@ -54,6 +58,14 @@ final class Numbering {
     return last != null && sequence == last.next() && !isSeparate(exporter, port)
         ? last.stretch()
         : new Stretch(++stretches, exportMillis);
+  }
+
+  /** Returns whether one exporter can have numbered both messages, in whichever order they came. */
+  private static boolean mayBeOfOneRow(Latest last, int sequence, long exportMillis) {
+    int ahead = last.sequence() - sequence;
+    return sequence == last.next()
+        || (Math.abs((long) ahead) <= MOST_OVERTAKEN
+            && (ahead < 0 || (ahead > 0 && exportMillis <= last.exportMillis())));
   }
 
   /**

@@ -483,6 +483,19 @@ class NetflowDecoderTest {
     assertThat(flows().mapToLong(Flow::bytes).sum()).isEqualTo(exportSeconds - START);
   }
 
+  /** Each message is given by its number, and by a letter for its port. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0a 1b 2a 4b 5a 6b 7a", "0a 1b 2c 4b 5c 6a 7b", "0a 1a 3b 2a 4b 5b 7b"})
+  void aLostOrLateMessageDoesNotMakeTwoExportersOfOnesPorts(String arrivals) {
+    for (String arrival : arrivals.split(" ", -1)) {
+      sequence = arrival.charAt(0) - '0';
+      port = arrival.charAt(1);
+      exportSeconds = START + 60 + 60 * sequence;
+      flow(Map.of(INTERFACE, 1, TOTAL_BYTES, 1000 + 1000 * sequence));
+    }
+    assertThat(found.sum(Flow::bytes)).isEqualTo(8000);
+  }
+
   @Test
   void aTotalFromANewPortWithOtherNumbersCountsOnceAndIsAmbiguous() {
     flow(Map.of(TOTAL_BYTES, 1000));
