@@ -7,9 +7,12 @@ line, and its rows were stored with their addresses swapped.
 
 **Cause.** Only the first line was a header.
 
-**Fix.** In an import, a line that shares a name with the header, and has no time, address or number, is the header for the lines after it.
+**Fix.** In an import, a line that shares half its names with the header, and has no time, address or number, is the header for the lines after it.
 If it lacks a column that is needed, the import stops.
 
 **Test.** `ColumnMappingTest.eachOfSeveralJoinedFilesIsReadByItsOwnHeader`, which fails without the fix.
 
-**Cost.** None is known.
+**Cost.** Reasoned: a header that shares fewer names is still reported as one malformed line, and changes nothing.
+
+**Attempt to break it.** An independent tester found that one shared name, which was enough at first, made a header of ClickHouse's line of
+types. That is mended (`ColumnMappingTest.aLineOfTypesIsNoHeaderThoughAColumnIsNamedLikeOne`).

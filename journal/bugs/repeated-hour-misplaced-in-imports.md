@@ -20,7 +20,11 @@ hour. It gets the first.
 
 **Cost.** Reasoned: on one night a year, a file is parsed twice. Rows that were stored with the wrong hour stay so.
 
-**Still open.** A log in local time that lies wholly in the second of the two equal hours at the end of summer time is dated an hour early, if it
-has lost its time of last change and is imported alone. This is not reported. Import it in one command with the file before it.
+**Attempt to break it.** An independent tester found that two devices' files of the first hour are taken for one device's two hours, if both
+have lost their times of change. Their times are the same in either case, and a host's name need not differ.
+
+**Still open.** A log in local time that lies wholly in one of the two equal hours at the end of summer time can be dated an hour wrongly, if it has
+lost its time of last change. Imported alone, it gets the first hour; after another file of that hour, it gets the second. This is not reported.
+Keep the files' times when copying them, or import each device's files in order and in a command of their own.
 
 `ImporterTest.aCopiedFileThatLiesWhollyInTheSecondHourIsPlacedThere` shows it.

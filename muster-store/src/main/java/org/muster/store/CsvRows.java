@@ -61,12 +61,17 @@ public final class CsvRows extends AbstractIterator<Row> {
 
   /**
    * Returns whether a record is the header of a further file, which was joined to the first. It
-   * shares a name with the last header, and has no time, address or number.
+   * shares half of its names with the last header, or half of that one's, and has no time, address
+   * or number.
    */
   public static boolean isAnotherHeader(List<String> fields, List<String> header) {
     return fields.stream().noneMatch(field -> VALUE.matcher(field).lookingAt())
-        && withoutByteOrderMark(fields).stream()
-            .anyMatch(field -> !field.isEmpty() && header.contains(field));
+        && 2
+                * withoutByteOrderMark(fields).stream()
+                    .filter(field -> !field.isEmpty() && header.contains(field))
+                    .distinct()
+                    .count()
+            >= Math.min(fields.size(), header.size());
   }
 
   /** Each of the joined files may begin with such a mark. */

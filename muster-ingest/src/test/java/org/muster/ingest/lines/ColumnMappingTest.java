@@ -123,6 +123,17 @@ class ColumnMappingTest {
   }
 
   @Test
+  void aLineOfTypesIsNoHeaderThoughAColumnIsNamedLikeOne() throws IOException {
+    String text =
+        """
+        Date,ts,src_ip,dst_ip,proto,bytes
+        Date,DateTime,String,String,UInt8,UInt64
+        2027-01-01,1,::1,::2,1,7
+        """;
+    assertThat(read(LogFormat.CSV, "ts=ts", text).sum(Flow::bytes)).isEqualTo(7);
+  }
+
+  @Test
   void aListWithoutAVerdictCostsNoRow() throws IOException {
     Findings found =
         read(
