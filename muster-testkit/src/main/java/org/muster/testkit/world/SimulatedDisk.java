@@ -28,6 +28,8 @@ public final class SimulatedDisk implements Disk {
   private final TreeMap<String, ByteString> files = new TreeMap<>();
   private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
   private boolean full;
+  private boolean unreadable;
+  private long stamp = 1;
   private long capacity = AMPLE_BYTES;
 
   /** What a disk held at one moment. */
@@ -63,7 +65,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public Optional<ByteString> read(String name) {
+  public Optional<ByteString> read(String name) throws IOException {
+    checkReadable();
     return Optional.ofNullable(files.get(name));
   }
 
@@ -75,6 +78,16 @@ public final class SimulatedDisk implements Disk {
   @Override
   public long size(String name) {
     return files.getOrDefault(name, ByteString.EMPTY).size();
+  }
+
+  @Override
+  public void writeStamp(String name) throws IOException {
+    write(name, ByteString.EMPTY);
+  }
+
+  @Override
+  public long stamp(String name) {
+    return has(name) ? stamp : NO_STAMP;
   }
 
   @Override
@@ -98,7 +111,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void forEachName(String prefix, Consumer<String> action) {
+  public void forEachName(String prefix, Consumer<String> action) throws IOException {
+    checkReadable();
     files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().forEach(action);
   }
 
@@ -112,12 +126,30 @@ public final class SimulatedDisk implements Disk {
     folders.values().forEach(folder -> folder.setFull(full));
   }
 
+  /** Has every reading and listing fail, as when a process has run out of file descriptors. */
+  public void setUnreadable(boolean unreadable) {
+    this.unreadable = unreadable;
+  }
+
+  private void checkReadable() throws IOException {
+    if (unreadable) {
+      throw new IOException("Too many open files");
+    }
+  }
+
   public Backup backUp() {
     ImmutableSortedMap.Builder<String, Backup> inner = ImmutableSortedMap.naturalOrder();
     folders.forEach((name, folder) -> inner.put(name, folder.backUp()));
     return new Backup(ImmutableSortedMap.copyOf(files), inner.buildOrThrow());
   }
 
+  /** Copies the files back one by one, which gives them new stamps. */
+  public void restoreCopies(Backup backup) {
+    restore(backup);
+    stamp++;
+  }
+
+  /** Puts back an image of the whole disk. */
   public void restore(Backup backup) {
     files.clear();
     files.putAll(backup.files());
