@@ -176,6 +176,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Forty nested groups kept DuckDB planning for good](nested-groups-doubled-the-planning.md)
 - [One address without a token shut the HTTP and PostgreSQL ports](one-address-shut-the-client-ports.md)
 - [A surge of ordinary questions ended a busy site, because the rows that waited for its link had no bound](outgoing-rows-filled-the-heap.md)
+- [A peer aborted when it had no file descriptors, or could not delete a spilled file](peer-aborted-without-descriptors.md)
 - [Planning went on long after the deadline](planning-outlived-its-deadline.md)
 - [Rows that went through a relay were sent again and again, which filled its heap and its link](relay-multiplied-rows.md)
 - [A batch that failed during a compaction could end the peer with SIGSEGV](reopening-crashed-beside-compaction.md)

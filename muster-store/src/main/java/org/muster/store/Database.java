@@ -62,7 +62,8 @@ final class Database {
 
   private Database(
       StoreFolder folder, Path file, StoreLimits limits, Consumer<SQLException> whenReadingFails)
-      throws SQLException {
+      throws IOException, SQLException {
+    DuckDbSettings.removeSpillFolder(file.resolveSibling(file.getFileName() + ".tmp"));
     this.folder = folder;
     this.limits = limits;
     this.whenReadingFails = whenReadingFails;

@@ -1,6 +1,21 @@
 package org.muster.store;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Properties;
+import org.slf4j.LoggerFactory;
 
 /** What every DuckDB in a peer is opened with, whether it holds logs or only computes. */
 public final class DuckDbSettings {
@@ -32,11 +47,23 @@ public final class DuckDbSettings {
   private static final String FAULTY_OPTIMIZERS =
       "top_n_window_elimination,deliminator,window_self_join";
 
+  static {
+    announceMemory();
+  }
+
   private DuckDbSettings() {}
 
-  public static Properties of(int threads, String memoryLimit) {
+  /**
+   * The least that a database must be opened with, so that it need not read the system's limits.
+   */
+  public static Properties withThreads(int threads) {
     Properties settings = new Properties();
     settings.setProperty("threads", Integer.toString(threads));
+    return settings;
+  }
+
+  public static Properties of(int threads, String memoryLimit) {
+    Properties settings = withThreads(threads);
     settings.setProperty("memory_limit", memoryLimit);
     settings.setProperty(
         "disabled_optimizers", FAULTY_OPTIMIZERS + "," + System.getProperty(ALSO_DISABLED, ""));
@@ -45,5 +72,43 @@ public final class DuckDbSettings {
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("autoload_known_extensions", "false");
     return settings;
+  }
+
+  /**
+   * Removes what an earlier database has left of the folder that a new one will spill to. If DuckDB
+   * has not made that folder itself, it aborts the process when it closes and cannot delete a file
+   * there.
+   */
+  public static void removeSpillFolder(Path folder) throws IOException {
+    if (Files.exists(folder, NOFOLLOW_LINKS)) {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /**
+   * Each time that a database is opened, DuckDB reads the process's limit on memory from files,
+   * even if it is given one. If it cannot open them, as when no descriptor is left, it aborts the
+   * process. It skips them only if it finds the amount in this variable, which is meant for Slurm.
+   */
+  private static void announceMemory() {
+    if (!"Linux".equals(System.getProperty("os.name"))) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      long bytes =
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+      Linker linker = Linker.nativeLinker();
+      int overwrite = 1;
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("setenv"),
+              FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, JAVA_INT))
+          .invokeExact(
+              arena.allocateFrom("SLURM_MEM_PER_NODE"),
+              arena.allocateFrom(bytes / 1_000 + "K"),
+              overwrite);
+    } catch (Throwable e) {
+      LoggerFactory.getLogger(DuckDbSettings.class).warn("Could not tell DuckDB the memory", e);
+    }
   }
 }

@@ -10,6 +10,7 @@ import static org.muster.store.SampleRows.flows;
 import static org.muster.store.SampleRows.select;
 
 import java.io.ByteArrayInputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -37,6 +38,17 @@ class SiteStoreTest {
   @AfterEach
   void close() {
     store.close();
+  }
+
+  /** DuckDB aborts the process if it closes with such a file, and cannot delete it. */
+  @Test
+  void whatAKilledProcessHadSpilledIsRemoved() throws Exception {
+    store.close();
+    Path spill = Files.createDirectory(folder.resolve("logs.duckdb.tmp"));
+    Files.createFile(spill.resolve("duckdb_temp_storage_S32K-0.tmp"));
+    open();
+
+    assertThat(spill).doesNotExist();
   }
 
   @Test

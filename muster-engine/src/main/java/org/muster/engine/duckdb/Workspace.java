@@ -3,6 +3,7 @@ package org.muster.engine.duckdb;
 import com.google.common.base.Ticker;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -209,7 +210,7 @@ public final class Workspace implements AutoCloseable {
     if (connection == null) {
       limitBytes = StatementMemory.usualLimit();
       Properties settings = DuckDbSettings.of(1, limitBytes + "B");
-      settings.setProperty("temp_directory", spillDirectory.toString());
+      settings.setProperty("temp_directory", clearedSpillDirectory());
       settings.setProperty("max_temp_directory_size", SPILL_LIMIT);
 
       DuckDBConnection opened =
@@ -228,6 +229,18 @@ public final class Workspace implements AutoCloseable {
       openedAtNanos = ticker.read();
     }
     return connection;
+  }
+
+  /** If it cannot be cleared this is empty, and the database does one piece of work in memory. */
+  private String clearedSpillDirectory() {
+    try {
+      DuckDbSettings.removeSpillFolder(spillDirectory);
+      return spillDirectory.toString();
+    } catch (IOException e) {
+      LOG.debug("A worker cannot spill to {}", spillDirectory, e);
+      noteFailure();
+      return "";
+    }
   }
 
   @Override

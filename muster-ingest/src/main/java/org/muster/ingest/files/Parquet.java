@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
 import org.duckdb.DuckDBDriver;
+import org.muster.store.DuckDbSettings;
 
 /** Turns Parquet into CSV, so that both are held to the same rules. */
 final class Parquet {
@@ -24,7 +25,8 @@ final class Parquet {
     Path from = scratch.resolve("in.parquet");
     Path to = scratch.resolve("out.csv.zst");
     Files.copy(parquet, from);
-    try (Connection connection = new DuckDBDriver().connect("jdbc:duckdb:", new Properties());
+    Properties settings = DuckDbSettings.withThreads(Runtime.getRuntime().availableProcessors());
+    try (Connection connection = new DuckDBDriver().connect("jdbc:duckdb:", settings);
         Statement statement = connection.createStatement()) {
       statement.execute("SET TimeZone = 'UTC'");
       statement.execute(
