@@ -14,8 +14,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
+- **Partly fixed:** [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
 - **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
 - **Partly fixed:** [A standing question's event that the disk had refused was lost in a restart](standing-event-lost-on-a-full-disk.md)
+- **Partly fixed:** [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
@@ -27,6 +29,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One broken archive stopped a followed source for good](broken-archive-stopped-its-source.md)
 - [The charter, a site's keys and its configuration were not on the disk when their commands succeeded](confirmed-files-not-synced.md)
 - [A resignation was confirmed while one member had it, and only in memory](confirmed-resignation-was-lost.md)
+- [A copy that could not be looked up passed for absent, and a resignation left it behind](copy-that-could-not-be-looked-up-was-left-behind.md)
 - [A line that was cut swallowed the next, and gave a row of a packet that never was](cut-line-swallowed-the-next.md)
 - [With one flipped bit in the write-ahead log, a backup or a start dropped acknowledged batches without a word](damaged-log-dropped-batches-unnoticed.md)
 - [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
@@ -56,13 +59,12 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
-- [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
 - [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)
-- [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
+- [Two accepted drills hid the later batches of a site that had accepted a loss too](two-drills-hid-a-later-incarnation.md)
 - [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - [After an upgrade had been undone, a site's witnesses ignored its notes](undone-upgrade-blinded-the-witnesses.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
@@ -233,6 +235,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
+- **Open:** [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - **Partly fixed:** [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)

@@ -13,3 +13,5 @@ The machine from the drill took its place, and was counted without those batches
 
 **Cost.** Reasoned: a site that accepts while it is cut off, restarts before it is heard, and only then learns of a loss, needs a second acceptance. The file of its incarnation has a new field.
 An acceptance still covers all that is heard until the peer stops, so the peer of a drill must be stopped before its machine is connected.
+
+**Attempt to break it**, by an independent tester, on 57565583. [Two drills still hid later batches](two-drills-hid-a-later-incarnation.md) if the real site had accepted once, which is fixed.

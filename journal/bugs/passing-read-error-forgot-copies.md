@@ -13,3 +13,5 @@ A listing says when a folder is missing from it, and the pull is then not comple
 **Test.** `DeparturesTest.aCopyThatCouldNotBeReadForAWhileIsHandedOver`, which fails without the fix.
 
 **Cost.** Reasoned: a site that can never read one of its copies, and that no other holder gives it again, can leave only with `--skip-handover`. A listing has a new field.
+
+**Attempt to break it**, by an independent tester, on 57565583. It held when only the opening of a file failed. [A copy that could not be looked up either was left behind](copy-that-could-not-be-looked-up-was-left-behind.md), which is fixed.

@@ -1,6 +1,6 @@
 # Sites that were all restored from backups were counted without their batches
 
-**Fixed.** Lost data. It was found by an independent tester of the copies.
+**Partly fixed.** Lost data. It was found by an independent tester of the copies.
 
 **How it showed.** Three sites lost their state folders together, and were restored from older backups. None was `recovering`, and an answer had 30 of their 3,030 acknowledged rows.
 
@@ -14,10 +14,16 @@ The backups of f9e5d496 know no anchor, so `muster restore` also leaves a file, 
 
 **Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key. A site that is restored when nobody has a note of it, such as the only member on a new machine, needs `muster site accept-loss`.
 
-Machines that are set back to images of their file systems remain [a known issue](older-disk-counted-without-its-batches.md).
+**Still open.** If all the sites of a pact are put back together, from images of their file systems or by a tool that skips unchanged files, such as `rsync -a`, they are counted without the batches that came after the backup, and nothing reports it. Restore with `muster restore`, or give rsync `--ignore-times`.
 
 **Attempt to break it**, by an independent tester, on c2c25f2e. Five real peers were all killed twice while they took in batches, and the new marks raised no
 false alarm. But a mark that went back with its machine cleared a site whose witnesses had lost their disks.
 
 **Another attempt**, by a further independent tester. On a27610ec, three sites that were restored together were all `recovering` if their marks had survived.
 Restored onto new machines, none was, and an answer had 30 of their 3,030 acknowledged rows.
+
+**A third attempt**, by an independent tester of the anchor, on 57565583. Three sites were put back with `rsync -a --delete`, which skips the anchor since it never changes. An answer had 30 of their 3,030 acknowledged rows.
+`RecoveryTest.aPactThatIsPutBackAroundItsAnchorsIsNotCountedUnasked` shows it with images, since the simulated disk has one stamp for all its files.
+
+**Left to try.** For images [nothing can be done](older-disk-counted-without-its-batches.md), but rsync does replace the site's note among the marks. That file is then born after its time of modification, which one that the peer wrote never is.
+The site could take that as it takes a changed anchor, and write the note anew after its check. This has not been tried. It needs a file system that records birth times, must raise no alarm when a clock is set back, and needs a stamp for each file in the test.

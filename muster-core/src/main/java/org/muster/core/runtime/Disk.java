@@ -32,6 +32,11 @@ public interface Disk {
 
   boolean has(String name);
 
+  /**
+   * Whether the file is known not to be there. If the disk fails, this and {@link #has} are false.
+   */
+  boolean lacks(String name);
+
   /** The file's length in bytes, or 0 if it is not there. */
   long size(String name);
 

@@ -70,7 +70,7 @@ record CopyFiles(Disk disk) {
       Optional<ByteString> file = disk.read(locator);
       return file.isEmpty() ? new Found.Absent() : parse(locator, file.get());
     } catch (IOException unreadable) {
-      return has(locator) ? new Found.Unreadable() : new Found.Absent();
+      return disk.lacks(locator) ? new Found.Absent() : new Found.Unreadable();
     }
   }
 

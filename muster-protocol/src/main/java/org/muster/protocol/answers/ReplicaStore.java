@@ -179,9 +179,15 @@ final class ReplicaStore {
         page ->
             done.accept(
                 page.toBuilder()
+                    .setPartial(page.getPartial() || hasUnreadableCopiesIn(request.getRangesList()))
                     .clearLocators()
                     .addAllLocators(withoutDamaged(page.getLocatorsList()))
                     .build()));
+  }
+
+  /** The site that asks may have been offered a digest that still counted those. */
+  private boolean hasUnreadableCopiesIn(List<Integer> ranges) {
+    return unreadable.stream().map(Placement::rangeOf).anyMatch(new HashSet<>(ranges)::contains);
   }
 
   /** It blocks. */
@@ -451,6 +457,10 @@ final class ReplicaStore {
       Consumer<Found> settle =
           found -> {
             boolean isKnown = !(found instanceof Found.Unreadable) && !writing.containsKey(locator);
+            if (isKnown && found instanceof Found.Absent) {
+              forgetUnreadable(locator, () -> readAgain(count - 1));
+              return;
+            }
             if (isKnown && unreadable.remove(locator) && found instanceof Found.Sound) {
               undisturbed.remove(Placement.rangeOf(locator));
               inventory.add(locator);
@@ -461,6 +471,18 @@ final class ReplicaStore {
           () -> Ints.saturatedCast(files.length(locator)),
           length -> readLarge(locator, length, settle));
     }
+  }
+
+  /** The copy may never have been here, and then its mark has left the range's digest wrong. */
+  private void forgetUnreadable(String locator, Runnable done) {
+    tryToRecount(
+        Placement.rangeOf(locator),
+        (counted, _) -> {
+          if (counted) {
+            unreadable.remove(locator);
+          }
+          done.run();
+        });
   }
 
   private boolean deleteFile(String locator) {

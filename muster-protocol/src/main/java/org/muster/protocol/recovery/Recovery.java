@@ -464,13 +464,20 @@ public final class Recovery {
    * batches that the site has since taken with another disk.
    */
   private boolean isAllowedFor(Note note) {
+    return isObsolete(note) && !(incarnation.hasUnheardRise() && followsUnheardRise(note));
+  }
+
+  private boolean followsUnheardRise(Note note) {
     Note last = incarnation.getUnheardRise();
-    boolean cameLater =
-        incarnation.hasUnheardRise()
-            && note.getGeneration() == last.getGeneration()
-            && note.getIncarnation() == last.getIncarnation()
-            && note.getSequence() > last.getSequence();
-    return isObsolete(note) && !cameLater;
+    if (note.getGeneration() != last.getGeneration()) {
+      return false;
+    }
+    if (note.getIncarnation() == last.getIncarnation()) {
+      return note.getSequence() > last.getSequence();
+    }
+    // The other disk may have risen too. But this one marks its own batches while it is recovering.
+    boolean isOwnMark = note.getRecovering() && markedAtStart.equals(Optional.of(note));
+    return note.getIncarnation() > last.getIncarnation() && !isOwnMark;
   }
 
   private void noted(NoteReply reply) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.testing.ExpectedFailure;
 
 /** Every holder of an answer leaves the pact, faster than repair can follow. */
 class DeparturesTest {
@@ -202,6 +203,38 @@ class DeparturesTest {
     assertThat(canResign(small)).isTrue();
     small.remove(List.of(resignation(small, THIN)));
     assertThat(small.fetch(successor, only)).isPresent();
+  }
+
+  @Test
+  void aCopyThatCouldNotBeLookedUpForAWhileIsHandedOver() {
+    ReplicaPact small = new ReplicaPact(2);
+    String only = small.store(THIN);
+    String successor =
+        small.sites().stream().filter(site -> !site.equals(THIN)).findAny().orElseThrow();
+    small.host(successor).crash();
+    small.disk(successor).delete(Copies.locator(only));
+    small.disk(THIN).setLookUpsFail(true);
+    small.restart(successor);
+    assertThat(canResign(small)).isFalse();
+
+    small.disk(THIN).setLookUpsFail(false);
+    assertThat(canResign(small)).isTrue();
+    small.remove(List.of(resignation(small, THIN)));
+    assertThat(small.fetch(successor, only)).isPresent();
+  }
+
+  @Test
+  @ExpectedFailure("successor-vouched-for-vanished-files")
+  void threeSuccessorsDoNotVouchForFilesThatHaveVanished() {
+    ReplicaPact small = new ReplicaPact(4);
+    String only = small.store(THIN);
+    small.world.runFor(1_000);
+    List<String> successors = small.sites().stream().filter(site -> !site.equals(THIN)).toList();
+    successors.forEach(site -> small.disk(site).delete(Copies.locator(only)));
+
+    assertThat(canResign(small)).isTrue();
+    small.remove(List.of(resignation(small, THIN)));
+    assertThat(small.fetch(successors.getFirst(), only)).isPresent();
   }
 
   @Test

@@ -62,6 +62,19 @@ class ReplicaStoreTest {
   }
 
   @Test
+  void askingAFailingDiskForACopyThatItNeverHadLeavesTheDigestsRight() {
+    write(replicaStore, "%040x".formatted(1), ROWS);
+    Map<Integer, Long> whole = new TreeMap<>(replicaStore.digests());
+    host.disk().setLookUpsFail(true);
+    assertThat(read(replicaStore, "%040x".formatted(2))).isEmpty();
+    host.disk().setLookUpsFail(false);
+    world.runFor(5_000);
+
+    assertThat(replicaStore.hasUnreadableCopies()).isFalse();
+    assertThat(replicaStore.digests()).isEqualTo(whole);
+  }
+
+  @Test
   void scrubbingFindsEachDamagedOrVanishedCopyAndTheyCanBeReplaced() {
     List<String> all =
         IntStream.range(0, 150).mapToObj(ReplicaStoreTest::locator).sorted().toList();

@@ -271,6 +271,51 @@ class RecoveryTest {
   }
 
   @Test
+  void norDoTwoDrillsCoverThemIfTheRealSiteHasAcceptedOnce() {
+    roster = SeededPact.of(4).roster();
+    Site site = startPact();
+    site.ingest();
+    world.runFor(1_000);
+    Backup real = site.backUp();
+    Cancellable cut = world.network().partition(List.of(site.name));
+    for (int drill = 0; drill < 2; drill++) {
+      site.restart();
+      assertThat(site.accept()).isTrue();
+    }
+    Backup standby = site.backUp();
+    site.restore(real);
+    site.restart();
+    assertThat(site.accept()).isTrue();
+    mendOnceItsFramesAreLost(cut);
+    assertThat(site.restart()).isEqualTo(INTACT);
+    site.ingest();
+
+    site.restore(standby);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void aSitesOwnMarkDoesNotUndoAnAcceptanceThatNobodyHasHeard() {
+    roster = SeededPact.of(4).roster();
+    Site site = startPact();
+    site.ingest();
+    site.ingest();
+    world.runFor(1_000);
+    Backup whole = site.backUp();
+    Cancellable cut = world.network().partition(List.of(site.name));
+    site.wipe();
+    site.host.keyDisk().restore(whole.marks());
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    site.ingest();
+    assertThat(site.accept()).isTrue();
+    site.host.crash();
+    mendOnceItsFramesAreLost(cut);
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
   void anAcceptanceThatNobodyHasHeardStillCoversTheLossThatWasKnown() {
     roster = SeededPact.of(4).roster();
     Site site = startPact();
@@ -872,6 +917,45 @@ class RecoveryTest {
     all.forEach(Site::boot);
     world.runFor(10_000);
     assertThat(all).noneMatch(site -> site.standing() == INTACT);
+  }
+
+  /** A tool that skips unchanged files leaves the anchor alone, just as an image does. */
+  @Test
+  @ExpectedFailure("sites-restored-together-were-counted")
+  void aPactThatIsPutBackAroundItsAnchorsIsNotCountedUnasked() {
+    roster = SeededPact.of(3).roster();
+    startPact();
+    List<Site> all = List.copyOf(sites.values());
+    all.forEach(Site::ingest);
+    world.runFor(20_000);
+    List<Backup> backups = all.stream().map(Site::backUp).toList();
+    all.forEach(Site::ingest);
+    world.runFor(20_000);
+    for (int index = 0; index < all.size(); index++) {
+      all.get(index).restore(backups.get(index));
+    }
+    all.forEach(Site::boot);
+    world.runFor(10_000);
+    assertThat(all).noneMatch(site -> site.standing() == INTACT);
+  }
+
+  @Test
+  @ExpectedFailure("sites-moved-in-quick-turns-report-a-loss")
+  void sitesThatAreMovedOneRightAfterAnotherReportNoLoss() {
+    roster = SeededPact.of(3).roster();
+    startPact();
+    List<Site> all = List.copyOf(sites.values());
+    all.forEach(Site::ingest);
+    world.runFor(20_000);
+    for (int move = 0; move < 9; move++) {
+      Site site = all.get(move % all.size());
+      site.restoreCopies(site.backUp());
+      site.boot();
+      for (int step = 0; step < 1_000 && site.standing() == CHECKING; step++) {
+        world.runFor(10);
+      }
+      assertThat(site.standing()).isEqualTo(INTACT);
+    }
   }
 
   @Test

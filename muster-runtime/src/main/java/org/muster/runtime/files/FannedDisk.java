@@ -12,6 +12,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -80,6 +81,11 @@ public final class FannedDisk implements Disk {
   }
 
   @Override
+  public boolean lacks(String name) {
+    return Files.notExists(folderOf(name).resolve(name));
+  }
+
+  @Override
   public long size(String name) {
     return folderOf(name).resolve(name).toFile().length();
   }
@@ -114,9 +120,18 @@ public final class FannedDisk implements Disk {
       folders.add(prefix.substring(0, PREFIX_LENGTH));
     }
     for (String folder : folders) {
-      if (folder.length() == PREFIX_LENGTH && Files.isDirectory(top.file(folder))) {
+      if (folder.length() == PREFIX_LENGTH && isFolder(top.file(folder))) {
         FileDisk.forEachName(top.file(folder), prefix, action);
       }
+    }
+  }
+
+  /** Unlike {@link Files#isDirectory}, it does not take a failure of the disk for a no. */
+  private static boolean isFolder(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException e) {
+      return false;
     }
   }
 

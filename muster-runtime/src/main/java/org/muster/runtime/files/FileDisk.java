@@ -68,6 +68,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public boolean lacks(String name) {
+    return Files.notExists(file(name));
+  }
+
+  @Override
   public long size(String name) {
     return file(name).toFile().length();
   }

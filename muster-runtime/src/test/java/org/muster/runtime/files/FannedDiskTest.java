@@ -2,6 +2,7 @@ package org.muster.runtime.files;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
@@ -48,6 +49,17 @@ class FannedDiskTest {
       assertThat(disk.read(name)).contains(copyFromUtf8(name));
     }
     assertThat(flat.names()).containsExactly("abc", "fff");
+  }
+
+  /** A link to itself cannot be looked up, not even by root. */
+  @Test
+  void whatCannotBeLookedUpDoesNotPassForAbsent() throws IOException {
+    Disk disk = new FannedDisk(root);
+    Files.createSymbolicLink(root.resolve("abc"), root.resolve("abc"));
+
+    assertThatIOException().isThrownBy(() -> names(disk, "abc"));
+    assertThat(disk.lacks("abc1")).isFalse();
+    assertThat(disk.lacks("abd1")).isTrue();
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
   private final TreeMap<String, SimulatedDisk> folders = new TreeMap<>();
   private boolean full;
   private boolean unreadable;
+  private boolean lookUpsFail;
   private long stamp = 1;
   private long capacity = AMPLE_BYTES;
 
@@ -67,17 +68,25 @@ public final class SimulatedDisk implements Disk {
   @Override
   public Optional<ByteString> read(String name) throws IOException {
     checkReadable();
+    if (lookUpsFail) {
+      throw new IOException("Permission denied");
+    }
     return Optional.ofNullable(files.get(name));
   }
 
   @Override
   public boolean has(String name) {
-    return files.containsKey(name);
+    return !lookUpsFail && files.containsKey(name);
+  }
+
+  @Override
+  public boolean lacks(String name) {
+    return !lookUpsFail && !files.containsKey(name);
   }
 
   @Override
   public long size(String name) {
-    return files.getOrDefault(name, ByteString.EMPTY).size();
+    return lookUpsFail ? 0 : files.getOrDefault(name, ByteString.EMPTY).size();
   }
 
   @Override
@@ -129,6 +138,13 @@ public final class SimulatedDisk implements Disk {
   /** Has every reading and listing fail, as when a process has run out of file descriptors. */
   public void setUnreadable(boolean unreadable) {
     this.unreadable = unreadable;
+  }
+
+  /**
+   * Lets files be listed but not looked up, as in a folder that has lost its execute permission.
+   */
+  public void setLookUpsFail(boolean lookUpsFail) {
+    this.lookUpsFail = lookUpsFail;
   }
 
   private void checkReadable() throws IOException {
