@@ -79,6 +79,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
+- **Partly fixed:** [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
 - **Partly fixed:** [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
 - **Partly fixed:** [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
@@ -119,7 +120,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
-- [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
 - [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
@@ -232,8 +232,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
+- **Open:** [While questions overlap without a pause, the limit on size is not applied again](size-limit-waits-for-overlapping-questions.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
-- **Partly fixed:** [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)

@@ -11,3 +11,6 @@
 **Test.** "A difference of times is an interval" in `calendar.test`, and `PlanningLimitsTest.rowsOfNoValuesAreNotCompared`.
 
 **Cost.** None.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. 23 statements added intervals, differences, aggregates and subqueries to times with and without
+a zone, and none gave other values than PostgreSQL. A difference plus a date is now rejected under `AT TIME ZONE`, which the previous release answered rightly.

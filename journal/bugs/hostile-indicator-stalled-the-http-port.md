@@ -12,3 +12,6 @@ although 8 kB with 2,000 columns and 2,000 lines make four million values.
 **Test.** `IndicatorFileTest.aUrlIsReadInOnePass`. The choice of thread has no test of its own.
 
 **Cost.** A short file can wait behind long ones, or get a 429 when too many wait (reasoned).
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Fourteen hostile files of up to 800 kB had runs of `@`, brackets, dots, colons, quotes and
+spaces, other line separators, or 2,000 columns. Each got its reply within about a second.

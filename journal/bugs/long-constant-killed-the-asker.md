@@ -11,3 +11,6 @@
 **Test.** The last case of `PlanningLimitsTest.soMustTheTreeThatAShortStatementGrowsInto`, and `aPlanThatNoPeerWouldReadIsRejectedWithAdvice`.
 
 **Cost.** One more pass over a plan's bytes (reasoned).
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Lists of 60,000 texts, and `VALUES` with 15,000 tagged rows, were still answered with a heap of
+341 MB. A list of 20,000 addresses in a `WITH` query that is read eight times is now rejected with advice, where the previous release called its plan malformed.

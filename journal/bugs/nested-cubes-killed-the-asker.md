@@ -11,3 +11,7 @@
 **Test.** `PlanningLimitsTest.soMustTheTreeThatAShortStatementGrowsInto`.
 
 **Cost.** A statement whose tree passes a quarter of the heap is rejected, although it might have fitted. Parts that have been dropped again still count. This was reasoned, and not measured.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Lists of up to 60,000 indicators were asked as `IN`, arrays and `VALUES`, under cubes and in
+repeated `WITH` queries, with a heap of 341 MB. The peer stayed up, and plain lists of 60,000 were answered. The previous release answered 40,000 addresses
+under 16 grouping sets, and 60,000 under four sets or in a `WITH` query that is read three times; these are now rejected, which is the recorded cost.

@@ -1,6 +1,6 @@
 # A parameter without a type got another at each of its uses
 
-**Fixed.** Wrong answer. It was found by an independent tester of the clients.
+**Partly fixed.** Wrong answer. It was found by an independent tester of the clients.
 
 **How it showed.** asyncpg sent `SELECT sum(bytes)/$1, max(dst_port)/$1` with `8`. The second column was 555, where PostgreSQL gives 555.625.
 
@@ -10,6 +10,16 @@
 `FirstUse` follows the order in which PostgreSQL reads a statement: `WITH`, `FROM`, the select list, `WHERE`, and so on. The description of a prepared statement uses the same types.
 A parameter that is first read as text stays a plain literal, since PostgreSQL then allows only explicit casts of it, which give the same values.
 
-**Test.** `PostgresServerTest.aParameterWithoutATypeHasThatOfItsFirstUseEverywhere` and `aStatementIsDescribedWithTheTypeOfItsParametersFirstUse`.
+**Test.** `PostgresServerTest.aParameterWithoutATypeHasThatOfItsFirstUseEverywhere` and `aStatementIsDescribedWithTheTypeOfItsParametersFirstUse`. The two tests that follow the first of those show what is open.
 
-**Cost.** The statement is planned once more for each such parameter, up to that use. A statement with more than 256 of them is rejected. This was reasoned, and not measured.
+**Cost.** The statement is planned once more for each such parameter, or each `IN` list of them. A tester measured 14 s for 256 such plans on a busy machine. A statement with more than 256 of them is rejected. 
+
+**Still open.** On the PostgreSQL port, a parameter that has no type and is used twice is still typed at each use in two rare cases: if its first use is in a `WITH` query that nothing reads, or if that use is as a time which may have a zone,
+and neither casts it nor compares it with `ts`. A later use as a whole number or a date can then give other rows than PostgreSQL's. Cast its first use, outside any unread query.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. About 250 statements with untyped parameters, most of them repeated, were compared with
+PostgreSQL and the previous release. Most agreed, but a first use in `make_interval` made the parameter a double (0 rows for 134, where the release was right),
+a time that first met `ts` was converted the other way by `AT TIME ZONE`, and `DISTINCT ON` was read too early. A list of 256 addresses that was used twice took
+14 s instead of 0.3 s, and one of 300 was refused.
+
+**What came of it.** `make_interval` and `div` now read a literal as PostgreSQL does, a time that first meets `ts` is a `timestamp`, `DISTINCT ON` is read last, and a list is probed once (`aLongListOfParametersCanBeUsedTwice`).

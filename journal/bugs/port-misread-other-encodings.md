@@ -11,3 +11,6 @@
 **Test.** `PostgresServerTest.textThatIsNotUtf8IsRefused`.
 
 **Cost.** A statement with such a byte is refused even if the byte is in a comment.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. A Latin-1 byte, an encoded surrogate and an overlong form in a statement were each refused.
+Accents, emoji and a real U+FFFD were read rightly, and escapes that spell other bytes were rejected.

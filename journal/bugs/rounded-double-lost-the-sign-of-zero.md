@@ -12,3 +12,7 @@ To change the operator instead would have left sites of an earlier release out o
 **Test.** "A double that rounds to zero keeps its sign" in `numbers.test`, whose rows are PostgreSQL's.
 
 **Cost.** Such a statement computes the operand twice. Any other plan is unchanged, and still shows the double as `0`, which docs/sql.md lists under how a value is shown.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. 36 statements rounded doubles in groups, joins, windows, set operations, subqueries and
+concatenations, and none gave other rows than PostgreSQL. Seven nested roundings beside a cast to text are now refused as too complex, which the previous
+release answered.

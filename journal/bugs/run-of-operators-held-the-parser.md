@@ -11,3 +11,7 @@
 **Test.** `PlanningLimitsTest.aRunOfOperatorsIsNotGivenToTheParser`.
 
 **Cost.** One more pass over the lexemes (reasoned).
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Runs that were broken up by spaces, comments and characters of no width, and long runs of
+colons, dots and dollar signs, were each dealt with in at most 1.2 s. Long rulers and comment marks inside comments, strings and quoted names are still
+accepted.

@@ -1,18 +1,16 @@
-# While questions overlapped without a pause, the limit on size was not applied again
+# While questions overlap without a pause, the limit on size is not applied again
 
-**Partly fixed.** Owed answer. It was found by an independent tester of the operator's commands.
+**Open.** Owed answer. It was found by an independent tester of the operator's commands.
 
 **How it showed.** With a limit of 100 MB, three analysts asked one long question after another. The retention mark moved once, and after five minutes the file had 451 MB. Without questions it stayed under 170 MB.
 
-**Cause.** The room of deleted rows is freed by a checkpoint, which needs a moment at which no statement reads the store. That was tried once a minute, and the limit waited for it. The room of records that were dropped by age was held in the same way.
+**Cause.** The room of deleted rows is freed by a checkpoint, which needs a moment at which no statement reads the store. That is tried once a minute, and the limit waits for it.
 
-**Fix.** The store makes such a moment: new readings wait until the running ones have ended. It does so once the logs are a tenth over their limit, or after sixty checks in a row have failed.
-A reading now also counts as running until its transaction has ended, and not only its statements. Applying the limit without the checkpoint would free no room, and could drop too much, since the blocks of dropped segments still count as used.
+**Fix.** One was tried, in 77d03965, and undone. It made new readings wait until the running ones had ended, so that a checkpoint could succeed. The retention mark then moved each minute, but the file still reached 440 MB on a real peer,
+for a reason that was not found. So it dropped records and could hold up a site's questions for ten minutes, and freed no room. Applying the limit without the checkpoint would free none either.
 
-**Test.** In `RetentionTest`: `theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning` and `withoutALimitTheRoomOfOldRecordsIsFreedWithinAnHour`. Both fail without the fix.
-But on a real peer the tester's case still fails: the mark now moves each minute and questions are answered, yet the file reached 440 MB. It stood still for one minute, and then grew as fast as batches came. Why its room was not used again is not known.
-With the store alone, the file stopped growing at three to four times the limit, when each minute brought more than the limit. `theFileStaysNearTheLimitWhileQuestionsOverlapAndBatchesGoOn` shows only that lesser form, and is expected to fail.
+**Test.** `RetentionTest.theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning` is expected to fail.
 
-**Cost.** Reasoned: during such a pause, the site's questions wait for its longest running statement, which is ten minutes at worst. The site is named as missing from those whose deadlines pass. Batches go on.
+**Cost.** None, since nothing has changed.
 
-**Still open.** While long questions overlap at a site without a pause, its file of logs can grow far past `retention.gigabytes`, although the oldest records are dropped. A disk that fills refuses batches.
+**Still open.** While long questions overlap at a site without a pause, its logs can grow past `retention.gigabytes`, and a disk that fills refuses batches. The limit is applied again at the first check that finds no question running.

@@ -11,3 +11,7 @@
 **Test.** `ReportedRowsTest.aSiteThatHasReturnedExplainsNoChange` and `aSiteThatStaysAwayExplainsOnlyOneChange`.
 
 **Cost.** A standing question's file takes about 150 bytes more for each row (reasoned). Files without these fields are still read.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. A site that held some of the rows was paused twice, the count changed while it was away, and the
+asking peer was then killed and restarted. The returns raised no false event, and the changes during the pause and after the restart were reported. After a
+report over fewer sites, the first answer over all of them is not reported, as the documented rule says.

@@ -12,3 +12,9 @@ JDBC knows that error, prepares the statement anew and retries. The rule holds f
 **Test.** `PostgresServerTest.eachStoredAnswerIsReadWithItsOwnColumns`.
 
 **Cost.** Such an answer is fetched twice. Inside a transaction, or with a driver that does not retry, the program sees the error. This was reasoned, and not measured.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. The check of columns was tried on ordinary prepared statements through JDBC, asyncpg, pg8000 and
+psycopg, with NULLs, empty arrays and transactions, and it let no misread row through. But `unnest($1::bigint[])` is described as integer, so a driver that
+describes first gets `0A000` at every try, where pg8000 had the right rows from the previous release.
+
+**What came of it.** An empty array now has the type that its cast names (`PostgresServerTest.theElementsOfAnArrayAreDescribedWithTheirType`).

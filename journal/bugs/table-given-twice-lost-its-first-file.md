@@ -11,3 +11,6 @@
 **Test.** `ListOptionsTest.aNameThatIsGivenTwiceIsRefused`.
 
 **Cost.** None.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. `muster query` was given one name twice, names that differ in case, a path with `=`, and values
+without a name or a file. The repeated name and the malformed values were refused, and the valid ones worked.

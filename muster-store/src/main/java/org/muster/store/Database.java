@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -20,7 +21,6 @@ import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.plan.Table;
-import org.muster.core.runtime.Interruption;
 import org.muster.store.ConnectionPool.SqlWork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,6 @@ final class Database {
   private static final int FORMAT_VERSION = 4;
   private static final long CACHED_BYTES_KEPT = 16 << 20;
   private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
-  private static final Duration CHECK_PAUSE_EVERY = Duration.ofMillis(50);
   private static final Duration CANCEL_EVERY = Duration.ofMillis(2);
 
   /** With less room than this beyond the reserve, the write-ahead log is kept short. */
@@ -51,11 +50,9 @@ final class Database {
    */
   private final ReadWriteLock gate = new ReentrantReadWriteLock();
 
-  /** Each {@link #read} holds the read lock until its transaction is over. */
-  private final ReentrantReadWriteLock readings = new ReentrantReadWriteLock(true);
-
+  private final AtomicInteger readings = new AtomicInteger();
   private long createdAtMillis;
-  private volatile boolean checkpointsAllowed = true;
+  private boolean checkpointsAllowed = true;
   private String checkpointThreshold = "";
   private volatile boolean failed;
   private boolean equipped;
@@ -309,36 +306,9 @@ final class Database {
     equipped = true;
   }
 
-  /** Runs statements that only read, in one transaction on a borrowed connection. */
-  void read(Connection connection, SqlWork statements) throws SQLException {
-    while (!Uninterruptibles.tryLockUninterruptibly(readings.readLock(), CHECK_PAUSE_EVERY)) {
-      Interruption.check();
-    }
-    try {
-      beginAndRun(connection, statements);
-      rollBack(connection);
-    } finally {
-      readings.readLock().unlock();
-    }
-    confirmReading();
-  }
-
-  /**
-   * Makes new readings wait, and waits for the running ones, so that a {@link #checkpoint} can
-   * succeed. After true, the same thread must call {@link #resumeReadings}.
-   */
-  boolean tryToPauseReadings(Duration patience) {
-    return checkpointsAllowed
-        && Uninterruptibles.tryLockUninterruptibly(readings.writeLock(), patience);
-  }
-
-  void resumeReadings() {
-    readings.writeLock().unlock();
-  }
-
   /**
    * Begins a transaction on a borrowed connection, and runs statements in it. After a failure the
-   * transaction is over, and otherwise the caller must end it.
+   * transaction is over, and otherwise the caller must commit it or call {@link #rollBack}.
    */
   void beginAndRun(Connection connection, SqlWork statements) throws SQLException {
     begin(connection);
@@ -356,6 +326,8 @@ final class Database {
         throw second;
       }
       throw e;
+    } finally {
+      readings.decrementAndGet();
     }
   }
 
@@ -363,13 +335,14 @@ final class Database {
     gate.readLock().lock();
     try {
       executeOrDiscard(connection, "BEGIN");
+      readings.incrementAndGet();
     } finally {
       gate.readLock().unlock();
     }
   }
 
   /** Throws if the database has failed meanwhile, so that nobody uses what was read from it. */
-  private void rollBack(Connection connection) throws SQLException {
+  void rollBack(Connection connection) throws SQLException {
     executeOrDiscard(connection, "ROLLBACK");
   }
 
@@ -457,7 +430,7 @@ final class Database {
   boolean checkpoint() throws SQLException {
     gate.writeLock().lock();
     try {
-      if (!checkpointsAllowed || readings.getReadLockCount() > 0) {
+      if (!checkpointsAllowed || readings.get() > 0) {
         return false;
       }
       checkSound();

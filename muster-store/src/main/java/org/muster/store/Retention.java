@@ -29,18 +29,11 @@ public final class Retention {
 
   private static final double FILL_AFTER_DROPPING = 0.8;
 
-  /** Questions are paused to free room once the logs take this share of their limit. */
-  private static final double FILL_WORTH_A_PAUSE = 1.1;
-
-  /** They are also paused once so many checks in a row could not free it. */
-  private static final int CHECKS_WORTH_A_PAUSE = 60;
-
   private final SiteStore store;
   private final Duration maxAge;
   private final OptionalLong maxBytes;
   private long checkedCutoff = Head.NEVER;
   private long forgottenBefore;
-  private int checksInVain;
   private volatile double shareOfLimit;
 
   public Retention(SiteStore store, Duration maxAge, OptionalLong maxBytes) {
@@ -85,7 +78,7 @@ public final class Retention {
   /** The part that needs no confirmed time. It spares the records of the last minute and later. */
   public void applySizeLimit(long nowMillis) throws StoreException {
     try {
-      if (freeRoom() && maxBytes.isPresent()) {
+      if (store.deleteHiddenRecords() && maxBytes.isPresent()) {
         fit(maxBytes.getAsLong(), nowMillis);
       }
     } catch (SQLException e) {
@@ -102,20 +95,6 @@ public final class Retention {
 
   private static StoreException failure(SQLException cause) {
     return new StoreException("Cannot apply retention: " + cause.getMessage(), cause);
-  }
-
-  /** Whether the room of all dropped records is free, so that the logs can be measured. */
-  private boolean freeRoom() throws StoreException {
-    boolean isFreed =
-        store.deleteHiddenRecords() || (isWorthAPause() && store.deleteHiddenRecordsInAPause());
-    checksInVain = isFreed ? 0 : (checksInVain + 1) % CHECKS_WORTH_A_PAUSE;
-    return isFreed;
-  }
-
-  private boolean isWorthAPause() throws StoreException {
-    return checksInVain + 1 == CHECKS_WORTH_A_PAUSE
-        || (maxBytes.isPresent()
-            && store.onWriter(Retention::bytesOfLogs) > FILL_WORTH_A_PAUSE * maxBytes.getAsLong());
   }
 
   private void fit(long limit, long nowMillis) throws SQLException, StoreException {

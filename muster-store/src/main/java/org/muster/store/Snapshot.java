@@ -79,7 +79,9 @@ public final class Snapshot implements AutoCloseable {
    * the rows lie.
    */
   public void read(Reading reading) throws SQLException {
-    database.read(connection, () -> reading.run(new TableReader(connection, head)));
+    database.beginAndRun(connection, () -> reading.run(new TableReader(connection, head)));
+    database.rollBack(connection);
+    database.confirmReading();
   }
 
   /**

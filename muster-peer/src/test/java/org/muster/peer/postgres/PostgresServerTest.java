@@ -34,6 +34,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -44,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.LocalPact;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
@@ -418,7 +421,11 @@ class PostgresServerTest {
           2027-01-04 14:00+01 | date        | SELECT 1 FROM flows WHERE ts::date = $1 AND ts >= $1
           2027-01-04 14:00    | timestamp   | SELECT 1 FROM flows WHERE ts >= $1 AND ts::date = $1
           2027-01-04 14:00+01 | timestamptz | SELECT 1 FROM flows WHERE ts >= $1 AND ts::date = $1
-          2027-01-04 14:00    | timestamptz | SELECT 1 FROM flows WHERE ts >= $1 AND ts < $1 AT TIME ZONE 'Asia/Tokyo'
+          2027-01-04 14:00    | timestamp   | SELECT 1 FROM flows WHERE ts >= $1 AND ts < $1 AT TIME ZONE 'Asia/Tokyo'
+          2027-01-04 14:00    | timestamptz | SELECT 1 FROM flows WHERE ts >= $1::timestamptz AND ts::date = $1
+          7 | integer | SELECT 1 FROM flows WHERE ts > now() - make_interval(hours => $1) AND bytes / $1 = 14
+          7 | numeric | SELECT div(max(packets), $1), 10 / $1 FROM flows
+          7 | bigint  | SELECT DISTINCT ON (bytes * 1.0 / $1) bytes / $1 FROM flows
           """)
   void aParameterWithoutATypeHasThatOfItsFirstUseEverywhere(String value, String type, String sql)
       throws IOException {
@@ -431,6 +438,50 @@ class PostgresServerTest {
     }
     String literal = (type == null ? "'%s'" : "CAST('%s' AS %s)").formatted(value, type);
     assertThat(pact.asked.getLast().sql()).isEqualToIgnoringWhitespace(sql.replace("$1", literal));
+  }
+
+  @Test
+  @ExpectedFailure("parameter-was-typed-at-each-use")
+  void alsoIfThatUseIsInAWithQueryThatNothingReads() throws IOException {
+    aParameterWithoutATypeHasThatOfItsFirstUseEverywhere(
+        "8", "numeric", "WITH unread AS (SELECT $1::numeric) SELECT dst_port / $1 FROM flows");
+  }
+
+  @Test
+  @ExpectedFailure("parameter-was-typed-at-each-use")
+  void alsoIfItIsATimeThatMayHaveAZone() throws IOException {
+    aParameterWithoutATypeHasThatOfItsFirstUseEverywhere(
+        "2027-01-04 14:00",
+        "timestamptz",
+        "SELECT 1 FROM flows WHERE now() > $1 AND ts::date = $1");
+  }
+
+  @Test
+  void aLongListOfParametersCanBeUsedTwice() throws IOException {
+    String list =
+        IntStream.rangeClosed(1, 300).mapToObj(n -> "$" + n).collect(Collectors.joining(", "));
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send(
+          'P',
+          "\0SELECT 1 FROM flows WHERE src_port IN (%1$s) OR dst_port IN (%1$s)\0\0\0"
+              .formatted(list));
+      client.send('B', "\0\0\0\0\1\54" + "\0\0\0\2%s".formatted(22).repeat(300) + "\0\0");
+      client.send('E', "\0".repeat(5));
+      client.send('S', "");
+      client.readUntil('Z');
+    }
+    assertThat(pact.asked.getLast().sql().split("'22' AS integer", -1)).hasSize(601);
+  }
+
+  @Test
+  void theElementsOfAnArrayAreDescribedWithTheirType() throws SQLException {
+    String sql =
+        "SELECT a, p FROM unnest(?::inet[]) a JOIN flows ON src_ip = a, unnest(?::bigint[]) p";
+    try (var connection = connect("secret", "");
+        PreparedStatement statement = connection.prepareStatement(sql)) {
+      assertThat(statement.getMetaData().getColumnTypeName(1)).isEqualTo("inet");
+      assertThat(statement.getMetaData().getColumnTypeName(2)).isEqualTo("int8");
+    }
   }
 
   @Test

@@ -52,8 +52,8 @@ final class ConstantTables {
     }
     String name = from.has("alias") ? from.text("alias") : function;
     if (function.equals("unnest") && arguments.size() == 1) {
-      return column(
-          TermBinder.simple(scope).array(arguments.getFirst(), List.of()), SqlType.INTEGER, name);
+      Syntax array = arguments.getFirst();
+      return column(TermBinder.simple(scope).array(array, List.of()), elementType(array), name);
     }
     if (function.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
       return series(arguments, scope, name);
@@ -63,6 +63,13 @@ final class ConstantTables {
             () ->
                 new Rejection(
                     "the only table functions are generate_series(from, to, step), unnest(ARRAY[...]), as_networks(...) and country_networks(...)"));
+  }
+
+  /** The type that an array's elements would have, if it had any. */
+  private static SqlType elementType(Syntax array) {
+    return array.is("class", "CAST") && CastBinder.isToArray(array)
+        ? CastBinder.cast(Constant.nullOf(SqlType.UNKNOWN), CastBinder.TypeName.of(array)).type()
+        : SqlType.INTEGER;
   }
 
   private static QueryTree column(List<Term> values, SqlType typeIfEmpty, String name) {

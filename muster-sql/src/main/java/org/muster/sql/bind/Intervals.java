@@ -116,7 +116,10 @@ final class Intervals {
           Arithmetic.add(
               total,
               Arithmetic.multiply(
-                  ValueText.parse("1 " + part.text("alias"), SqlType.INTERVAL), binder.bind(part)));
+                  ValueText.parse("1 " + part.text("alias"), SqlType.INTERVAL),
+                  Conversions.read(
+                      binder.bind(part),
+                      part.is("alias", "secs") ? SqlType.DOUBLE : SqlType.INTEGER)));
     }
     return total;
   }

@@ -227,7 +227,7 @@ final class NumberFunctions {
   }
 
   private static Term wholeQuotient(Arguments call) {
-    if (call.number(0).type().scale() > 0 || call.number(1).type().scale() > 0) {
+    if (asNumeric(call, 0).type().scale() > 0 || asNumeric(call, 1).type().scale() > 0) {
       throw new Rejection("div takes whole numbers; use trunc(a / b)");
     }
     return Terms.compute(Operator.DIVIDE, call.as(0, SqlType.WHOLE), call.as(1, SqlType.WHOLE));

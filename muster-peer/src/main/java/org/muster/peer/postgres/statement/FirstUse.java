@@ -9,7 +9,17 @@ import org.muster.sql.syntax.Lexeme.Kind;
 final class FirstUse {
   /** In the order in which they are read, after any WITH queries. */
   private static final List<String> CLAUSES =
-      List.of("from", "select", "where", "having", "order", "group", "offset", "limit", "window");
+      List.of(
+          "from",
+          "select",
+          "where",
+          "having",
+          "order",
+          "group",
+          "distinct",
+          "offset",
+          "limit",
+          "window");
 
   private static final List<String> SET_OPERATIONS = List.of("union", "intersect", "except");
 
@@ -32,6 +42,7 @@ final class FirstUse {
         int inner = level.first;
         level = outer.pop();
         level.offer(inner);
+        level.leaveDistinctOn();
       } else if (kind == Kind.WORD && mayBeginClause(statement, index)) {
         level.read(value);
       }
@@ -44,7 +55,8 @@ final class FirstUse {
     return !statement.has(index - 1, "as")
         && !statement.has(index - 1, ".")
         && !statement.has(index - 1, "distinct", "from")
-        && !statement.has(index - 1, "within", "group");
+        && !statement.has(index - 1, "within", "group")
+        && (!statement.has(index, "distinct") || statement.has(index + 1, "on"));
   }
 
   /** The statement, or what is inside one pair of brackets. */
@@ -61,6 +73,12 @@ final class FirstUse {
         branch++;
       } else if (isQuery && CLAUSES.contains(word)) {
         clause = CLAUSES.indexOf(word);
+      }
+    }
+
+    void leaveDistinctOn() {
+      if (clause == CLAUSES.indexOf("distinct")) {
+        read("select");
       }
     }
 

@@ -19,7 +19,10 @@ import org.muster.sql.syntax.Lexeme.Kind;
  */
 final class RepeatedParameters {
   /** The statement is planned once for each. */
-  private static final int MOST = 256;
+  private static final int MOST_PROBES = 256;
+
+  /** It is also searched for each parameter's first use. */
+  private static final long MOST_TOKENS_SEARCHED = 100_000_000;
 
   private RepeatedParameters() {}
 
@@ -33,12 +36,21 @@ final class RepeatedParameters {
       throws SqlError {
     List<Integer> decided = new ArrayList<>(types);
     List<String> typed = new ArrayList<>(literals);
+    Optional<ValueType> expected = Optional.empty();
+    int previous = -1;
+    int probes = 0;
     for (Map.Entry<Integer, Integer> use : firstUses(statement, types).entrySet()) {
+      int index = use.getKey();
       int number = use.getValue();
-      SqlText.checkLength(statement.boundLength(typed));
-      SqlText.Edit probed = statement.edit();
-      probed.replace(use.getKey(), use.getKey() + 1, " " + Critic.PROBE + " ");
-      Optional<ValueType> type = critic.typeOfProbe(probed.result().bind(typed));
+      if (index != previous + 2 || !isInListOfParameters(statement, previous, index)) {
+        checkCount(++probes <= MOST_PROBES);
+        SqlText.checkLength(statement.boundLength(typed));
+        SqlText.Edit probed = statement.edit();
+        probed.replace(index, index + 1, " " + Critic.PROBE + " ");
+        expected = critic.typeOfProbe(probed.result().bind(typed));
+      }
+      previous = index;
+      Optional<ValueType> type = expected;
       if (type.equals(Optional.of(ValueType.TIMESTAMP))) {
         type = TimeOffsets.typeOfTime(statement, number);
       }
@@ -48,6 +60,25 @@ final class RepeatedParameters {
       }
     }
     return decided;
+  }
+
+  /** Whether the two stand in {@code IN ($1, $2, ...)}, whose elements all have one type. */
+  private static boolean isInListOfParameters(SqlText statement, int earlier, int later) {
+    int first = earlier;
+    while (statement.has(first - 1, ",") && statement.kind(first - 2) == Kind.PARAMETER) {
+      first -= 2;
+    }
+    return statement.has(first - 2, "in", "(")
+        && statement.has(earlier + 1, ",")
+        && (statement.has(later + 1, ",") || statement.has(later + 1, ")"));
+  }
+
+  private static void checkCount(boolean isWithinLimit) throws SqlError {
+    if (!isWithinLimit) {
+      throw new SqlError(
+          State.OVER_LIMIT,
+          "Too many parameters without a type are used more than once. Send their types, or an array.");
+    }
   }
 
   /** The number of each such parameter, by the index of its first use. */
@@ -63,12 +94,7 @@ final class RepeatedParameters {
         uses.elementSet().stream()
             .filter(number -> uses.count(number) > 1 && types.get(number - 1) == 0)
             .toList();
-    if (repeated.size() > MOST) {
-      throw new SqlError(
-          State.OVER_LIMIT,
-          "At most %d parameters without a type can be used more than once. Send their types, or an array."
-              .formatted(MOST));
-    }
+    checkCount((long) repeated.size() * statement.size() <= MOST_TOKENS_SEARCHED);
     SortedMap<Integer, Integer> byUse = new TreeMap<>();
     repeated.forEach(number -> byUse.put(FirstUse.of(statement, number), number));
     return byUse;

@@ -27,6 +27,18 @@ final class TimeOffsets {
           "\\b(ts|added_at) (([<>=!] ?)+|(not )?between (\\S+ and )?)\\$(?! :)"
               + "|\\$ ([<>=!] ?)+(\\S+ \\. )?(ts|added_at)\\b(?! (:|at ))");
 
+  /** Without one of these words, a statement has no timestamptz. */
+  private static final List<String> SOURCES_OF_ZONES =
+      List.of(
+          "zone",
+          "timezone",
+          "timestamptz",
+          "to_timestamp",
+          "now",
+          "current_timestamp",
+          "transaction_timestamp",
+          "statement_timestamp");
+
   private static final int NEARBY_TOKENS = 6;
 
   private TimeOffsets() {}
@@ -42,6 +54,11 @@ final class TimeOffsets {
 
   /** Whether the first use of the parameter, which decides its type, casts it to timestamp. */
   static boolean isCastToTimestamp(SqlText statement, int number) {
+    return isTimestamp(statement, castOfFirstUse(statement, number));
+  }
+
+  /** The index of the type to which that use is cast, or one beyond the statement. */
+  private static int castOfFirstUse(SqlText statement, int number) {
     int first = FirstUse.of(statement, number);
     int last = first;
     while (statement.has(first - 1, "(") && statement.has(last + 1, ")")) {
@@ -50,7 +67,7 @@ final class TimeOffsets {
     }
     int type = last + (statement.has(last + 1, ":", ":") ? 3 : 2);
     boolean isCast = statement.has(last + 1, ":", ":") || statement.has(first - 2, "cast", "(");
-    return isCast && isTimestamp(statement, type);
+    return isCast ? type : statement.size();
   }
 
   private static boolean isTimestamp(SqlText statement, int index) {
@@ -76,18 +93,15 @@ final class TimeOffsets {
 
   /** The type of a parameter that is first read as a time, if the statement makes that plain. */
   static Optional<ValueType> typeOfTime(SqlText statement, int number) {
-    boolean hasZones =
-        statement.find("time", "zone") >= 0
-            || statement.find("timezone", "(") >= 0
-            || statement.find("timestamptz") >= 0;
-    if (!hasZones || isCastToTimestamp(statement, number)) {
-      return Optional.of(ValueType.TIMESTAMP);
+    int cast = castOfFirstUse(statement, number);
+    if (statement.has(cast, "timestamptz") || statement.has(cast, "timestamp", "with")) {
+      return Optional.of(ValueType.INSTANT);
     }
-    return mayMeetLocalTime(statement, number) ? Optional.empty() : Optional.of(ValueType.INSTANT);
-  }
-
-  private static boolean mayMeetLocalTime(SqlText statement, int number) {
-    return hasLocalTimes(statement) && !isBesideStoredTime(statement, number);
+    boolean isPlain =
+        isTimestamp(statement, cast)
+            || isBesideStoredTime(statement, number)
+            || SOURCES_OF_ZONES.stream().allMatch(word -> statement.find(word) < 0);
+    return isPlain ? Optional.of(ValueType.TIMESTAMP) : Optional.empty();
   }
 
   /**
@@ -97,7 +111,7 @@ final class TimeOffsets {
    */
   static boolean isReadAsTime(SqlText statement, int number, List<String> others, Critic critic)
       throws SqlError {
-    if (mayMeetLocalTime(statement, number)) {
+    if (hasLocalTimes(statement) && !isBesideStoredTime(statement, number)) {
       return false;
     }
     List<String> literals = new ArrayList<>(others);
