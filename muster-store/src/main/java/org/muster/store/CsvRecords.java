@@ -6,12 +6,14 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PushbackReader;
 import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class CsvRecords {
 
   private static final int MAX_FIELD_CHARACTERS = 1 << 20;
 
+  private final PushbackReader text;
   private final Iterator<CsvRecord> records;
   private long line;
 
@@ -37,25 +40,25 @@ public final class CsvRecords {
     CharsetDecoder decoder =
         UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
     InputStream end = new ByteArrayInputStream(("\n" + END_MARK).getBytes(UTF_8));
+    text = new PushbackReader(new InputStreamReader(new SequenceInputStream(csv, end), decoder));
     records =
         CsvReader.builder()
             .fieldSeparator(separator)
             .allowExtraFields(true)
             .allowMissingFields(true)
             .maxBufferSize(MAX_FIELD_CHARACTERS)
-            .ofCsvRecord(new InputStreamReader(new SequenceInputStream(csv, end), decoder))
+            .ofCsvRecord(text)
             .iterator();
   }
 
   /** Returns the next record's fields, or null at the end. A byte order mark is dropped. */
   public @Nullable List<String> next() {
     try {
+      if (line == 0) {
+        skipByteOrderMark();
+      }
       CsvRecord record = records.next();
       List<String> fields = record.getFields();
-      if (line == 0) {
-        fields = new ArrayList<>(fields);
-        fields.set(0, fields.getFirst().replace("\uFEFF", ""));
-      }
       line = record.getStartingLineNumber();
       if (fields.getLast().endsWith("\n" + END_MARK)) {
         throw new BadRowException(line, "a quote is never closed");
@@ -64,6 +67,18 @@ public final class CsvRecords {
       return mark && !records.hasNext() ? null : fields;
     } catch (CsvParseException e) {
       throw new BadRowException(line + 1, "not CSV: a stray quote, or an endless field");
+    }
+  }
+
+  /** The parser must not see it, since it takes a quote only at the very start of a field. */
+  private void skipByteOrderMark() {
+    try {
+      int first = text.read();
+      if (first >= 0 && first != '\uFEFF') {
+        text.unread(first);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -69,9 +69,11 @@ public final class CsvRows extends AbstractIterator<Row> {
             .anyMatch(field -> !field.isEmpty() && header.contains(field));
   }
 
-  /** Each of the joined files may begin with such a mark. */
+  /** Each of the joined files may begin with such a mark, which hides a quote from the parser. */
   public static List<String> withoutByteOrderMark(List<String> header) {
-    return header.stream().map(name -> name.replace("\uFEFF", "")).toList();
+    return header.stream()
+        .map(name -> name.replaceFirst("^\uFEFF\"(.*)\"$", "$1").replace("\uFEFF", ""))
+        .toList();
   }
 
   /** The text of the last row that was read. */

@@ -145,6 +145,33 @@ class ColumnMappingTest {
         .containsOnly("2027-01-04T10:00:00.000Z,::1,::2,,,1,drop,ts,");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, ',', true",
+    "true, ',', true",
+    "true, ;, true",
+    "true, '\t', true",
+    "true, '\t', false"
+  })
+  void aByteOrderMarkMayComeBeforeAHeader(boolean mapped, char separator, boolean quoted)
+      throws IOException {
+    String text =
+        """
+        \uFEFF"ts","src_ip","dst_ip","proto","action"\r
+        "2027-01-04T10:00:00Z","::1","::2","1","drop"\r
+        """
+            .replace(',', separator)
+            .replace("\"", quoted ? "\"" : "")
+            .repeat(2);
+    Path file = Files.writeString(folder.resolve("input"), text);
+    Findings found =
+        mapped ? read(LogFormat.CSV, "ts=ts", text) : Findings.of(LogFormat.CSV, file.toString());
+    assertThat(found.problems).isEmpty();
+    assertThat(found.lines())
+        .hasSize(2)
+        .containsOnly("2027-01-04T10:00:00.000Z,::1,::2,,,1,drop,,");
+  }
+
   @Test
   void theTimeZoneAppliesToParquetWithoutAMapping() throws Exception {
     Path file = folder.resolve("input");
