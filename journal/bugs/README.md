@@ -16,6 +16,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
 - **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
 - **Partly fixed:** [A standing question's event that the disk had refused was lost in a restart](standing-event-lost-on-a-full-disk.md)
+- **Partly fixed:** [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
@@ -63,7 +64,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
-- [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - [After an upgrade had been undone, a site's witnesses ignored its notes](undone-upgrade-blinded-the-witnesses.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
 
@@ -99,6 +99,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
 - [Two exporters at one address got each other's sampling rate, boot time and running totals](exporters-at-one-address-were-mixed.md)
 - [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
+- [A follower stored its lines again if they had been imported together with other devices'](follower-doubled-a-joined-import.md)
 - [After an upgrade, a follower stored lines that the earlier build had stored already](follower-repeated-an-old-import.md)
 - [A FortiGate's message that a relay had cut was stored as whole](fortigate-message-cut-by-a-relay.md)
 - [After one record from the future, a site was never stale again](future-record-hid-a-dead-feed.md)
@@ -116,6 +117,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
+- [Following both ufw.log and kern.log stored every packet twice](one-hosts-two-files-counted-twice.md)
 - [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
 - [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
@@ -236,6 +238,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
+- [A CSV file with a byte order mark and a quoted header was refused](byte-order-mark-before-a-quote.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
 - [The scenario `fan-in-collapse` gave up on a third of its seeds, with no promise broken](fan-in-scenario-gave-up.md)
 - [FILTER did not protect an aggregate's argument from overflow](filter-did-not-protect-from-overflow.md)

@@ -17,8 +17,9 @@ commits the last thousand that it left out, so an old row has one copy at most.
 `aDeviceThatSharesMostRowsWithOneOfAnEarlierReleaseIsNotTakenForIt` and
 `aStoredRowHasOnlyOneCopyThoughTheFileTakesSeveralBatches`, and `ChangedFilesTest.aRowOfStateFormat2HasOnlyOneCopyThoughThePeerRestarts` and
 `anotherDevicesRowOfStateFormat2IsNotSilentlyTakenForACopy`, which fail without the fix.
-`OverlappingImportsTest.aDeviceThatMirrorsOneOfAnEarlierReleaseIsStored` shows what is open. No fix is possible for that: the old store is
-the same whichever of the two files it came from, and that one must not be stored again.
+`OverlappingImportsTest.aDeviceThatMirrorsOneOfAnEarlierReleaseIsStored` shows what is open. The old store is the same whichever of
+the two files it came from, so the import cannot decide alone. Left to try: refuse it and ask for `--equal-rows`, instead of leaving the
+rows out. Every import that is run again after the upgrade would then need that option, also one that a script runs.
 
 **Cost.** Reasoned: up to 8 KB in a source's bookmark, and about 20 MB of the importer's memory. An old import that is run again with a
 default action which more than doubles its rows needs `--equal-rows skip`.

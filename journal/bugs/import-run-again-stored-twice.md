@@ -13,21 +13,22 @@ new progress. If the records differ, it stops with advice. So another zone, anot
 the file afterwards stores nothing again. Of two imports at once, one gets 409. Builds up to f9e5d496 kept no progress, so the site
 compares an import's rows with those that such a build stored, and leaves out one for each equal row that it has (`StoredCopies`).
 That holds for a file that has grown, was mended, has another default action, or was followed then. If most of a new file's first sixteen rows are
-stored with times that differ as two zones do, with another date if they are raw sFlow, or, if they are mapped, with other times or other columns and one of their addresses, the import is refused (`AlteredRows`).
+stored with times that differ as two zones do, with another date if they are raw sFlow, or, if they are mapped, with other times or other columns and one of their addresses or both ports, the import is refused (`AlteredRows`).
 
 **Test.** `ImporterTest.aFileThatHasGrownOrBeenCompressedAddsOnlyItsNewRows`, `anImportThatWouldGiveOtherRowsIsRefusedWithAdviceThatWorks`,
 `aFileThatHasGrownSinceAnEarlierReleaseImportedItAddsOnlyItsNewRows` and `anEarlierReleasesRowsAreKnownAfterCompactionAndUnderAnotherDefaultAction`,
 `aFileThatAnEarlierReleaseImportedIsKnownInAnotherZone`, and `OverlappingImportsTest.aRawSflowFileOfAnEarlierReleaseIsKnownUnderAnotherDate` and
-`aTableOfAnEarlierReleaseIsKnownUnderAnotherMapping`, `aTableOfAnEarlierReleaseIsKnownWithOtherAddresses` and
-`aTableOfAnEarlierReleaseIsKnownWithTimesFromAnotherField`, which fail without the fix. `aTableOfAnEarlierReleaseIsKnownWithNeitherOfItsAddresses` shows what is open.
-A mapping can take any field for any column, so its rows need have nothing in common with the stored ones but their times, as another device's have.
+`aTableOfAnEarlierReleaseIsKnownUnderAnotherMapping`, `aTableOfAnEarlierReleaseIsKnownWithOtherAddresses`,
+`aTableOfAnEarlierReleaseIsKnownWithTimesFromAnotherField` and `aTableOfAnEarlierReleaseIsKnownWithNeitherOfItsAddresses`, which fail without the fix.
+`aTableOfAnEarlierReleaseIsKnownWithNeitherItsAddressesNorItsPorts` shows what is open. Left to try: refuse a mapped import whose counts of bytes and packets
+match old rows, or whose period has any old rows at all, at the price of asking about other devices' tables too.
 
 **Cost.** The API has a new call and a new header, so the new `muster import` needs an upgraded peer. Reasoned: one more
 request and one lasting line of the ledger for each file. An older, shorter copy of a stored file is refused. Until retention has dropped the old
 build's batches, each batch of an import takes a query, and a file whose first rows repeat old ones by whole quarters of an hour needs `--equal-rows store`.
 
 **Still open.** Builds up to f9e5d496 kept no record of what they imported. If such a table is imported again with a `--map` that takes both
-addresses from other fields, or that changes the times and another column too, it may not be recognised, and is stored again.
+addresses and a port from other fields, or both addresses of rows without ports, or that changes the times and another column too, it may not be recognised, and is stored again.
 
 **Attempt to break it.** Importing a followed file that had lost its first lines was run, and stored rows twice, which is [now
 fixed](shortened-file-stored-again.md). Imports that are cut short, or run beside a follower, were only read, and nothing was found.

@@ -13,7 +13,8 @@ beside the other log so that a row meets a landmark with its record. Every row t
 another record, and they must have four different times. They are another device's if a landmark shows that the lines differ. In any other
 case an import is refused, and `--equal-rows skip` or `store` lets the operator decide. Only an agreement of sixteen rows overrules `store`.
 A follower, which cannot ask, leaves such rows out and raises `source_failing`. It stores them if each log has rows of its own among the
-shared ones, so that neither is a part of the other, or if they are retries of the other log's last second. Keeping a hash of every record
+shared ones, and [the import cannot have been joined from its file](follower-doubled-a-joined-import.md), or if they are retries of the
+other log's last second. Keeping a hash of every record
 would tell more, but would add eight bytes that do not compress to each row.
 
 **Test.** `OverlappingImportsTest`, and `ChangedFilesTest.aFileIsFollowedAfterItWasImportedAsPartOfAnother` and
@@ -49,10 +50,15 @@ their own](imported-sample-hides-its-file.md).
 
 **Still open.** Two devices may write the very same line for a packet, as Proxmox nodes do for a broadcast. If neither logs anything else
 for as long as both files last, an import takes the one for a copy of the other, and from sixteen lines on `--equal-rows store` does not
-help. If only one of them logs anything else, a followed file's shared lines are left out, and that is reported.
+help. A followed file's shared lines are left out if only one of the two logs anything else, if most lines in their stretch are shared, or if
+both devices have one name. And if a followed file was imported as the first part of a joined one, its new lines can be left out up to the
+latest time in that. A follower reports both.
 
-No fix is possible from the files: `OverlappingImportsTest.aDeviceThatWritesJustTheLinesOfAnotherCanBeStored`, which is expected to fail,
-has the very bytes and options of `sureCopiesAreLeftOutThoughEqualRowsAreToBeStored`. The operator would have to name each file's device.
+The files alone cannot tell two such devices apart: `OverlappingImportsTest.aDeviceThatWritesJustTheLinesOfAnotherCanBeStored`, which is expected to fail,
+has the very bytes and options of `sureCopiesAreLeftOutThoughEqualRowsAreToBeStored`. Left to try: let the operator name each
+file's device, and compare only the logs of one device. `ChangedFilesTest.aFollowedDeviceHasTheNameAndSomeOfTheVeryLinesOfAnImportedOne`
+and `aFileIsFollowedAfterItWasImportedInFrontOfALaterOne` show the follower's cases. In the second, the file is taken for the imported log
+that has lost its end. Left to try: look the lines in doubt up among that log's stored rows.
 
 **Another attempt**, by an independent tester, on a27610ec. An excerpt imported with `--equal-rows store`, and followed files with imported lines among others,
 were stored once, but a file of 150,000 lines of which three in ten had been imported had 15,000 stored again. With `--equal-rows store`, a second device's file

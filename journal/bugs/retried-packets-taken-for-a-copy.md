@@ -23,8 +23,9 @@ landmarks must do (`Likeness`), and lines that are left out on fewer than four d
 **Cost.** Reasoned: the old file is read once more if the new one has one of its landmarks. [A copied tail of one
 second](shortened-file-stored-again.md) is stored again if the old file is kept, and the report can be a false alarm.
 
-**Attempt to break it.** A second tester found that one retry at the log's end hid a copy of its last 400 lines. That is mended
-(`ChangedFilesTest.aCopiedEndIsKnownThoughItsLastLineIsARetry`).
+**Attempt to break it.** A second tester found that one retry at the log's end hid a copy of its last 400 lines. That is mended only if the
+copy also has a line of an earlier second (`ChangedFilesTest.aCopiedEndIsKnownThoughItsLastLineIsARetry`). A copy that is all of one second
+is [stored again](shortened-file-stored-again.md), as `aCopiedEndOfOneSecondIsKnownThoughItsLastLineIsARetry` shows.
 
 **Another attempt**, by an independent tester, on 8635c537. Two or six retried packets after a real rotation were all stored, whether the peer was up or down,
 unless the old file had been deleted, when 106 new lines were left out and reported. But one retry at the end of a burst made a copied tail of 100 or 400 lines
@@ -44,8 +45,9 @@ begins with a retry of its very first packet, the two can pass for one log. Line
 rotation keeps no old file, and packets are retried across it, the new file's lines up to those can be left out. Both are reported.
 
 `ChangedFilesTest.aWholeFileIsRetriedAfterItsRotation` shows the first case, and `aFileThatBeginsLikeTheLastWithinOneSecondIsReported` the
-report. No fix is possible for a peer that was down: the files are, byte for byte, those of a log that was copied and then written on, whose
-lines must not be stored again. A peer that has seen the renaming could tell, but would need to know a log by more than its content.
+report. A peer that was down cannot tell: the files are, byte for byte, those of a log that was copied and then written on, whose lines must
+not be stored again. That does not hold for a peer that was running, as in the test. Left to try: when the open file has been renamed and
+another has taken its place, give the new one a log of its own, whatever it begins with.
 
 `ChangedFilesTest.packetsAreRetriedAfterARotationThatKeepsNoFile` shows the second. It is taken for a log that was shortened and edited.
 Left to try: store and report lines of one second if the file does not begin with a landmark, at the price of storing such an edited log

@@ -18,11 +18,17 @@ reported.
 `aFileLosesItsBeginningAndGetsItBack`, `aLastLineWithMillisecondsIsNotStoredAgainWhenItIsCopiedIntoTheNextFile`,
 `aFileIsShortenedToLinesThatAllHaveOneTime`, `aFileIsShortenedToTheEndOfABurst`,
 `aFileIsRotatedAndAFloodCopiedIntoTheNextWithTheLinesBeforeIt` and `aFileIsShortenedAgainWhileTheFirstShorteningIsTakenUp`, which fail
-without the fix. `aFileIsRotatedAndItsLastLineCopiedIntoTheNext`, `aFileIsRotatedAndItsLastBurstCopiedIntoTheNext` and
+without the fix. `aFileIsRotatedAndItsLastLineCopiedIntoTheNext`, `aFileIsRotatedAndItsLastBurstCopiedIntoTheNext`,
+`aFileIsRotatedAndThreeLinesOfItsLastBurstCopiedIntoTheNext`, `aCopiedEndOfOneSecondIsKnownThoughItsLastLineIsARetry` and
 `aFileIsRotatedAndItsLastBurstCopiedIntoTheNextLessOneLine` show what is open. No fix is possible for that: their files are, byte for byte,
 those of a rotation amid retried packets, whose lines must all be stored (`equalLinesOnBothSidesOfARotationAreAllStored` and
 `theEndOfABurstIsRetriedAfterARotation`). Leaving such lines out, even with a report, would lose real packets at ordinary rotations to guard
 against a copy that no usual tool makes.
+
+**A fix that was undone.** An earlier rule left out a copied end of one second, of three lines or more, even if the old file was kept. The
+second, third and fourth of those open tests passed with it. But it [lost retried packets at ordinary
+rotations](retried-packets-taken-for-a-copy.md), often silently, which is worse than a reported copy. So it was undone, and these cases are
+open again.
 
 **Cost.** Reasoned. At a rotation, the first row of each unread file is read, and the whole file is hashed if that row is not later than all
 stored ones. Each shortening leaves one lasting line in the ledger.

@@ -1,6 +1,6 @@
 # Two followed files that began with one equal line each lost half of their lines
 
-**Fixed.** Lost data. It was found by an independent tester of the connectors.
+**Partly fixed.** Lost data. It was found by an independent tester of the connectors.
 
 **How it showed.** Two Proxmox nodes' logs both began with a broadcast, which the nodes log in the same words. Of 300 later lines each, 121
 and 174 were stored. A problem was raised.
@@ -9,9 +9,22 @@ and 174 were stored. A problem was raised.
 end.
 
 **Fix.** A log's progress names the source that follows it (`SourceLogs`). Another source takes it for its own only if both paths lead to
-one file, or if the log's last line has left that source's file and is in its own.
+one file, or if the log's last line is in its own file, and neither in that source's nor in one of its rotations. That is then reported.
+This holds for lines that two devices can write alike. Other lines [are one log's](one-hosts-two-files-counted-twice.md), whoever follows them.
 
-**Test.** `ChangedFilesTest.twoSourcesBeginWithTheSameLines`, which fails without the fix, and `aFilePassesFromOneSourceToAnother`.
+**Test.** `ChangedFilesTest.twoSourcesBeginWithTheSameLines`, and `twoSourcesWithTheSameLinesAreRotatedWhileThePeerIsDown`, which fail without
+the fix, and `aFilePassesFromOneSourceToAnother`. `twoDevicesWithOneNameBeginWithTheSameLine` shows what is open.
 
-**Cost.** Reasoned: each line of the ledger for a followed file has its path. If two sources follow a file and a running copy of it, they
-now count as two devices.
+**Cost.** Reasoned: each line of the ledger for a followed file has its path. If two sources follow a file and a running copy of it, and
+its lines name no host, they now count as two devices.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Two quiet nodes logged the same 100 broadcasts and were rotated while the
+peer was down. One source took the other's log for its own, and 100 rows were lost silently. A host's ufw.log and kern.log were both stored.
+
+**What came of it.** The other source's rotations are now searched too. For lines that name their host, the fix was undone.
+
+**Still open.** If two followed files begin with the very same lines, host name and all, they count as one log. Lines that only one of them
+has can then be lost or stored twice. That happens if two devices have one name, or if one file has only some of a host's firewall lines,
+and it is reported. Give each device its own name, and follow only the fuller of a host's files.
+
+Left to try: give a file a log of its own from the line at which it parts from the other.

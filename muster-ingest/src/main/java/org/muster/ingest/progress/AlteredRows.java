@@ -1,5 +1,7 @@
 package org.muster.ingest.progress;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.SetMultimap;
@@ -71,10 +73,35 @@ final class AlteredRows {
         || byShift.asMap().values().stream().anyMatch(some -> 2 * some.size() > first.size());
   }
 
-  /** Under another mapping, a row keeps an address. In another zone too, it must keep both. */
+  /**
+   * Under another mapping, a row keeps an address or its ports. In another zone too, it must keep
+   * both addresses.
+   */
   private static boolean areAlike(Row stored, Row row, long shift) {
     Set<IpAddress> shared = Sets.intersection(addresses(stored), addresses(row));
-    return shift == 0 ? !shared.isEmpty() : shared.equals(addresses(row));
+    return shift == 0
+        ? !shared.isEmpty() || haveSamePorts(stored, row)
+        : shared.equals(addresses(row));
+  }
+
+  private static boolean haveSamePorts(Row one, Row other) {
+    List<Integer> ports = ports(one);
+    return ports.getFirst() != 0 && ports.equals(ports(other));
+  }
+
+  /** Returns the source port and the destination port, with zero for one that is missing. */
+  private static List<Integer> ports(Row row) {
+    return switch (row) {
+      case Flow flow ->
+          List.of(
+              requireNonNullElse(flow.sourcePort(), 0),
+              requireNonNullElse(flow.destinationPort(), 0));
+      case FirewallEvent event ->
+          List.of(
+              requireNonNullElse(event.sourcePort(), 0),
+              requireNonNullElse(event.destinationPort(), 0));
+      default -> List.of(0, 0);
+    };
   }
 
   private static Set<IpAddress> addresses(Row row) {

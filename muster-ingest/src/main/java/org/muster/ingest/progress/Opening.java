@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.muster.core.schema.Row;
 
@@ -30,6 +31,10 @@ public final class Opening {
   /** Two logs may well have one record in common, but not so many of their first few. */
   private static final int RECORDS_AS_PROOF = 3;
 
+  /** The end of a syslog header: the time, the host and a program's tag. */
+  private static final Pattern HOST =
+      Pattern.compile("\\d:\\d\\d:\\d\\d\\S*+ (?!localhost)[\\w.-]++ [\\w./\\[\\]-]++: ");
+
   /** A question about a log that the file may be. */
   public interface Check {
     boolean holdsFor(Progress log) throws IOException;
@@ -45,6 +50,7 @@ public final class Opening {
   private final Set<Long> pieces = new LinkedHashSet<>();
 
   private int rows;
+  private boolean ofOneDevice;
 
   /**
    * @param kind logs of different kinds are never the same, though they may share a file
@@ -69,11 +75,22 @@ public final class Opening {
     for (int cut = 1; rows == 0 && cut < Math.min(record.length(), LONGEST_PIECE); cut++) {
       pieces.add(Trail.hash(record.substring(0, cut)));
     }
+    if (rows == 0) {
+      ofOneDevice = Trail.comesOnlyOnce(row) || HOST.matcher(record).find();
+    }
     if (!isFull()) {
       rows++;
       records.add(hash);
       fruitful.putIfAbsent(hash, row);
     }
+  }
+
+  /**
+   * Returns whether no other device would write these very lines, even for the same packets. That
+   * is so if they name their host, tell of flows, or have times finer than a second.
+   */
+  public boolean isOfOneDevice() {
+    return ofOneDevice;
   }
 
   public boolean isFull() {

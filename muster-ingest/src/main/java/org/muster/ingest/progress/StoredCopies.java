@@ -90,6 +90,7 @@ public final class StoredCopies {
   private final List<Long> records;
   private final List<Long> numbers;
   private final boolean afterCopies;
+  private final boolean ofOneDevice;
   private final List<Long> keys;
   private final Multiset<Long> offered;
 
@@ -100,12 +101,19 @@ public final class StoredCopies {
    * @param records the hash of each row's record
    * @param numbers how many rows come before each in its file
    * @param afterCopies earlier rows of the file are known to have been left out
+   * @param ofOneDevice it is known that no other device would write the file's very lines
    */
-  public StoredCopies(List<Row> rows, List<Long> records, List<Long> numbers, boolean afterCopies) {
+  public StoredCopies(
+      List<Row> rows,
+      List<Long> records,
+      List<Long> numbers,
+      boolean afterCopies,
+      boolean ofOneDevice) {
     this.rows = rows;
     this.records = records;
     this.numbers = numbers;
     this.afterCopies = afterCopies;
+    this.ofOneDevice = ofOneDevice;
     keys = rows.stream().map(RowKey::of).toList();
     offered = HashMultiset.create(keys);
   }
@@ -215,27 +223,52 @@ public final class StoredCopies {
       }
       return run.rows().size() >= Trail.LAST_ROWS ? Verdict.COPY : Verdict.LIKELY_COPY;
     }
-    boolean sameRecords = false;
+    int sameRecords = 0;
     boolean otherRecords = false;
     for (int i = 0; i < keys.size(); i++) {
       long key = keys.get(i);
       int stored = log.keys.count(key);
       Set<Long> known = log.landmarks.get(key);
       if (stored > 0 && known.contains(records.get(i))) {
-        sameRecords = true;
+        sameRecords++;
       } else if (stored > 0) {
         // Were these rows all that log's, one of them would have to be a landmark.
         otherRecords |= Math.min(stored, offered.count(key)) + known.size() > stored;
       }
     }
     // A device writes a line once. A table may be exported again in other words.
-    if (!sameRecords && otherRecords && Opening.isOfLines(name)) {
+    if (sameRecords == 0 && otherRecords && Opening.isOfLines(name)) {
       return Verdict.NEW;
     }
     if (between == Between.OWN_OF_BOTH) {
-      return sameRecords ? Verdict.SHARED_LINE : Verdict.UNLIKELY_COPY;
+      if (mayBeJoined(log, sameRecords)) {
+        return Verdict.IN_DOUBT;
+      }
+      return sameRecords > 0 ? Verdict.SHARED_LINE : Verdict.UNLIKELY_COPY;
     }
     return areRetries(log, now) ? Verdict.UNLIKELY_COPY : Verdict.IN_DOUBT;
+  }
+
+  /**
+   * Returns whether the other log may have been joined from this file's lines and other devices'.
+   * Both then have rows of their own, since the file may have grown, or only some of its lines may
+   * have been taken.
+   *
+   * @param sameRecords how many of the equal rows are known to have equal records
+   */
+  private boolean mayBeJoined(OtherLog log, int sameRecords) {
+    boolean manyTimes =
+        equalRows(log).stream().map(Trail::timeOf).distinct().count() >= Trail.TIMES_AS_PROOF;
+    long leading = keys.stream().takeWhile(log.keys::contains).count();
+    boolean beginsAsCopy =
+        leading >= Trail.LAST_ROWS
+            || (leading > 0 && afterCopies)
+            || (leading > 0 && sameRecords > 0 && Trail.comesOnlyOnce(rows.getFirst()))
+            || Math.min(leading, sameRecords) >= Trail.LINES_AS_SIGN;
+    IntSummaryStatistics places = equalPlaces(log).summaryStatistics();
+    boolean mostAreEqual = 2 * places.getCount() > places.getMax() - places.getMin();
+    return (ofOneDevice && sameRecords > 0 && manyTimes)
+        || (mostAreEqual && (manyTimes || beginsAsCopy || sameRecords >= Trail.LAST_ROWS));
   }
 
   /**

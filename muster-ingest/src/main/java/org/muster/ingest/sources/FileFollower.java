@@ -411,7 +411,11 @@ final class FileFollower implements Closeable {
     List<Long> leftOut = new ArrayList<>(position.getLeftOutList());
     List<Verdict> verdicts =
         new StoredCopies(
-                batch.rows(), batch.records(), numbers, position.getLogWithCopies().equals(log))
+                batch.rows(),
+                batch.records(),
+                numbers,
+                position.getLogWithCopies().equals(log),
+                file.isOfOneDevice())
             .judge(others, store::positions, HashMultiset.create(leftOut));
     List<Row> rest = new ArrayList<>();
     for (int i = 0; i < verdicts.size(); i++) {
@@ -558,6 +562,13 @@ final class FileFollower implements Closeable {
       commit(finish(log));
       close();
       return true;
+    }
+    Optional<Path> other = logs.otherSourceOf(known.progress());
+    if (other.isPresent()) {
+      noteLoss(
+          "another source, %s, has the same lines, so the two files count as one"
+              .formatted(other.get()));
+      commit(position);
     }
     FollowedFile resumed = FollowedFile.atItsPlace(opener, log.path(), start, known);
     resumed = resumed != null ? resumed : FollowedFile.atItsSeam(opener, log.path(), start, known);

@@ -155,6 +155,11 @@ final class FollowedFile implements Closeable {
     return log.name();
   }
 
+  /** See {@link Opening#isOfOneDevice}. */
+  boolean isOfOneDevice() {
+    return opening.isOfOneDevice();
+  }
+
   /** Returns the place of the last line that has given a row. */
   Place last() {
     return last;

@@ -256,6 +256,16 @@ class OverlappingImportsTest {
 
   @Test
   @ExpectedFailure("import-run-again-stored-twice")
+  void aTableOfAnEarlierReleaseIsKnownWithNeitherItsAddressesNorItsPorts() throws Exception {
+    format = LogFormat.CSV;
+    loadAsFormat2Did(export(0, 100));
+    options =
+        options.withColumns(
+            ColumnMapping.of(Map.of("src_ip", ":::3", "dst_ip", ":::4", "src_port", ":999")));
+    assertThatThrownBy(() -> load(export(0, 100))).hasMessageContaining("--map");
+  }
+
+  @Test
   void aTableOfAnEarlierReleaseIsKnownWithNeitherOfItsAddresses() throws Exception {
     format = LogFormat.CSV;
     loadAsFormat2Did(export(0, 100));

@@ -60,6 +60,7 @@ class ChangedFilesTest {
   private final List<Path> followed = new ArrayList<>();
   private SourceStatus status = new SourceStatus("test");
   private LineOptions options = Findings.OPTIONS;
+  private String host = "gate";
   private Path live;
   private SiteStore store;
   private FileFollower follower;
@@ -199,6 +200,14 @@ class ChangedFilesTest {
   void aFileIsRotatedAndItsLastBurstCopiedIntoTheNext() throws Exception {
     shortenABurst(900, true, true);
     assertStored(IntStream.range(0, written));
+  }
+
+  @Test
+  @ExpectedFailure("shortened-file-stored-again")
+  void aFileIsRotatedAndThreeLinesOfItsLastBurstCopiedIntoTheNext() throws Exception {
+    shortenABurst(3, true, false);
+    assertStored(IntStream.range(0, written));
+    assertThat(status.trouble()).isPresent();
   }
 
   @Test
@@ -445,6 +454,12 @@ class ChangedFilesTest {
     Files.writeString(live, lines(200 - older, 200) + last + retry);
     drain();
     assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(501);
+  }
+
+  @Test
+  @ExpectedFailure("shortened-file-stored-again")
+  void aCopiedEndOfOneSecondIsKnownThoughItsLastLineIsARetry() throws Exception {
+    aCopiedEndIsKnownThoughItsLastLineIsARetry(0);
   }
 
   @Test
@@ -974,6 +989,17 @@ class ChangedFilesTest {
   @ParameterizedTest(name = "{0} lines are shared, and are read before the rest is written: {1}")
   @CsvSource({"1, true", "1, false", "8, true", "8, false"})
   void twoSourcesBeginWithTheSameLines(int shared, boolean readAtOnce) throws Exception {
+    host = "";
+    beginTwoSourcesAlike(shared, readAtOnce);
+  }
+
+  @Test
+  @ExpectedFailure("two-sources-shared-a-first-line")
+  void twoDevicesWithOneNameBeginWithTheSameLine() throws Exception {
+    beginTwoSourcesAlike(1, true);
+  }
+
+  private void beginTwoSourcesAlike(int shared, boolean readAtOnce) throws Exception {
     Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
     followed.addAll(List.of(live, other));
     restart();
@@ -997,8 +1023,58 @@ class ChangedFilesTest {
     assertThat(status.trouble()).isEmpty();
   }
 
-  @Test
-  void aFilePassesFromOneSourceToAnother() throws Exception {
+  @ParameterizedTest(name = "the old files are compressed: {0}")
+  @ValueSource(booleans = {false, true})
+  void twoSourcesWithTheSameLinesAreRotatedWhileThePeerIsDown(boolean compressed) throws Exception {
+    host = "";
+    Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
+    followed.addAll(List.of(Files.createFile(live), Files.createFile(other)));
+    restart();
+    try (FileFollower second = follower(other, LogFormat.NETFILTER)) {
+      drain();
+      drain(second);
+      for (Path file : followed) {
+        Path old = dated(Files.writeString(file.resolveSibling("fw.log.1"), lines(0, 100)));
+        if (compressed) {
+          compress(old);
+        }
+        Files.writeString(file, file.equals(live) ? lines(100, 101) : lines(101, 102));
+      }
+      drain();
+      drain(second);
+    }
+    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(202);
+    assertThat(status.trouble()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the second is {0}")
+  @ValueSource(strings = {"current/kern.log", "copy/fw.log"})
+  void aHostWritesEachLineToTwoFollowedFiles(String name) throws Exception {
+    Path other = top.resolve(name);
+    Files.createDirectories(other.getParent());
+    followed.addAll(List.of(live, other));
+    restart();
+    try (FileFollower second = follower(other, LogFormat.NETFILTER)) {
+      for (int turn = 1; turn < 12; turn++) {
+        String text = "gate kernel: eth0: link up\n" + lines(written, written + turn);
+        dated(Files.writeString(other, text, CREATE, APPEND));
+        write(turn);
+        drain(turn % 3 == 0 ? second : follower);
+        drain(turn % 3 == 0 ? follower : second);
+        if (turn % 4 == 0) {
+          rotate("fw.log." + turn);
+          Files.move(other, other.resolveSibling(other.getFileName() + "." + turn));
+        }
+      }
+    }
+    assertStored(IntStream.range(0, written));
+    assertThat(status.trouble()).get().asString().contains("another source");
+  }
+
+  @ParameterizedTest(name = "the lines name the host ''{0}''")
+  @ValueSource(strings = {"gate", ""})
+  void aFilePassesFromOneSourceToAnother(String name) throws Exception {
+    host = name;
     Path other = Files.createDirectory(top.resolve("other")).resolve("fw.log");
     followed.addAll(List.of(live, other));
     restart();
@@ -1175,6 +1251,46 @@ class ChangedFilesTest {
     assertEachLineOnce();
   }
 
+  @ParameterizedTest(name = "host ''{0}'', {1} lines, joined {2}, less those that end in {3}")
+  @CsvSource({
+    "gate, 500, after, x",
+    "'', 500, after, x",
+    "gate, 20, between, x",
+    "gate, 500, after, [05]",
+    "gate, 500, after, [0-6]"
+  })
+  void aFileIsFollowedAfterItWasImportedWithThatOfADeviceWhoseClockIsAhead(
+      String name, int lines, String where, String digits) throws Exception {
+    host = name;
+    String others = lines(0, 510).replace("DPT=22", "DPT=23");
+    String own = lines(500 - lines, 500).replaceAll("(?m)^.*" + digits + " DPT.*\n", "");
+    String joined =
+        (where.equals("before") ? "" : others)
+            + own
+            + (where.equals("after") ? "" : others.replace("DPT=23", "DPT=24"));
+    importFile(Files.writeString(top.resolve("joined"), joined));
+    Files.writeString(live, lines(500 - lines, 600));
+    drain();
+    assertThat(SampleRows.count(store, Table.FIREWALL))
+        .isEqualTo(joined.lines().count() - own.lines().count() + lines + 100);
+  }
+
+  @Test
+  @ExpectedFailure("overlapping-imports-stored-twice")
+  void aFileIsFollowedAfterItWasImportedInFrontOfALaterOne() throws Exception {
+    aFileIsFollowedAfterItWasImportedWithThatOfADeviceWhoseClockIsAhead("gate", 500, "before", "x");
+  }
+
+  @Test
+  void linesThatAreLeftOutForALaterFileInTheSameImportAreReported() throws Exception {
+    write(500);
+    String later = lines(0, 510).replace("DPT=22", "DPT=23");
+    importFile(Files.writeString(top.resolve("joined"), lines(0, 500) + later));
+    write(100);
+    drain();
+    assertThat(status.trouble()).get().asString().contains("left out");
+  }
+
   @Test
   void aFewRowsThatEqualImportedOnesAreStored() throws Exception {
     importFile(Files.writeString(top.resolve("archive"), lines(0, 1_000)));
@@ -1244,6 +1360,17 @@ class ChangedFilesTest {
 
   @Test
   void aFollowedDeviceWritesSomeOfTheVeryLinesOfAnImportedOne() throws Exception {
+    host = "";
+    followSomeOfTheVeryLinesOfAnImport();
+  }
+
+  @Test
+  @ExpectedFailure("overlapping-imports-stored-twice")
+  void aFollowedDeviceHasTheNameAndSomeOfTheVeryLinesOfAnImportedOne() throws Exception {
+    followSomeOfTheVeryLinesOfAnImport();
+  }
+
+  private void followSomeOfTheVeryLinesOfAnImport() throws Exception {
     importFile(Files.writeString(top.resolve("first"), lines(0, 1_000)));
     Files.writeString(live, lines(1, 1_000).replaceAll("(?<![05]) DPT=22", " DPT=23"));
     drain();
@@ -1347,21 +1474,21 @@ class ChangedFilesTest {
     new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {}).read(file, Findings.OPTIONS);
   }
 
-  private static String lines(int from, int to) {
+  private String lines(int from, int to) {
     return IntStream.range(from, to)
         .mapToObj(
             line ->
-                "%s gate kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n"
-                    .formatted(Instant.ofEpochSecond(1_799_000_000 + line), line))
+                "%s %s kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=%d DPT=22 SYN\n"
+                    .formatted(Instant.ofEpochSecond(1_799_000_000 + line), host, line))
         .collect(joining());
   }
 
   /** Lines that all have the time of the first. */
-  private static String burst(int from, int to) {
+  private String burst(int from, int to) {
     return lines(from, to).replaceAll("(?m)^\\S+", Instant.ofEpochSecond(1_799_000_000).toString());
   }
 
-  private static String traditional(int line) {
+  private String traditional(int line) {
     return lines(line, line + 1).replaceFirst("\\S+T(\\S+)Z", "Jan  3 $1");
   }
 
