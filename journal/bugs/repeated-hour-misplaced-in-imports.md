@@ -1,6 +1,6 @@
 # An import put lines into the wrong one of the two hours at the end of summer time
 
-**Fixed.** Wrong answer. It was found by an independent tester of the connectors.
+**Partly fixed.** Wrong answer. It was found by an independent tester of the connectors.
 
 **How it showed.** Hourly files had their two equal hours swapped. In a sparse log that ended in the second hour, lines of the first were an
 hour late.
@@ -19,3 +19,12 @@ hour. It gets the first.
 `LineParsersTest.theHourThatComesTwiceIsToldByTheClockOrTheLineBefore`, which fail without the fix.
 
 **Cost.** Reasoned: on one night a year, a file is parsed twice. Rows that were stored with the wrong hour stay so.
+
+**Attempt to break it.** An independent tester found that two devices' files of the first hour are taken for one device's two hours, if both
+have lost their times of change. Their times are the same in either case, and a host's name need not differ.
+
+**Still open.** A log in local time that lies wholly in one of the two equal hours at the end of summer time can be dated an hour wrongly, if it has
+lost its time of last change. Imported alone, it gets the first hour; after another file of that hour, it gets the second. This is not reported.
+Keep the files' times when copying them, or import each device's files in order and in a command of their own.
+
+`ImporterTest.aCopiedFileThatLiesWhollyInTheSecondHourIsPlacedThere` shows it.
