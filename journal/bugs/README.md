@@ -179,6 +179,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A founder that was alone never became ready again after its key was replaced](lone-founder-with-a-new-key-never-started.md)
 - [A long text that was used many times ended the asked peer](long-constant-killed-the-asker.md)
 - [One question with a long LIKE pattern killed every peer](long-like-killed-every-peer.md)
+- [After many long statements, a peer ran out of memory at every start](long-sql-kept-the-peer-down.md)
 - [The trees of long statements filled the asked peer's memory](long-statements-filled-the-heap.md)
 - [One question took gigabytes of native memory at every site](long-texts-took-gigabytes.md)
 - [One question with many exchanges killed every peer](many-exchanges-filled-the-heap.md)
@@ -233,6 +234,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
+- **Open:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - **Partly fixed:** [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)

@@ -1133,6 +1133,18 @@ class RecoveryTest {
   }
 
   @Test
+  @ExpectedFailure("old-machine-discredits-the-moved-site")
+  void norDoesAnOldMachineThatStoresABatchBeforeItYields() {
+    Site real = startPact();
+    real.ingest();
+    real.hasTwinWith(new Mark(2, ByteString.copyFromUtf8("a batch of the old machine")));
+
+    real.ingest();
+    world.runFor(10_000);
+    assertThat(real.standing()).isEqualTo(INTACT);
+  }
+
+  @Test
   void aRestoredCopyIsNotCountedOnceTheRealSiteHasGotFurther() {
     Site copy = startPact();
     copy.ingest();
