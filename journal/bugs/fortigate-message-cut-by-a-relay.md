@@ -6,8 +6,8 @@
 
 **Cause.** Only a last line without its newline was checked. A relay that cuts a long message passes it on as a whole datagram or line.
 
-**Fix.** A session that ends before its last counter, and a denial that ends inside its policy's name, are `truncated` however they arrive.
-So is a message of 900 characters or more that ends in `rcvdpkt` or `policyid`.
+**Fix.** A message of 900 characters or more is `truncated`, however it arrives, if it ends among its counters, inside its policy's name, or in `policyid`.
+At first a shorter session that lacked its last counter was refused too. That brought back the symptom of S2 in the review of f9e5d496, whose script showed it (`aShortSessionOfAFortiGateMayLackItsLastCounters`).
 
 **What cannot be told.** A shorter message that ends in those fields is a valid one, and is stored. Relays cut at 1,024 bytes or later by
 default.
@@ -16,7 +16,7 @@ default.
 
 **Cost.** Reasoned: a whole message of that length that ends in one of those two fields is reported and not stored.
 
-**Still open.** If a relay cuts a FortiGate's message at under 900 characters, inside the number of `rcvdpkt` or `policyid`, the shortened number
+**Still open.** If a relay cuts a FortiGate's message at under 900 characters, inside a counter or its policy, the shortened value
 is stored. This is not reported.
 
 `LineParsersTest.aShortMessageOfAFortiGateThatIsCutInsideItsPolicyGivesNoRow` shows it. A message that is cut from `policyid=12` to `policyid=1`

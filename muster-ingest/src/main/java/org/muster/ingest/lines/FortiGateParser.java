@@ -38,7 +38,7 @@ public final class FortiGateParser extends LineParser {
   /** Every field that is read comes before the counters. */
   private static final Pattern LAST_COUNTER = Pattern.compile("rcvdpkt=\\d{1,20}+[ ,]");
 
-  /** No whole message ends before its last counter, or inside the name of its policy. */
+  /** A long message does not end before its last counter, or inside the name of its policy. */
   private static final Pattern AMID_COUNTERS =
       Pattern.compile("[ ,](?:sentbyte|rcvdbyte|sentpkt)=\\d*+(?:[ ,](?:[rs][a-z]{0,7}+=?)?)?$");
 
@@ -106,9 +106,9 @@ public final class FortiGateParser extends LineParser {
 
   /** A relay cuts a long message, and passes the rest on as a whole datagram or line. */
   private void checkIsWhole(String line, Pattern earlyEnd) {
-    if (mayBeCut(line)
-        && (earlyEnd.matcher(line).find()
-            || (line.length() >= LENGTH_OF_A_CUT_LINE && OPEN_END.matcher(line).find()))) {
+    if (line.length() >= LENGTH_OF_A_CUT_LINE
+        && mayBeCut(line)
+        && (earlyEnd.matcher(line).find() || OPEN_END.matcher(line).find())) {
       throw new MalformedException(DropReason.TRUNCATED, "the message is cut, perhaps by a relay");
     }
   }

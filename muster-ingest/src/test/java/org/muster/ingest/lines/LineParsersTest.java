@@ -291,6 +291,14 @@ class LineParsersTest {
   }
 
   @Test
+  void aShortSessionOfAFortiGateMayLackItsLastCounters() {
+    String line =
+        "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
+            + " action=\"close\" duration=1 sentbyte=100 sentpkt=1";
+    assertThat(parsed("fortigate", line).rows).hasSize(1);
+  }
+
+  @Test
   void aFortiGatesMessageThatARelayHasCutGivesNoFalseCounts() {
     String line =
         "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
