@@ -18,6 +18,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
 - **Partly fixed:** [A standing question's event that the disk had refused was lost in a restart](standing-event-lost-on-a-full-disk.md)
 - **Partly fixed:** [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
+- **Partly fixed:** [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
@@ -65,7 +66,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
 - [Two accepted drills hid the later batches of a site that had accepted a loss too](two-drills-hid-a-later-incarnation.md)
-- [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - [After an upgrade had been undone, a site's witnesses ignored its notes](undone-upgrade-blinded-the-witnesses.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
 
@@ -106,6 +106,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A peer of an earlier build took part in plans that it computes wrongly](earlier-build-computed-a-new-plan-wrongly.md)
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
 - [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
+- [A follower stored its lines again if they had been imported together with other devices'](follower-doubled-a-joined-import.md)
 - [After an upgrade, a follower stored lines that the earlier build had stored already](follower-repeated-an-old-import.md)
 - [After one record from the future, a site was never stale again](future-record-hid-a-dead-feed.md)
 - [A group of 2^31 rows or more vanished from the answer](group-of-two-billion-rows-vanished.md)
@@ -122,6 +123,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
+- [Following both ufw.log and kern.log stored every packet twice](one-hosts-two-files-counted-twice.md)
 - [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
@@ -181,6 +183,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A founder that was alone never became ready again after its key was replaced](lone-founder-with-a-new-key-never-started.md)
 - [A long text that was used many times ended the asked peer](long-constant-killed-the-asker.md)
 - [One question with a long LIKE pattern killed every peer](long-like-killed-every-peer.md)
+- [After many long statements, a peer ran out of memory at every start](long-sql-kept-the-peer-down.md)
 - [The trees of long statements filled the asked peer's memory](long-statements-filled-the-heap.md)
 - [One question took gigabytes of native memory at every site](long-texts-took-gigabytes.md)
 - [One question with many exchanges killed every peer](many-exchanges-filled-the-heap.md)
@@ -235,12 +238,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
+- **Open:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Open:** [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
 - **Open:** [While questions overlap without a pause, the limit on size is not applied again](size-limit-waits-for-overlapping-questions.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
+- [A CSV file with a byte order mark and a quoted header was refused](byte-order-mark-before-a-quote.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
 - [The scenario `fan-in-collapse` gave up on a third of its seeds, with no promise broken](fan-in-scenario-gave-up.md)
 - [FILTER did not protect an aggregate's argument from overflow](filter-did-not-protect-from-overflow.md)
