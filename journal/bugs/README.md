@@ -80,6 +80,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
 - **Partly fixed:** [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
+- **Partly fixed:** [Some rare whole lines are taken for cut or malformed ones](rare-whole-lines-are-misread.md)
 - **Partly fixed:** [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
 - **Partly fixed:** [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)

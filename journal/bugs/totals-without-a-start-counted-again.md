@@ -14,7 +14,7 @@ sent.
 another case. `Kinship` now goes by what the records state: interfaces, direction, flow ID, the reason for the report, and the sequence
 numbers, which show whether a message was lost (`Numbering`). A record that comes again with its sequence number is a copy. The collector
 saves which flows without a start are unfinished, so that they are not counted again however long after a crash they return. An import keeps
-a log for each direction and pair of interfaces, and notes whether it left a flow open that its start will not identify. An imported start from a
+a log for each direction and input interface, and notes whether it left a flow open that its start will not identify. An imported start from a
 version 9 header gets the milliseconds of the flow's uptime, which tell flows apart. A start that is worked out from a duration is sought an
 hour around. If an imported total may as well be another flow, the import is refused until the operator decides, or says that it is
 `ambiguous`.
@@ -26,10 +26,10 @@ hour around. If an imported total may as well be another flow, the import is ref
 - A record without a start says that 1,000 bytes have passed and that the flow goes on. Datagrams are lost. Then a record says 1,200. The
   lost ones held that flow's end and this is the next flow, or they held its further reports.
 - Two records have only a duration and totals, and are equal. They are two flows on fixed ports, or one quiet flow that is reported twice.
-- Two records have one start, but other output interfaces or flow IDs. They are two flows, or one whose exporter has changed that field.
+- Two records have one start, but other interfaces or flow IDs. They are two flows, or one whose exporter has changed that field.
 
 So no rule can be exact for both. In the first two cases Muster counts nothing twice, and in the third it counts both. In the fourth it takes
-them for one flow if the totals have grown and half a minute has passed. It counts each such record as `ambiguous`, and raises `source_failing`
+them for one flow if the totals have grown, except as said under "Still open". It counts each such record as `ambiguous`, and raises `source_failing`
 for a week, with the fields that the exporter should add.
 
 **Test.** The cases about running totals in `NetflowDecoderTest` and `ImportedFlowsTest`, and `SourcesTest.anAmbiguousRunningTotalIsTrouble`.
@@ -39,10 +39,10 @@ Among those that fail without the last mending are `aFlowThatTwoInterfacesReport
 `aFlowWithoutAStartThatAnImportLeftOpenMayGoOnHoursLater`.
 
 **Cost.** Reasoned, and only for exporters that send nothing but totals. In the first two cases above, a second flow is undercounted, and reported,
-where a guess was sometimes right. An exporter that does not number its messages always seems to have lost some. One that changes the
-interface where it sees a flow in mid-life, against RFC 7012, has that flow counted again. Without a start, the first report of each flow is `ambiguous` for an
+where a guess was sometimes right. An exporter that does not number its messages always seems to have lost some. A busy flow that is
+copied to two output interfaces, whose reports are sent seconds apart, counts once and is reported. Without a start, the first report of each flow is `ambiguous` for an
 hour after a crash, consecutive files must be imported in one command, and the collector writes up to 16 KB a second. An import sends a batch
-for each pair of interfaces. The totals take about twice the memory, up to 25 MB. Their saved form has changed, so the upgrade counts as a
+for each input interface. The totals take about twice the memory, up to 25 MB. Their saved form has changed, so the upgrade counts as a
 crash.
 
 **Attempt to break it.** A second tester found that one flow's reports from two interfaces were merged, and that hourly reports counted in
@@ -77,10 +77,32 @@ for an hour, as before. The output interface is part of the place only for a flo
 `aFlowIsNotTakenOffOneThatBeganAtTheSameUptimeOfAnEarlierBoot`, `aRetryThatIsReportedLaterIsAnotherFlow`,
 `flowsWithoutAStartThatFollowEachOtherCountInFull` and `aFlowWhoseRouteOrIdChangesIsNotCountedAgain` fail without these changes.
 
+**Another attempt**, by an independent tester, on 05121071. A busy flow was silently counted again if its output interface or flow ID changed
+within half a minute of its last report, if its output interface changed and its start had moved or was missing, or if the interface changed where
+it was seen. All were exact at 04c164d5.
+
+**What came of it.** No interface is part of a flow's place any more. A total that has grown under another interface or flow ID is taken for the
+same flow, and is `ambiguous`. The exception is another input interface soon after a flow's first report, since one connection often comes in on
+two. `NetflowDecoderTest.aBusyFlowWhoseInterfaceOrIdChangesCountsOnceAndIsAmbiguous`, `anotherInputAfterOneReportIsAnotherFlowUnlessItComesLate`
+and `ImportedFlowsTest.aBusyFlowWhoseInterfaceChangesCountsOnce` fail without this change.
+
+**What was exact before.** An independent check found that two demands of `NetflowDecoderTest` at 04c164d5 had been dropped. Two interfaces
+that are not named, and report two seconds apart, gave the right 2,000 bytes, and now give 1,000. A flow without a start whose last report was
+lost, with the next flow eight hours later and nothing between, gave the right 2,200, and now gives 1,200. Both are now reported as `ambiguous`.
+They are the first two cases under "What cannot be told". The limits of time that made them exact silently counted the other history of each pair
+twice, and a shortfall that is reported was judged better than an excess that is not. Both demands are kept as expected failures:
+`twoUnnamedInterfacesThatReportTwoSecondsApartCountForEach` and `aFlowWhoseLastReportWasLostIsNotTakenOffTheNextAfterHoursOfSilence`.
+
+Two further leads have no test yet, and are said to overcount silently both at 04c164d5 and now: an imported version 9 capture across the wrap of
+the uptime, and a short quiet flow whose start moves.
+
 **Still open.** An exporter that sends only running totals can be miscounted where one flow and two give the same records, mostly if it leaves
 out the start, the interfaces or the direction. Most such records are counted as `ambiguous`. These are not: a flow without a start that is
 reported again after an hour of silence (four if it said that it goes on and a message was lost), which counts anew; a flow that begins at
-exactly the uptime of an unfinished one of an earlier boot; two equal records in one second from an exporter that does not number its messages; a
-quiet flow whose route or flow ID changes; and, in separate imported files, flows that differ only in those two fields. Deltas avoid all of this.
+exactly the uptime of an unfinished one of an earlier boot; two equal records in one second from an exporter that does not number its messages;
+and, in separate imported files, flows that differ only in output interface or flow ID. A flow is also silently counted again if it is quiet and an
+interface or its flow ID changes; if it has no start and its flow ID changes; if its input interface changes after its first report, and that gave
+no reason or came less than half a minute before; or if its input interface changes between the files of two import commands. Deltas avoid all of this.
 
-`NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach` and `aQuietFlowThatHasOnlyADurationIsNotCountedAgain` show it.
+`NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach` and `aQuietFlowThatHasOnlyADurationIsNotCountedAgain` show it, as do
+`aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain` and `aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain`.

@@ -3,7 +3,8 @@ package org.muster.ingest;
 /**
  * What is known about a report of a flow's running totals, apart from its row.
  *
- * @param observer a hash of the exporter, and of the interfaces and direction where it saw the flow
+ * @param observer a hash of the exporter, and of the input interface and direction where it first
+ *     saw the flow
  * @param startAsSent the flow's start in the exporter's own terms
  * @param singlesOut the observer has only one flow at a time with the row's addresses and ports
  * @param elusive the flow may go on, and its next report may give it a start that hides the link

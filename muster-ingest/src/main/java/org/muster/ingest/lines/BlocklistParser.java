@@ -100,11 +100,13 @@ public final class BlocklistParser extends LineParser {
   private static void checkStandAlone(List<IpNetwork> networks, String rest) {
     if (WORDS
         .splitToStream(rest)
+        .filter(word -> !word.equals("::"))
         .takeWhile(word -> InetAddresses.isInetAddress(word.replaceFirst("/.*", "")))
         .anyMatch(
             word ->
                 word.contains("/")
-                    || networks.stream().noneMatch(own -> own.contains(IpAddress.parse(word))))) {
+                    ? networks.stream().noneMatch(own -> own.toString().equals(word))
+                    : networks.stream().noneMatch(own -> own.contains(IpAddress.parse(word))))) {
       throw new MalformedException(
           DropReason.BAD_SYNTAX, "several networks on one line; give each a line of its own");
     }

@@ -28,6 +28,9 @@ final class SyslogHeaders {
   private static final Pattern WRITER =
       Pattern.compile(".{0,40}?" + CLOCK + "\\S*+( \\S++ \\S++ )");
 
+  /** How rsyslog writes a tab or a newline. */
+  private static final Pattern ESCAPE = Pattern.compile("#01[12]");
+
   private static final Pattern QUOTED_VALUE = Pattern.compile("=\"[^\"]*+\"(?=[ ,]|$)");
 
   /** A time of any form, a host and a program's tag. */
@@ -61,7 +64,8 @@ final class SyslogHeaders {
   private static boolean followsACut(String line, int start) {
     Matcher outer = WRITER.matcher(line).region(0, start);
     Matcher inner = WRITER.matcher(line).region(start, line.length());
-    return Character.isLetterOrDigit(line.charAt(start - 1))
+    boolean escaped = ESCAPE.matcher(line).region(Math.max(0, start - 4), start).matches();
+    return (Character.isLetterOrDigit(line.charAt(start - 1)) && !escaped)
         || ONLY_A_TIME.matcher(line).region(0, start).matches()
         || (outer.lookingAt() && inner.lookingAt() && inner.group(1).equals(outer.group(1)));
   }

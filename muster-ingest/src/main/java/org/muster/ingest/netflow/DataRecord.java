@@ -37,20 +37,13 @@ final class DataRecord {
   private static final int FROM_RESPONDER = 2;
   private static final int FROM_OUTSIDE_THE_PERIMETER = 3;
 
-  /** The flowDirection of a flow that was seen as it left. */
-  private static final int EGRESS = 1;
-
   /** The flowEndReason of a flow that goes on. */
   private static final int ACTIVE_TIMEOUT = 2;
 
-  /** These say where a flow was seen. */
+  /** These say where a flow was seen, and do not change with its route. */
   private static final ImmutableList<Element> PLACE =
       ImmutableList.of(
-          Element.INPUT_INTERFACE,
-          Element.FLOW_DIRECTION,
-          Element.VLAN,
-          Element.VRF,
-          Element.OBSERVATION_POINT);
+          Element.FLOW_DIRECTION, Element.VLAN, Element.VRF, Element.OBSERVATION_POINT);
 
   private final long[] values = new long[ELEMENTS];
   private final long[] highHalves = new long[ELEMENTS];
@@ -146,11 +139,11 @@ final class DataRecord {
     Flow first = flow.startingAt(increment.startMillis());
     TotalReport about =
         new TotalReport(
-            report.getExporter() ^ place(),
+            increment.observer(),
             header.exportMillis(),
             times.kindOfStart(this, header, bootMillis),
             FlowTimes.startAsSent(this),
-            report.getPlaced() && !report.getNamed() && !totals.sharesItsAddress(header),
+            isPlacedWithoutItsOutput() && !report.getNamed() && !totals.sharesItsAddress(header),
             !hasEnded() && times.isElusive(this, header, bootMillis));
     List<Flow> rows = rowsOf(first, volume);
     List<Flow> added = increment.added().isEmpty() ? List.of() : rowsOf(first, increment.added());
@@ -185,7 +178,7 @@ final class DataRecord {
             .newHasher()
             .putLong(exporter)
             .putLong(place())
-            .putLong(ownStart.isPresent() ? 0 : labels())
+            .putLong(ownStart.isPresent() ? 0 : get(Element.FLOW_ID))
             .putBytes(flow.source().toBytes())
             .putBytes(flow.destination().toBytes())
             .putInt(requireNonNullElse(flow.sourcePort(), -1))
@@ -197,7 +190,10 @@ final class DataRecord {
         Report.newBuilder()
             .setSeries(series)
             .setExporter(exporter)
-            .setPlaced(place() != 0)
+            .setObserver(exporter ^ (place() + get(Element.INPUT_INTERFACE)))
+            .setInputInterface(get(Element.INPUT_INTERFACE))
+            .setLabels(labels())
+            .setPlaced(isPlacedWithoutItsOutput() || get(Element.OUTPUT_INTERFACE) != 0)
             .setNamed(get(Element.FLOW_ID) != 0)
             .setByUptime(FlowTimes.isByUptime(this))
             .setStartMillis(times.startMillis())
@@ -216,23 +212,20 @@ final class DataRecord {
       report.setDurationMillis(times.durationMillis());
     }
     long sent = FlowTimes.startAsSent(this);
-    ownStart.ifPresent(
-        start ->
-            report.setOwnStart(start).setStartAsSent(sent == 0 ? start : sent).setLabels(labels()));
+    ownStart.ifPresent(start -> report.setOwnStart(start).setStartAsSent(sent == 0 ? start : sent));
     return report.build();
   }
 
-  /**
-   * Returns a hash of where the flow was seen; 0 if the record does not say. For a flow that was
-   * seen as it came in, the output interface only says where it was routed.
-   */
+  private boolean isPlacedWithoutItsOutput() {
+    return place() != 0 || get(Element.INPUT_INTERFACE) != 0;
+  }
+
+  /** Returns a hash of where the flow was seen, interfaces aside; 0 if the record does not say. */
   private long place() {
-    boolean leaving = get(Element.FLOW_DIRECTION) == EGRESS || get(Element.INPUT_INTERFACE) == 0;
-    long output = leaving ? get(Element.OUTPUT_INTERFACE) : 0;
-    if (output == 0 && PLACE.stream().allMatch(element -> get(element) == 0)) {
+    if (PLACE.stream().allMatch(element -> get(element) == 0)) {
       return 0;
     }
-    Hasher hasher = Hashing.farmHashFingerprint64().newHasher().putLong(output);
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
     PLACE.forEach(element -> hasher.putLong(get(element)));
     return hasher.hash().asLong();
   }
@@ -241,6 +234,7 @@ final class DataRecord {
   private long labels() {
     return Hashing.farmHashFingerprint64()
         .newHasher()
+        .putLong(get(Element.INPUT_INTERFACE))
         .putLong(get(Element.OUTPUT_INTERFACE))
         .putLong(get(Element.FLOW_ID))
         .hash()

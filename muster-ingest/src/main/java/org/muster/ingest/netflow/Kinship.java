@@ -9,7 +9,7 @@ import org.muster.ingest.netflow.SavedTotals.Report;
 
 /**
  * Whether two reports of running totals are of one flow. They have the same exporter, addresses and
- * ports, and were seen at the same place as far as they state that.
+ * ports, and were seen at the same place as far as they state that, interfaces aside.
  */
 enum Kinship {
   SAME,
@@ -38,7 +38,7 @@ enum Kinship {
       return OTHER;
     }
     if (last.getLabels() != next.getLabels()) {
-      return withOtherLabels(last, next);
+      return withOtherLabels(last, next, stretch);
     }
     if (last.getReason() == Reason.ENDED) {
       return afterTheEnd(last, next);
@@ -86,14 +86,32 @@ enum Kinship {
   }
 
   /** A flow may get another route while it lasts, and some exporters number each record. */
-  private static Kinship withOtherLabels(Report last, Report next) {
+  private static Kinship withOtherLabels(Report last, Report next, Stretch stretch) {
     boolean grown =
         last.getReason() != Reason.ENDED
-            && haveOneStart(last, next)
             && exceeds(next, last)
             && !exceeds(last, next)
+            && isAfter(next, last)
+            && !areSentTogether(last, next);
+    if (!grown || isOfASecondInput(last, next)) {
+      return OTHER;
+    }
+    boolean mayGoOn =
+        next.hasOwnStart()
+            ? haveOneStart(last, next) || (lasts(last) && overlap(last, next))
+            : withoutAStart(last, next, stretch) != OTHER;
+    return mayGoOn ? IN_DOUBT : OTHER;
+  }
+
+  /**
+   * A connection often comes in on two interfaces of one exporter. The second's first report then
+   * comes before the first's second report.
+   */
+  private static boolean isOfASecondInput(Report last, Report next) {
+    boolean late =
+        last.getReason() == Reason.GOES_ON
             && next.getExportMillis() - last.getExportMillis() >= LONGEST_ROUND_MILLIS;
-    return grown ? IN_DOUBT : OTHER;
+    return last.getInputInterface() != next.getInputInterface() && !last.getContinued() && !late;
   }
 
   /** Only a report that the end has overtaken, or a repeat of the end, is still that flow's. */

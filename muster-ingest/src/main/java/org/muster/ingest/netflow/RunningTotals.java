@@ -60,9 +60,10 @@ final class RunningTotals {
    * What a report adds to the earlier ones.
    *
    * @param startMillis as the flow's first report gave it
+   * @param observer likewise
    * @param kinship with the earlier report that is most like this one
    */
-  record Increment(long startMillis, Volume added, Kinship kinship) {}
+  record Increment(long startMillis, long observer, Volume added, Kinship kinship) {}
 
   private record Key(long series, long ownStart, long startAsSent, int port, long labels) {
     static final Comparator<Key> ORDER =
@@ -126,7 +127,7 @@ final class RunningTotals {
    */
   Increment increment(Report next, int offset, Header header) {
     if (isCopy(sharesItsAddress(header) ? next : next.toBuilder().clearPort().build(), offset)) {
-      return new Increment(next.getStartMillis(), Volume.NONE, Kinship.SAME);
+      return new Increment(next.getStartMillis(), next.getObserver(), Volume.NONE, Kinship.SAME);
     }
     forgottenBefore.asMap().replace(next.getExporter(), UNTIL_NEXT_REPORT, next.getExportMillis());
     Match match = match(next, header);
@@ -134,12 +135,12 @@ final class RunningTotals {
     Kinship kinship = match == null ? Kinship.OTHER : match.kinship();
     Report last = match == null ? null : match.last();
     if (last != null && isOvertaken(next, last)) {
-      return new Increment(last.getStartMillis(), Volume.NONE, kinship);
+      return new Increment(last.getStartMillis(), last.getObserver(), Volume.NONE, kinship);
     }
-    Report base =
-        last == null || kinship == Kinship.ALIKE || Kinship.exceeds(last, next)
-            ? Report.newBuilder().setStartMillis(next.getStartMillis()).build()
-            : last;
+    Report.Builder fresh =
+        Report.newBuilder().setStartMillis(next.getStartMillis()).setObserver(next.getObserver());
+    boolean begins = last == null || kinship == Kinship.ALIKE || Kinship.exceeds(last, next);
+    Report base = begins ? fresh.build() : requireNonNull(last);
     if (!next.hasOwnStart() && (last == null) != (next.getReason() == Reason.ENDED)) {
       unfinishedChanges++;
     }
@@ -149,13 +150,15 @@ final class RunningTotals {
     remember(
         next.toBuilder()
             .setStartMillis(base.getStartMillis())
+            .setObserver(base.getObserver())
+            .setContinued(!begins)
             .setStretch(header.stretch().id())
             .build());
     if (forgotten) {
       throw new MalformedException(
           DropReason.AMBIGUOUS, "a running total, of a flow whose earlier reports are not known");
     }
-    return new Increment(base.getStartMillis(), since(base, next), kinship);
+    return new Increment(base.getStartMillis(), base.getObserver(), since(base, next), kinship);
   }
 
   /** While this is set, nothing is counted. */
@@ -269,6 +272,9 @@ final class RunningTotals {
     Report known = reported.get(Key.of(report));
     if (known == null) {
       known = reported.get(Key.of(report.toBuilder().clearPort().build()));
+    }
+    if (known == null && !report.hasOwnStart()) {
+      known = reported.get(Key.of(report.toBuilder().clearPort().clearLabels().build()));
     }
     if (known != null) {
       return known.getForgotten();

@@ -31,9 +31,9 @@ import org.muster.store.SiteStore;
 /**
  * Turns the running totals that an import sends into increments.
  *
- * <p>An exporter's totals are a log of their own for each direction and pair of interfaces. What
- * has been counted of a flow is the sum of that log's rows with the flow's addresses, ports and
- * start. So files may come in any order, by any number of commands, and more than once.
+ * <p>An exporter's totals are a log of their own for each direction and input interface. What has
+ * been counted of a flow is the sum of that log's rows with the flow's addresses, ports and start.
+ * So files may come in any order, by any number of commands, and more than once.
  */
 public final class CountedFlows {
   private static final String EXACT_STARTS = KnownLog.PREFIX + "totals:";

@@ -36,6 +36,7 @@ class ImportedFlowsTest {
   private static final int TOTAL_BYTES = 85;
   private static final int SOURCE = 8;
   private static final int INTERFACE = 10;
+  private static final int OUTPUT_INTERFACE = 14;
   private static final int DESTINATION = 12;
   private static final int END_UPTIME = 21;
   private static final int START_UPTIME = 22;
@@ -230,6 +231,22 @@ class ImportedFlowsTest {
     load(first, second, end);
     load(record(40_000_000, elements, 5_000, ENDED));
     assertThat(bytes()).isEqualTo(6_200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {INTERFACE, OUTPUT_INTERFACE})
+  void aBusyFlowWhoseInterfaceChangesCountsOnce(int element) throws Exception {
+    int[] elements = {element, START_SECONDS, END_SECONDS, TOTAL_BYTES};
+    byte[][] files = new byte[3][];
+    for (int i = 0; i < files.length; i++) {
+      int end = 10 + 10 * i;
+      files[i] = record(end * 1_000, elements, 1 + i / 2, BOOT_SECONDS, BOOT_SECONDS + end, end);
+    }
+    load(files);
+    load(files);
+    assertThat(bytes()).isEqualTo(30);
+    assertThat(ambiguous).isEqualTo(2);
+    ambiguous = 0;
   }
 
   @Test

@@ -213,6 +213,8 @@ class LineParsersTest {
         "10.0.0.1 4711: ",
         "10.0.0.1 4711: *",
         "gw pflog: ",
+        "10.0.0.1 #011",
+        "10.0.0.1 #012",
         "10.0.0.1 local4.warning ",
         "a Jan  1 05:00:00 b "
       })
@@ -221,6 +223,25 @@ class LineParsersTest {
     Findings found = parsed("pf", "Jan  1 01:00:00 " + words + "Jan 01 09:00:00" + message);
     assertThat(found.problems).isEmpty();
     assertThat(found.lines()).isEqualTo(parsed("pf", "Jan  1 01:00:00" + message).lines());
+  }
+
+  @Test
+  @ExpectedFailure("rare-whole-lines-are-misread")
+  void aRelayMayRepeatTheHostAndTheTag() {
+    aHeaderThatARelayHasKeptIsNoCut("gw filterlog[1]: ");
+  }
+
+  @Test
+  @ExpectedFailure("rare-whole-lines-are-misread")
+  void aBlocklistsNetworkMayBeFollowedByItsMask() {
+    assertThat(parsed("blocklist", "1.0.2.0/24 255.255.255.0").rows).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.0.1.0/24,1.0.1.0/24", "1.0.1.0/24 :: spam"})
+  void aBlocklistsLineMayRepeatItsNetworkOrHaveColonsBeforeARemark(String line) {
+    assertThat(parsed("blocklist", line).lines())
+        .isEqualTo(parsed("blocklist", "1.0.1.0/24").lines());
   }
 
   @Test

@@ -322,6 +322,90 @@ class NetflowDecoderTest {
     assertAmbiguous(3000);
   }
 
+  @ParameterizedTest(name = "element {0} changes; element {1} is {2}; start {3}; every {4} seconds")
+  @CsvSource({
+    "14, 10, 1, fixed, 10",
+    "148, 10, 1, fixed, 10",
+    "14, 10, 1, moved, 60",
+    "14, 10, 1, none, 60",
+    "14, 61, 1, fixed, 60",
+    "14, 10, 0, fixed, 60",
+    "10, 14, 1, fixed, 10",
+    "10, 14, 1, none, 60"
+  })
+  void aBusyFlowWhoseInterfaceOrIdChangesCountsOnceAndIsAmbiguous(
+      int changing, int other, int value, String start, int pause) {
+    for (int number = 0; number < 3; number++, exportSeconds += pause) {
+      int changed = number / 2;
+      Map<Integer, Integer> fields =
+          new HashMap<>(Map.of(changing, 1 + changed, other, value, END_REASON, 2 + changed));
+      int total = 1000 + 1000 * number;
+      if (start.equals("none")) {
+        fields.putAll(Map.of(START_SECONDS, 0, TOTAL_BYTES, total));
+        flow(fields);
+      } else {
+        report(start.equals("moved") ? changed : 0, exportSeconds - START, total, fields);
+      }
+    }
+    assertAmbiguous(3000);
+  }
+
+  @Test
+  void aBusyConnectionThatComesInOnTwoInterfacesCountsForEach() {
+    for (int report = 0; report < 4; report++, exportSeconds += report == 2 ? 58 : 2) {
+      int end = exportSeconds - START;
+      report(0, end, 10 * end, Map.of(INTERFACE, 1 + report % 2, END_REASON, 2));
+    }
+    assertThat(flows().map(Flow::bytes)).containsExactly(600L, 620L, 600L, 600L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 1", "10, 0"})
+  void anotherInputAfterOneReportIsAnotherFlowUnlessItComesLate(int pause, int doubts) {
+    for (int side = 1; side <= 2; side++, exportSeconds += pause) {
+      report(0, exportSeconds - START, 1000 * side, Map.of(INTERFACE, side, END_REASON, 2));
+    }
+    assertThat(found.sum(Flow::bytes)).isEqualTo(3000 - 1000 * doubts);
+    assertThat(found.problems).hasSize(doubts);
+  }
+
+  @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain() {
+    for (int side = 1; side <= 2; side++, exportSeconds += 60) {
+      report(0, exportSeconds - START, 1000 * side, Map.of(INTERFACE, side));
+    }
+    assertAmbiguous(2000);
+  }
+
+  @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain() {
+    for (int id = 1; id <= 2; id++, exportSeconds += 60) {
+      flow(Map.of(START_SECONDS, 0, FLOW_ID, id, TOTAL_BYTES, 1000 * id, END_REASON, 2));
+    }
+    assertAmbiguous(2000);
+  }
+
+  @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void twoUnnamedInterfacesThatReportTwoSecondsApartCountForEach() {
+    for (int side = 0; side < 2; side++, exportSeconds += 2) {
+      report(side, 60, 1000, Map.of());
+    }
+    assertThat(found.sum(Flow::bytes)).isEqualTo(2000);
+  }
+
+  @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void aFlowWhoseLastReportWasLostIsNotTakenOffTheNextAfterHoursOfSilence() {
+    flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, 1000, END_REASON, 2));
+    sequence++;
+    exportSeconds += 8 * 3_600;
+    flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, 1200, END_REASON, 3));
+    assertThat(found.sum(Flow::bytes)).isEqualTo(2200);
+  }
+
   @Test
   void aFlowThatIsCopiedToTwoInterfacesCountsForEach() {
     for (int report = 0; report < 4; report++, exportSeconds += report == 2 ? 60 : 2) {
