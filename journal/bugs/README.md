@@ -221,6 +221,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Open:** [While a machine's clock is slow, the limit on size spares the newest logs](size-limit-waits-under-a-slow-clock.md)
 - **Open:** [An upgraded site cannot resign while most others run the previous release](upgraded-site-could-not-resign.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- **Partly fixed:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
@@ -229,6 +230,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A question was refused at once, just after a long partition had healed](healed-partition-was-refused-early.md)
 - [One huge frame made a relay drop the frames of every site](huge-frame-stopped-a-relay.md)
 - [The ID of a large answer could not be fetched over a thin link, though every replica was up](large-answer-could-not-be-fetched.md)
+- [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - [A hung aggregator whose backup crashed cost its whole cell](lost-backup-was-not-replaced.md)
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - [Blocks found no relay round a partial cut, and the question was refused](no-relay-was-found-round-a-partial-cut.md)

@@ -22,7 +22,10 @@ final class Starvation {
   /** A timer that is later than this shows a stall. After one, the timers follow at this gap. */
   private static final long STALL_MILLIS = 150;
 
-  /** A peer is starved if it stalls so many times within {@link #SPELL_MILLIS}. */
+  /**
+   * A peer is starved if it stalls so many times while it runs for {@link #SPELL_MILLIS}. The
+   * stalls do not count towards that time, or long ones could never come often enough.
+   */
   private static final int STALLS = 3;
 
   private static final long SPELL_MILLIS = 4_000;
@@ -34,8 +37,12 @@ final class Starvation {
 
   private final Loop loop;
   private final IntSupplier sitesInReach;
+
+  /** When the last stalls came, on a clock that stands still whenever the peer does. */
   private final Queue<Long> stalls = EvictingQueue.create(STALLS);
+
   private final Map<String, Long> toldAt = new HashMap<>();
+  private long lostMillis;
   private long stalledAt = Contact.NEVER;
   private long announcedAt = Contact.NEVER;
 
@@ -53,8 +60,9 @@ final class Starvation {
     loop.schedule(
         gap,
         () -> {
-          if (loop.now() - due > STALL_MILLIS) {
-            stalled(announce);
+          long lateMillis = loop.now() - due;
+          if (lateMillis > STALL_MILLIS) {
+            stalled(lateMillis, announce);
           }
           watch(announce);
         });
@@ -72,11 +80,13 @@ final class Starvation {
         && toldAt.size() <= Math.ceil(OUTLIER_SHARE * sitesInReach.getAsInt());
   }
 
-  private void stalled(Runnable announce) {
+  private void stalled(long millis, Runnable announce) {
     stalledAt = loop.now();
-    stalls.add(stalledAt);
+    lostMillis += millis;
+    long runningTime = stalledAt - lostMillis;
+    stalls.add(runningTime);
     if (stalls.size() == STALLS
-        && stalledAt - stalls.element() < SPELL_MILLIS
+        && runningTime - stalls.element() < SPELL_MILLIS
         && stalledAt - announcedAt >= ANNOUNCING_GAP_MILLIS) {
       announcedAt = stalledAt;
       announce.run();

@@ -141,6 +141,16 @@ class RoleScriptsTest {
     assertThat(transcript).anyMatch(line -> line.contains("covers bcefgh"));
   }
 
+  /** Each is an aggregator and a reducer, and neither is behind the other. */
+  @Test
+  void rolesThatAllHangGetBackups() {
+    play("hold-engine", List.of("a", "d"));
+    ask(KEY, "c", "h", 0.5);
+    world.runFor(DEADLINE_MILLIS);
+
+    assertThat(transcript).anyMatch(line -> line.contains("covers bcefgh"));
+  }
+
   /** The aggregator a is held in its merge too. The calls' leases last beyond the deadline. */
   @Test
   void workStopsAtTheDeadlineThoughNoCancellationArrives() {

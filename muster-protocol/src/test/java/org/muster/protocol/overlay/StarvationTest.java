@@ -22,6 +22,12 @@ class StarvationTest {
   }
 
   @Test
+  void longStallsWithLittleRunningBetweenThemAreStarvation() {
+    stall(4, 5_000, 150);
+    assertThat(announcements).isNotEmpty();
+  }
+
+  @Test
   void rareStallsAreNoStarvation() {
     stall(10, 5_000, 5_000);
     assertThat(announcements).isEmpty();

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.Reply;
@@ -102,10 +105,69 @@ class OwedAnswersTest {
     List<Site> healthy = new ArrayList<>(trial.pact.sites());
     healthy.removeAll(starved);
     checkState(countLosses(trial, healthy, 40) == 0, "There are losses with no peer starved");
-    starved.forEach(site -> starve(trial, site));
+    starved.forEach(site -> starve(trial, site, 100, 900));
     trial.world.runFor(6_000);
 
     assertThat(countLosses(trial, healthy, 200)).isZero();
+  }
+
+  @Test
+  void aFewPeersThatKeepStallingForSecondsCostNoHealthySiteAndNoAnswer() {
+    Trial trial = settledPact(0.2, 1);
+    List<Site> starved = Stream.of(5, 11, 17).map(trial.pact.sites()::get).toList();
+    List<Site> healthy = new ArrayList<>(trial.pact.sites());
+    healthy.removeAll(starved);
+    starved.forEach(site -> starve(trial, site, 2_000, 2_500));
+    trial.world.runFor(10_000);
+
+    assertThat(countLosses(trial, healthy, 200)).isZero();
+  }
+
+  /** None is then behind the others of its kind, and their queues make the pact seem busy. */
+  @Test
+  void aQuestionIsAnsweredThoughMostOfItsAggregatorsHang() {
+    Trial trial = settledPact(0.2, 1);
+    Site asker = trial.anyServing();
+    Terms half = Trial.TERMS.toBuilder().setMinCoverage(0.5).build();
+    List<Reply> replies = new ArrayList<>();
+    trial.clients.ask(asker, Shape.HISTOGRAM, half, replies::add);
+    Site root = awaitRoot(trial);
+    Set<Site> hung = new LinkedHashSet<>();
+    for (int millis = 0; millis < 500; millis += 5) {
+      for (Site site : trial.pact.sites()) {
+        if (holds(site, "aggregations_held") && !site.equals(root) && hung.add(site)) {
+          site.model().hang();
+        }
+      }
+      trial.world.runFor(5);
+    }
+    checkState(hung.size() > 2, "Only %s aggregate", hung);
+    trial.awaitReplies();
+
+    assertThat(replies)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Reply.Answered.class,
+            reply ->
+                assertThat(reply.answer().missing())
+                    .extracting(MissingSite::getSite)
+                    .isSubsetOf(hung.stream().map(Site::name).toList()));
+  }
+
+  @Test
+  @ExpectedFailure("stuck-roles-got-no-backup")
+  void questionsAreAnsweredThoughSoManyEnginesHangThatThePactSeemsCrowded() {
+    Trial trial = settledPact(0.2, 1);
+    List<Site> hung = trial.pact.sites().subList(0, 10);
+    hung.forEach(site -> site.model().hang());
+    Terms half = Trial.TERMS.toBuilder().setMinCoverage(0.5).build();
+    List<Reply> replies = new ArrayList<>();
+    for (Site asker : trial.pact.sites().subList(hung.size(), hung.size() + 4)) {
+      trial.clients.ask(asker, Shape.HISTOGRAM, half, replies::add);
+    }
+    trial.awaitReplies();
+
+    assertThat(replies).allMatch(Reply.Answered.class::isInstance);
   }
 
   /** Has these sites ask with a deadline of 3 s, and counts the replies that lack any of them. */
@@ -139,14 +201,18 @@ class OwedAnswersTest {
   }
 
   private static boolean leads(Site site) {
-    return site.counters().getOrDefault("roots_held", 0L) > 0;
+    return holds(site, "roots_held");
   }
 
-  /** From now on the site runs for a sixth of the time, in spells of a tenth of a second. */
-  private static void starve(Trial trial, Site site) {
+  private static boolean holds(Site site, String roles) {
+    return site.counters().getOrDefault(roles, 0L) > 0;
+  }
+
+  /** From now on the site runs only in spells of a tenth of a second, between pauses this long. */
+  private static void starve(Trial trial, Site site, long leastMillis, long mostMillis) {
     Cancellable pause = trial.faults.strike(site, Outage.PAUSE);
-    long millis = trial.random.nextLong(100, 900);
+    long millis = trial.random.nextLong(leastMillis, mostMillis);
     trial.faults.repairAfter(millis, pause);
-    trial.world.schedule(millis + 100, () -> starve(trial, site));
+    trial.world.schedule(millis + 100, () -> starve(trial, site, leastMillis, mostMillis));
   }
 }
