@@ -10,18 +10,20 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Lost data
 
-- **Partly fixed:** [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
 - **Partly fixed:** [After an upgrade, a row was dropped if it merely equalled one that the earlier build had stored](equal-rows-taken-for-old-ones.md)
 - **Partly fixed:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
-- **Partly fixed:** [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
+- **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
+- **Partly fixed:** [A standing question's event that the disk had refused was lost in a restart](standing-event-lost-on-a-full-disk.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
+- [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
 - [After a restore or an upgrade, one record that a wrong clock had dated cost all the others](backup-forgot-the-time-of-retention.md)
 - [A backup without the site's key, or of an empty state, replaced the good archive](backup-without-key-replaced-a-good-one.md)
 - [A batch was committed without its rows while questions filled the store's memory](batch-committed-without-rows.md)
+- [Replaced blocklists counted towards the limit on size, and logs were dropped for them](blocklists-pushed-out-logs.md)
 - [One broken archive stopped a followed source for good](broken-archive-stopped-its-source.md)
 - [The charter, a site's keys and its configuration were not on the disk when their commands succeeded](confirmed-files-not-synced.md)
 - [A resignation was confirmed while one member had it, and only in memory](confirmed-resignation-was-lost.md)
@@ -30,7 +32,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A damaged store looked healthy, and its backup replaced the sound one](damaged-store-looked-healthy.md)
 - [One datagram silenced a Zeek source, and held up a netfilter source](datagram-silenced-syslog-source.md)
 - [A day's folder that passed while the peer was down was skipped](dated-folder-was-skipped.md)
+- [Sites that left together took the last copies of answers with them](departing-sites-took-the-last-copies.md)
+- [An empty value in the configuration silently meant the default](empty-setting-meant-the-default.md)
 - [After a lost disk, the next backup replaced the good archive with an empty store](empty-store-replaced-good-backup.md)
+- [A note that could not be written beside the site's key counted as written](failed-mark-was-not-written-again.md)
 - [`export`, `query` and `fetch` exited with 0 when their output could not be written](failed-output-exited-with-zero.md)
 - [Rotated files that began like the live one were skipped, and a line after zeros was lost](files-that-began-alike-were-skipped.md)
 - [A followed ASA or FortiGate log stopped at the first batch with both a connection and a refusal](followed-firewall-log-stopped.md)
@@ -44,23 +49,26 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A new source took files that had been written since its start for old archives](new-source-took-new-files-for-old.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
 - [nfdump's records after a summary vanished without being counted](nfdump-rows-after-a-summary-vanished.md)
+- [One failed reading made a peer forget a sound copy, and its resignation left that behind](passing-read-error-forgot-copies.md)
 - [A power cut amid `copytruncate` lost lines, or stored them twice](power-cut-amid-copytruncate.md)
 - [Rotated files were not read while the live file was empty](quiet-log-held-back-its-rotations.md)
 - [A quote at the start of a tab-separated value swallowed the lines up to the next](quote-in-tsv-swallowed-lines.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
+- [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
 - [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)
+- [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
 - [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
+- [After an upgrade had been undone, a site's witnesses ignored its notes](undone-upgrade-blinded-the-witnesses.md)
 - [A wrong clock deleted all the logs of a pact's only member](wrong-clock-dropped-all-logs.md)
 
 ## Wrong answers
 
-- **Open:** [A restored copy that runs beside the real site takes that site out of answers, and can give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - **Partly fixed:** [A table that was imported while its last number was half written stored a wrong value](half-a-number-imported.md)
 - **Partly fixed:** [An import stored its rows twice when it was run again on a grown file, or with another option](import-run-again-stored-twice.md)
@@ -69,6 +77,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
 - **Partly fixed:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
 - **Partly fixed:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
+- **Partly fixed:** [A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer](two-peers-with-one-key.md)
 - **Partly fixed:** [A founder that had lost its disk answered as the whole pact](wiped-founder-was-the-whole-pact.md)
 - [Two `array_agg` or `string_agg` of the same rows did not line up](aggregates-out-of-step.md)
 - [An amendment that was published at a member that was behind undid an expulsion and an admission](amendment-at-a-stale-member-voided-records.md)
@@ -101,6 +110,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Members with no role in a question could hide an address under a leased filter](leased-filter-hid-addresses.md)
 - [A file of indicators lost addresses without a note](list-lost-indicators-without-a-note.md)
 - [A list that was pasted on one line lost addresses without a note](list-on-one-line-lost-addresses.md)
+- [A followed log that was named after an address took its neighbours' rotations](log-named-by-an-address-took-other-files.md)
 - [Five kinds of input became wrong rows without a complaint](logs-misread-without-complaint.md)
 - [Questions about the manifest were answered in DuckDB's dialect](manifest-queried-in-another-dialect.md)
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
@@ -148,7 +158,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Crashes and hangs
 
-- **Open:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
+- **Partly fixed:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
@@ -163,6 +173,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A hostile line in a file of indicators stalled the HTTP port](hostile-indicator-stalled-the-http-port.md)
 - [Storing an answer that was within the limits ended the asking peer, or other sites' peers](large-answers-filled-the-heap.md)
 - [A few large request bodies exhausted the heap](large-bodies-exhausted-the-heap.md)
+- [If no founder was left, a new key at every member stopped the pact for good](last-members-could-not-change-their-keys.md)
 - [A short LIKE never ended, and a few of them stopped the pact](like-never-ended.md)
 - [A valid question that joined a list to `sites` got a 500](list-joined-to-sites-got-a-500.md)
 - [A founder that was alone never became ready again after its key was replaced](lone-founder-with-a-new-key-never-started.md)
@@ -184,6 +195,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A run of operators held a planning thread for minutes](run-of-operators-held-the-parser.md)
 - [Host names that did not resolve stalled healthy peers](silent-name-servers-stalled-peers.md)
 - [After a stop, the limit on size spared the records of as long a time](size-limit-waited-after-a-stop.md)
+- [A stalled backup filled the site's disk, and the store stayed shut](stalled-backup-filled-the-disk.md)
 - [One site whose disk stalled made its cell-mates' questions fail](stalled-disk-failed-its-cells-questions.md)
 - [Standing questions with wide answers filled the heap](standing-questions-filled-the-heap.md)
 - [A large statement kept DuckDB planning long after the deadline](statement-took-minutes-to-prepare.md)
@@ -195,12 +207,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Security
 
+- **Partly fixed:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
 - **Partly fixed:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
 - **Partly fixed:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
 - **Partly fixed:** [One member could make a peer ready too soon](one-member-makes-a-peer-ready.md)
 - [Accepting a loss at a site that was cut off let expelled sites capture it](accepted-loss-ended-the-wait-for-contacts.md)
 - [An honest aggregator could lose the signatures that would clear it](aggregator-lost-its-receipts.md)
 - [A coordinator could use up an honest asker's quota and share at the replicas](coordinator-used-up-the-askers-quota.md)
+- [A restart under a fast clock refilled the hourly budgets](fast-clock-refilled-the-budgets.md)
 - [The simulator noticed a missing check of seals only by luck](forged-seal-was-tried-only-by-luck.md)
 - [A site could inflate its own records, so that no peer could read the roster after its expulsion](inflated-records-spoilt-the-roster.md)
 - [One lying reducer got an honest site left out, or the question refused](lying-reducer-cost-an-honest-site.md)
@@ -215,13 +229,13 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Outside the Debian service, every user of the machine could read the unmasked logs](state-readable-by-every-user.md)
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
 - [A wiped site believed expelled members and former stewards](wiped-site-forgot-who-had-lost-power.md)
+- [After a wrong clock, a new key replaced nothing, and its publication said that it had](wrong-clock-voided-a-new-key.md)
 
 ## Answers that were owed
 
-- **Open:** [While a machine's clock is slow, the limit on size spares the newest logs](size-limit-waits-under-a-slow-clock.md)
-- **Open:** [An upgraded site cannot resign while most others run the previous release](upgraded-site-could-not-resign.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - **Partly fixed:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
+- [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
@@ -233,13 +247,16 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - [A hung aggregator whose backup crashed cost its whole cell](lost-backup-was-not-replaced.md)
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
+- [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)
 - [Blocks found no relay round a partial cut, and the question was refused](no-relay-was-found-round-a-partial-cut.md)
 - [After a site's clock was set back by over an hour, every member declined its questions as replays](questions-declined-after-clock-went-back.md)
 - [A healthy reducer got a backup as soon as a new round began](reducer-was-blamed-for-an-earlier-round.md)
 - [A root that was partly cut off kept thinking that the cut had healed, and refused the question](relay-was-taken-for-a-healed-cut.md)
+- [A replay missed its audit entry if the site's clock had been slow](replay-missed-its-entry-under-a-slow-clock.md)
 - [For 20 s after a pause or a restart, a site had 0.6 s to reply](returning-site-left-out.md)
 - [A cell's rows no longer set out while it waited for a paused site](rows-wait-for-a-paused-site.md)
 - [Scores, sums of products and averages of nothing failed](scores-of-quotients-were-too-complex.md)
+- [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)
@@ -248,3 +265,4 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A site that was still starting never got credit for rows of over 1 MB](starting-site-got-no-credit.md)
 - [A few starved peers got healthy sites left out, and questions refused](starved-peers-cost-healthy-sites.md)
 - [The default policy declined averages of ratios that it used to allow](sums-of-ratios-were-declined.md)
+- [An upgraded site could not resign while most others ran the previous release](upgraded-site-could-not-resign.md)

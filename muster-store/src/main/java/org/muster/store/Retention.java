@@ -29,11 +29,18 @@ public final class Retention {
 
   private static final double FILL_AFTER_DROPPING = 0.8;
 
+  /** Questions are paused to free room once the logs take this share of their limit. */
+  private static final double FILL_WORTH_A_PAUSE = 1.1;
+
+  /** They are also paused once so many checks in a row could not free it. */
+  private static final int CHECKS_WORTH_A_PAUSE = 60;
+
   private final SiteStore store;
   private final Duration maxAge;
   private final OptionalLong maxBytes;
   private long checkedCutoff = Head.NEVER;
   private long forgottenBefore;
+  private int checksInVain;
   private volatile double shareOfLimit;
 
   public Retention(SiteStore store, Duration maxAge, OptionalLong maxBytes) {
@@ -46,9 +53,11 @@ public final class Retention {
    * To be called about once a minute, by one thread at a time. Mostly it finds nothing to do.
    *
    * @param nowMillis must not be ahead: what it makes look old is gone for good. See {@link
-   *     RetentionClock}
+   *     RetentionClock#believe}
+   * @param presentMillis for the limit on size, which cannot wait for a time that lags. See {@link
+   *     RetentionClock#present}
    */
-  public void apply(long nowMillis) throws StoreException {
+  public void apply(long nowMillis, long presentMillis) throws StoreException {
     long cutoff = Math.floorDiv(nowMillis - maxAge.toMillis(), STEP_MILLIS) * STEP_MILLIS;
     // A younger store holds old records only if someone has imported them, to look at them.
     if (cutoff != checkedCutoff && store.createdAtMillis() <= nowMillis - maxAge.toMillis()) {
@@ -59,8 +68,7 @@ public final class Retention {
       }
       checkedCutoff = cutoff;
     }
-    // The given time lags after a stop, and would keep all the records since, whatever their size.
-    applySizeLimit(Math.max(nowMillis, System.currentTimeMillis()));
+    applySizeLimit(presentMillis);
   }
 
   /**
@@ -74,10 +82,10 @@ public final class Retention {
     }
   }
 
-  /** The part that is safe under a clock that may be wrong. */
+  /** The part that needs no confirmed time. It spares the records of the last minute and later. */
   public void applySizeLimit(long nowMillis) throws StoreException {
     try {
-      if (store.deleteHiddenRecords() && maxBytes.isPresent()) {
+      if (freeRoom() && maxBytes.isPresent()) {
         fit(maxBytes.getAsLong(), nowMillis);
       }
     } catch (SQLException e) {
@@ -96,11 +104,25 @@ public final class Retention {
     return new StoreException("Cannot apply retention: " + cause.getMessage(), cause);
   }
 
+  /** Whether the room of all dropped records is free, so that the logs can be measured. */
+  private boolean freeRoom() throws StoreException {
+    boolean isFreed =
+        store.deleteHiddenRecords() || (isWorthAPause() && store.deleteHiddenRecordsInAPause());
+    checksInVain = isFreed ? 0 : (checksInVain + 1) % CHECKS_WORTH_A_PAUSE;
+    return isFreed;
+  }
+
+  private boolean isWorthAPause() throws StoreException {
+    return checksInVain + 1 == CHECKS_WORTH_A_PAUSE
+        || (maxBytes.isPresent()
+            && store.onWriter(Retention::bytesOfLogs) > FILL_WORTH_A_PAUSE * maxBytes.getAsLong());
+  }
+
   private void fit(long limit, long nowMillis) throws SQLException, StoreException {
     OptionalLong cutoff = OptionalLong.empty();
     try (Snapshot snapshot = store.pin()) {
       AtomicLong inFile = new AtomicLong();
-      snapshot.read(reader -> inFile.set(usedBytes(reader.connection())));
+      snapshot.read(reader -> inFile.set(bytesOfLogs(reader.connection())));
       long used = inFile.get();
       if (used > limit) {
         used = (long) (used * liveShare(snapshot));
@@ -166,6 +188,17 @@ public final class Retention {
           found.set(Database.number(reader.connection(), sql));
         });
     return Objects.requireNonNull(found.get());
+  }
+
+  /** Blocklists and the ledger do not count, since dropping logs would free none of their room. */
+  private static long bytesOfLogs(Connection connection) throws SQLException {
+    String others =
+        """
+        SELECT count(DISTINCT block) * (SELECT block_size FROM pragma_database_size()) FROM (
+          SELECT unnest(list_append(additional_block_ids, block_id)) AS block
+          FROM (FROM pragma_storage_info('blocklist') UNION ALL FROM pragma_storage_info('ledger')))
+        WHERE block >= 0""";
+    return Math.max(0, usedBytes(connection) - Database.number(connection, others).orElse(0));
   }
 
   /** The file itself seldom shrinks: freed blocks are used again. */

@@ -5,14 +5,29 @@ import static org.muster.store.SampleRows.blocklist;
 import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
+import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.plan.Table;
 import org.muster.core.testing.ExpectedFailure;
 
@@ -30,21 +45,21 @@ class RetentionTest {
       store.append(blocklist("10.0.0.0/8"));
       Receipt last = store.append(flows(now + 5 * DAY, 5));
 
-      retention.apply(now + DAY);
+      retention.apply(now + DAY, now);
       assertThat(store.head().snapshot())
           .as("an import into a young store")
           .isEqualTo(last.snapshot());
 
-      retention.apply(now + 8 * DAY);
+      retention.apply(now + 8 * DAY, now);
       Head dropped = store.head();
       assertThat(dropped.snapshot()).isNotEqualTo(last.snapshot());
       assertThat(dropped.sequence()).isEqualTo(3);
       assertThat(count(store, Table.FLOWS)).isEqualTo(5);
 
-      retention.apply(now + 9 * DAY);
+      retention.apply(now + 9 * DAY, now);
       assertThat(store.head()).isEqualTo(dropped);
 
-      retention.apply(now + 20 * DAY);
+      retention.apply(now + 20 * DAY, now);
       retention.forgetBatchesBefore(Long.MAX_VALUE, now + 20 * DAY);
       assertThat(count(store, Table.FLOWS)).isZero();
       assertThat(store.head().newestRecord()).isEmpty();
@@ -61,7 +76,7 @@ class RetentionTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       long now = System.currentTimeMillis();
       store.append(flows(now, 10));
-      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty()).apply(now + 365 * DAY);
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty()).apply(now + 365 * DAY, now);
 
       Receipt receipt = store.append(flows(now + 7, 10).withKey("partly late"));
 
@@ -126,7 +141,7 @@ class RetentionTest {
       }
       Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(6 << 20));
       try (Snapshot running = store.pin()) {
-        retention.apply(DAY);
+        retention.apply(DAY, DAY);
         assertThat(running.covered().hasRetainedFromMillis()).isFalse();
       }
       assertThat(retention.shareOfLimit()).isEqualTo(1);
@@ -134,11 +149,11 @@ class RetentionTest {
       try (Snapshot running = store.pin();
           Statement statement = running.connection().createStatement()) {
         statement.execute("BEGIN; SELECT count(*) FROM flows");
-        retention.apply(DAY);
-        retention.apply(DAY);
+        retention.apply(DAY, DAY);
+        retention.apply(DAY, DAY);
         statement.execute("COMMIT");
       }
-      retention.apply(DAY);
+      retention.apply(DAY, DAY);
       assertThat(store.head()).isEqualTo(once);
       store.append(flows(DAY, 1));
     }
@@ -154,18 +169,149 @@ class RetentionTest {
     long now = System.currentTimeMillis();
     try (SiteStore store = SiteStore.open(folder, "site")) {
       store.append(flows(now - DAY, 250_000));
-      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20)).apply(now - 3 * DAY);
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20))
+          .apply(now - 3 * DAY, now);
       assertThat(count(store, Table.FLOWS)).isLessThan(250_000);
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "1, 1"})
+  void itGoesByTheGivenPresentAndNotByTheMachinesClock(int presentDays, int recordDays)
+      throws Exception {
+    long machine = System.currentTimeMillis();
+    long present = machine + presentDays * DAY;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(machine + recordDays * DAY - DAY / 2, 250_000));
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20)).apply(0, present);
+      assertThat(count(store, Table.FLOWS) < 250_000).isEqualTo(present > machine);
+      assertThat(store.append(flows(present, 1)).expiredRows()).isZero();
+    }
+  }
+
+  @Test
+  void blocklistsCostNoLogs() throws Exception {
+    Random random = new Random(1);
+    String[] networks =
+        Stream.generate(() -> InetAddresses.fromInteger(random.nextInt()).getHostAddress() + "/32")
+            .limit(100_000)
+            .toArray(String[]::new);
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 1_000));
+      for (int list = 0; list < 8; list++) {
+        store.append(SampleRows.blocklist(networks));
+      }
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(2 << 20)).apply(DAY, DAY);
+      store.reorganise(0, _ -> {});
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(2 << 20)).apply(DAY, DAY);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(1_000);
+    }
+  }
+
+  @Test
+  void norDoTheBookmarksOfAQuietFile() throws Exception {
+    Random random = new Random(1);
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 1_000));
+      store.appendTogether(
+          Stream.generate(() -> new BigInteger(40_000, random).toString(32))
+              .limit(500)
+              .map(position -> flows(1_000, 1).withBookmark(new Bookmark("file", position)))
+              .toList());
+      store.reorganise(0, _ -> {});
+      assertThat(store.onWriter(Retention::usedBytes)).isGreaterThan(2 << 20);
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(2 << 20)).apply(DAY, DAY);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(1_500);
+    }
+  }
+
+  @Test
+  void theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning() throws Exception {
+    long limit = 4 << 20;
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 1_000_000));
+      assertThat(store.onWriter(Retention::usedBytes)).isGreaterThan(limit * 3 / 2);
+      store.retainFrom(1);
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit));
+      whileQuestionsOverlap(store, () -> retention.apply(DAY, DAY));
+      long left = count(store, Table.FLOWS);
+      assertThat(left).isBetween(100_000L, 900_000L);
+
+      whileQuestionsOverlap(store, () -> retention.apply(DAY, DAY));
+      assertThat(store.onWriter(Retention::usedBytes))
+          .as("the logs may take a tenth more, and the ledger takes a little")
+          .isLessThan(limit * 115 / 100);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(left);
+    }
+  }
+
+  @Test
+  void withoutALimitTheRoomOfOldRecordsIsFreedWithinAnHour() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 1_000_000));
+      long before = store.onWriter(Retention::usedBytes);
+      store.retainFrom(900_000);
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty());
+      whileQuestionsOverlap(
+          store,
+          () -> {
+            for (int minute = 0; minute < 60; minute++) {
+              retention.applySizeLimit(DAY);
+            }
+          });
+      assertThat(store.onWriter(Retention::usedBytes)).isLessThan(before / 2);
+    }
+  }
+
+  private interface Tidying {
+    void run() throws StoreException;
+  }
+
+  /** Each question runs until the next has begun, or until that has been held back for a while. */
+  private static void whileQuestionsOverlap(SiteStore store, Tidying tidying) throws Exception {
+    AtomicBoolean over = new AtomicBoolean();
+    AtomicInteger begun = new AtomicInteger();
+    CountDownLatch running = new CountDownLatch(1);
+    Snapshot.Reading question =
+        _ -> {
+          int own = begun.incrementAndGet();
+          running.countDown();
+          for (int wait = 0; wait < 100 && begun.get() == own && !over.get(); wait++) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+          }
+        };
+    Callable<Integer> analyst =
+        () -> {
+          while (!over.get()) {
+            try (Snapshot snapshot = store.pin()) {
+              snapshot.read(question);
+            }
+          }
+          return begun.get();
+        };
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      List<Future<Integer>> analysts = List.of(threads.submit(analyst), threads.submit(analyst));
+      try {
+        running.await();
+        tidying.run();
+      } finally {
+        over.set(true);
+      }
+      for (Future<Integer> each : analysts) {
+        each.get();
+      }
+    }
+  }
+
+  /** The only member has no other clock to go by. */
   @Test
   @ExpectedFailure("size-limit-waits-under-a-slow-clock")
-  void norForAMachineWhoseClockIsSlow() throws Exception {
+  void norDoesItWaitForALoneMachineWhoseClockIsSlow() throws Exception {
     long slowClock = System.currentTimeMillis();
     try (SiteStore store = SiteStore.open(folder, "site")) {
       store.append(flows(slowClock + DAY, 250_000));
-      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20)).apply(slowClock);
+      new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20))
+          .apply(slowClock, slowClock);
       assertThat(count(store, Table.FLOWS)).isLessThan(250_000);
     }
   }
@@ -180,15 +326,15 @@ class RetentionTest {
       Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit));
       try (Snapshot running = store.pin()) {
         assertThat(Retention.usedBytes(running.connection())).isGreaterThan(limit);
-        retention.apply(DAY);
+        retention.apply(DAY, DAY);
         Head once = store.head();
-        retention.apply(DAY);
+        retention.apply(DAY, DAY);
         assertThat(store.head())
             .as("room that is not freed yet costs no more rows")
             .isEqualTo(once);
         assertThat(count(running, Table.FLOWS)).isEqualTo(1_500_000);
       }
-      retention.apply(DAY);
+      retention.apply(DAY, DAY);
       try (Snapshot after = store.pin()) {
         assertThat(Retention.usedBytes(after.connection())).isLessThanOrEqualTo(limit);
         assertThat(count(after, Table.FLOWS))

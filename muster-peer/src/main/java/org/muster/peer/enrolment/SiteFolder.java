@@ -42,6 +42,7 @@ public final class SiteFolder {
 
   private final Records records;
   private final Set<String> expelledSites = new TreeSet<>();
+  private long superseded;
 
   public SiteFolder(Path configurationFile) throws IOException {
     SiteConfiguration configuration = ConfigurationFile.read(configurationFile);
@@ -72,6 +73,11 @@ public final class SiteFolder {
     return configurationFile.resolveSibling(site + ".site");
   }
 
+  /** Has later requests outrank an admission of this generation, which these files may lack. */
+  public void supersede(long generation) {
+    superseded = generation;
+  }
+
   public String site() {
     return site;
   }
@@ -93,7 +99,7 @@ public final class SiteFolder {
         .ifPresent(now -> details.setAddress(now.address()).setLinkMegabits(now.linkMegabits()));
     return records.request(
         details.build(),
-        after(roster.generationOf(site)),
+        after(Math.max(superseded, roster.generationOf(site))),
         key,
         roster.everyKey().get(site).asList());
   }
@@ -133,14 +139,14 @@ public final class SiteFolder {
             .setAddress(address)
             .setLinkMegabits(megabits == 0 ? member.linkMegabits() : megabits)
             .build();
-    keep(withAdmission(records.move(site, move, SigningKey.read(keyFile))));
+    keep(withAdmission(roster, records.move(site, move, SigningKey.read(keyFile))));
   }
 
   /** Makes the site's resignation, which takes effect when a peer publishes it. */
   public SiteRecords resignation() throws IOException {
     memberOf(roster);
     return withAdmission(
-        records.resignation(site, roster.generationOf(site), SigningKey.read(keyFile)));
+        roster, records.resignation(site, roster.generationOf(site), SigningKey.read(keyFile)));
   }
 
   private void keep(SiteRecords own) throws IOException {
@@ -148,8 +154,9 @@ public final class SiteFolder {
     Ownership.inherit(recordsFile);
   }
 
-  private SiteRecords withAdmission(SignedRecord record) {
+  static SiteRecords withAdmission(Roster roster, SignedRecord record) {
     SiteRecords.Builder both = Records.alone(record).toBuilder();
+    String site = both.getSite();
     roster.recordsOf(site).stream()
         .flatMap(own -> own.getRecordsList().stream())
         .filter(own -> Records.statementOf(own).hasAdmission())

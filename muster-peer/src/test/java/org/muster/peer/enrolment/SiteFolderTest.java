@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.CharterRules;
+import org.muster.core.roster.Directory;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteDetails;
@@ -70,6 +72,66 @@ class SiteFolderTest {
 
     Roster roster = Roster.founding(charter).with(List.of(first)).with(List.of(second));
     assertThat(roster.everyKey().get("clinic")).contains(firstKey);
+  }
+
+  @Test
+  void aNewKeyThatAWrongClockHasOutrankedIsKnownForThatAndCanBeAskedForAgain() throws IOException {
+    Charter charter = enrolClinic();
+    long nextYear = Instant.now().getEpochSecond() + 365 * 86_400;
+    SigningKey stolen = SigningKey.generate();
+    SiteDetails details =
+        PublicFiles.site(root.resolve("clinic/clinic.site")).toBuilder()
+            .setPublicKey(stolen.publicKey())
+            .build();
+    SiteRecords first =
+        Records.alone(
+            Records.sign(new Records(charter).request(details, nextYear, stolen), steward));
+    Roster roster = Roster.founding(charter).with(List.of(first));
+    assertThat(roster.outranks(first)).isFalse();
+
+    SiteFolder site = clinic();
+    assertThat(roster.outranks(Records.alone(Records.sign(site.request(false), steward)))).isTrue();
+    site.supersede(nextYear);
+    assertThat(roster.outranks(Records.alone(Records.sign(site.request(false), steward))))
+        .isFalse();
+  }
+
+  @Test
+  void aMoveFromARestoredFolderCountsThoughTheSiteWasAdmittedAgainSince() throws IOException {
+    Charter charter = enrolClinic();
+    clinic().join(admission(charter, 1_000));
+    clinic().move("new.example:7400", 0);
+    SiteRecords own = PublicFiles.records(root.resolve("clinic/admission"));
+    Directory directory = new Directory("clinic", Roster.founding(charter).with(List.of(own)));
+    OwnMove.uphold(own, SigningKey.read(root.resolve("clinic/site.key")), directory);
+
+    directory.learn(List.of(admission(charter, 2_000)));
+    assertThat(directory.get().find("clinic").orElseThrow().address())
+        .isEqualTo("new.example:7400");
+    directory.learn(List.of(admission(charter, Instant.now().getEpochSecond() + 60)));
+    assertThat(directory.get().find("clinic").orElseThrow().address())
+        .as("an admission that came after the move")
+        .isEqualTo("clinic.example:7400");
+  }
+
+  @Test
+  void aResignationFromSuchAFolderIsKnownToBeVoid() throws IOException {
+    Charter charter = enrolClinic();
+    clinic().join(admission(charter, 1_000));
+    SiteRecords later = admission(charter, 2_000);
+    Roster roster = Roster.founding(charter).with(List.of(later));
+    assertThat(roster.ignoresResignation(clinic().resignation())).isTrue();
+
+    clinic().join(later);
+    assertThat(roster.ignoresResignation(clinic().resignation())).isFalse();
+    assertThat(roster.ignoresResignation(later)).isFalse();
+  }
+
+  private SiteRecords admission(Charter charter, long generation) throws IOException {
+    SiteDetails details = PublicFiles.site(root.resolve("clinic/clinic.site"));
+    SigningKey key = SigningKey.read(root.resolve("clinic/site.key"));
+    return Records.alone(
+        Records.sign(new Records(charter).request(details, generation, key), steward));
   }
 
   private Charter enrolClinic() throws IOException {

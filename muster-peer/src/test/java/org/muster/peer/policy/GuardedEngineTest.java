@@ -34,6 +34,7 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.audit.AuditEntry;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditFiles;
@@ -84,6 +85,22 @@ class GuardedEngineTest {
 
     scanned = rows(2_001);
     assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+  }
+
+  @Test
+  void norByRestartsUnderAFastClock() throws IOException {
+    for (int page = 0; page < 5; page++) {
+      ask(question("isp"));
+    }
+    host.setClockError(HOURS.toMillis(2));
+    for (int run = 0; run < 2; run++) {
+      restart();
+      ledger.checkClockAgainst(() -> World.EPOCH_MILLIS + world.now());
+      assertThat(rule(ask(question("isp")))).isEqualTo(Rule.DISCLOSED_ROWS);
+      world.runFor(MINUTES.toMillis(15));
+    }
+    world.runFor(MINUTES.toMillis(62));
+    assertThat(ask(question("isp"))).isEqualTo(scanned);
   }
 
   @Test
@@ -145,6 +162,28 @@ class GuardedEngineTest {
     assertThat(served).isEqualTo(8);
     assertThat(audit()).hasSize(served + 1);
     assertThat(ask(question("isp"))).isEqualTo(scanned);
+  }
+
+  @Test
+  void longSqlIsLoggedWhole() throws IOException {
+    assertLoggedWhole(1);
+  }
+
+  @Test
+  @ExpectedFailure("audit-log-cut-long-sql")
+  void evenAfterMuchOfIt() throws IOException {
+    assertLoggedWhole(3);
+  }
+
+  private void assertLoggedWhole(int questions) throws IOException {
+    policy = policy.with(Resource.AUDIT_BYTES, new Allowance(Long.MAX_VALUE, 100_000));
+    start();
+    scanned = rows(0);
+    String sql = " ".repeat(10_000) + "SELECT 1";
+    for (int question = 0; question < questions; question++) {
+      ask(question("isp").toBuilder().setSql(sql).build());
+    }
+    assertThat(onDisk()).filteredOn(entry -> entry.asked().sql().equals(sql)).hasSize(questions);
   }
 
   @Test

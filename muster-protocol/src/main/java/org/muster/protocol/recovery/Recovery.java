@@ -39,6 +39,7 @@ public final class Recovery {
   private final WitnessInquiry inquiry;
   private final SavedFile file;
   private final Edition edition;
+  private final Anchor anchor;
 
   /** Holds the newest note, beside the key, in case the witnesses never get it or lose it. */
   private final SavedFile markedNote;
@@ -67,8 +68,11 @@ public final class Recovery {
   /** Whether this run has seen any note of an earlier one. */
   private boolean foundNote;
 
-  /** Whether a member had a note that cannot have come from its own backup. */
+  /** Whether a member had a note that is neither from a backup nor older than the site's mark. */
   private boolean witnessHadNote;
+
+  /** Whether this run began on a restored backup. */
+  private boolean isRestored;
 
   private boolean hasRefilled;
   private int comparisonsUnderWay;
@@ -96,6 +100,7 @@ public final class Recovery {
     file = new SavedFile(loop, disk, "incarnation");
     incarnation = file.load(Incarnation.parser()).orElse(Incarnation.getDefaultInstance());
     edition = new Edition(loop, disk);
+    anchor = new Anchor(loop, marks);
     markedNote = new SavedFile(loop, marks, "unwitnessed-note");
     markedAtStart = markedNote.load(Note.parser());
     standing = incarnation.getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
@@ -111,11 +116,31 @@ public final class Recovery {
    * @param diskWasLost whether the site knows already that its disk is empty or older
    */
   public void start(boolean diskWasLost) {
-    if (diskWasLost) {
+    if (diskWasLost || machineWentBack()) {
       diskWentBack();
     }
     markedAtStart.ifPresent(this::compare);
     witness.start();
+  }
+
+  /**
+   * Tells the site, before its start, that its disk is a restored backup. It then vouches for none
+   * of the notes in it, which may be as old as those of other restored sites.
+   *
+   * @param settled runs once the disk itself says what has followed from that
+   */
+  public void wasRestored(Runnable settled) {
+    isRestored = true;
+    diskWentBack();
+    afterCheck.add(
+        () ->
+            file.save(
+                incarnation::toByteString,
+                saved -> {
+                  if (saved) {
+                    settled.run();
+                  }
+                }));
   }
 
   /** Has a change in the number of this peer's copies of answers raise its {@link Edition}. */
@@ -173,7 +198,12 @@ public final class Recovery {
     if (sequence > Math.max(markedSequence, atStart.sequence())) {
       mark();
     }
-    requireNonNull(announcer).whenQuorumHas(sequence, once);
+    if (isRestored) {
+      // The peer whose backup this is may still run, and then only the witnesses know its batches.
+      requireNonNull(announcer).whenQuorumHasRepliedAnew(once);
+    } else {
+      requireNonNull(announcer).whenQuorumHas(sequence, once);
+    }
     if (!once.done) {
       limitWait(once);
     }
@@ -199,7 +229,20 @@ public final class Recovery {
     if (history.newest().sequence() > markedSequence) {
       Note note = Notes.sign(overlay, present().build());
       markedSequence = note.getSequence();
-      markedNote.save(note::toByteString, _ -> {});
+      saveMark(note);
+    }
+  }
+
+  /** Tries until the note is written, or a later one has taken its place. */
+  private void saveMark(Note note) {
+    if (note.getSequence() == markedSequence) {
+      markedNote.save(
+          note::toByteString,
+          saved -> {
+            if (!saved) {
+              loop.schedule(RETRY_MILLIS, () -> saveMark(note));
+            }
+          });
     }
   }
 
@@ -278,8 +321,8 @@ public final class Recovery {
       // A quorum cannot be awaited for this, since its members may be waiting for this witness.
       witness.ownDiskWasCompared();
     }
-    if (upToDate && inquiry.hasHeardEnough()) {
-      if (hasLostEveryTrace()) {
+    if (upToDate && inquiry.hasHeardEnough() && !awaitsEveryone()) {
+      if (mayHaveLostEveryTrace()) {
         LOG.warn(
             "{} or its witnesses have lost their disks, and no member remembers how far its logs had"
                 + " got. It is left out of answers until its operator accepts a possible loss.",
@@ -293,22 +336,53 @@ public final class Recovery {
     }
   }
 
+  /** Whether the marks are known to have been lost or put back since the last check. */
+  public boolean machineWentBack() {
+    return anchor.differsFrom(incarnation.getAnchor())
+        || (anchor.wasMissing() && incarnation.getRefilling());
+  }
+
   /**
-   * Whether there is no note, though this disk or those of the witnesses are known to be lost. The
-   * lack of a note then proves nothing.
+   * A batch that missed its quorum is noted only in the marks and by the few members that were in
+   * reach. So a site that has lost its marks must hear all that could have been among those.
    */
-  private boolean hasLostEveryTrace() {
-    // A disk without an edition has never been checked, as a newcomer's has not. The site's own
-    // mark may have gone back with the disk, so it cannot stand in for the witnesses' notes.
-    return (incarnation.getRefilling() && ownNumber() == 0 && !foundNote)
-        || (edition.number() > 0 && !witnessHadNote && inquiry.mayHaveBeenForgotten());
+  private boolean awaitsEveryone() {
+    return machineWentBack() && !incarnation.getRecovering() && !inquiry.silent().isEmpty();
+  }
+
+  /**
+   * Whether the note of the site's last batch may have been lost too, so that the lack of it proves
+   * nothing. The more reason the site has to doubt its own disk, the fewer other disks that takes.
+   */
+  private boolean mayHaveLostEveryTrace() {
+    if (incarnation.getRefilling()) {
+      return (ownNumber() == 0 && !foundNote)
+          || inquiry.mayHaveBeenForgotten(incarnation.getWitnessed())
+          || (anchor.differsFrom(incarnation.getAnchor()) && inquiry.isForgottenByAWitness())
+          || isForgottenByAll();
+    }
+    if (!incarnation.getWitnessed()) {
+      // This may be a newcomer. But so looks a disk of f9e5d496, or a machine that was lost whole.
+      return !witnessHadNote && inquiry.isForgottenByMostWitnesses();
+    }
+    // The site's own mark may have gone back with the disk, so it cannot stand in for a note.
+    return (!witnessHadNote && inquiry.mayHaveBeenForgotten(true)) || isForgottenByAll();
+  }
+
+  /** Those who had the site's note have departed, or have lost their disks without knowing it. */
+  private boolean isForgottenByAll() {
+    return incarnation.getWitnessed()
+        && !inquiry.hasFoundNote()
+        && inquiry.silent().isEmpty()
+        && overlay.roster().members().size() > 1;
   }
 
   private void endCheck() {
     if (announcer != null) {
       return;
     }
-    announcer = new Announcer(overlay, inquiry, atStart.sequence(), this::present, this::compare);
+    announcer = new Announcer(overlay, inquiry, atStart.sequence(), this::present, this::noted);
+    layAnchorOnceCaughtUp();
     witness.ownDiskWasCompared();
     if (hasRefilled) {
       setRefilling(false);
@@ -321,6 +395,17 @@ public final class Recovery {
     announcer.whenAllHaveNoted(() -> waiting.forEach(Runnable::run));
     announcer.start();
     edition.follow(() -> witness.savedNews() + copies.getAsLong());
+  }
+
+  /** An operator may end the check before the roster, which went back too, has caught up. */
+  private void layAnchorOnceCaughtUp() {
+    if (rosterCaughtUp.getAsBoolean()) {
+      witness.rosterHasCaughtUp();
+      anchor.lay(
+          incarnation.getAnchor(), stamp -> update(incarnation.toBuilder().setAnchor(stamp)));
+    } else {
+      loop.schedule(RETRY_MILLIS, this::layAnchorOnceCaughtUp);
+    }
   }
 
   /**
@@ -342,8 +427,7 @@ public final class Recovery {
   private void endInquiry() {
     inquiry.awaitLatecomers();
     if (hasNewKey()) {
-      incarnation = incarnation.toBuilder().setCheckedKey(overlay.keyOf(overlay.self())).build();
-      file.save(incarnation::toByteString, _ -> {});
+      update(incarnation.toBuilder().setCheckedKey(overlay.keyOf(overlay.self())));
     }
   }
 
@@ -366,13 +450,38 @@ public final class Recovery {
 
   /** Whether the note is from before a loss that this site has already found. */
   private boolean isObsolete(Note note) {
-    return note.getGeneration() == incarnation.getGeneration()
+    long generation =
+        note.getGeneration() < incarnation.getGeneration()
+            ? Notes.withGeneration(overlay, overlay.self(), note).getGeneration()
+            : note.getGeneration();
+    return generation == incarnation.getGeneration()
         ? note.getIncarnation() < incarnation.getNumber()
-        : note.getGeneration() < incarnation.getGeneration();
+        : generation < incarnation.getGeneration();
+  }
+
+  /**
+   * A loss that was found or accepted out of the pact's hearing, as in a drill, does not cover the
+   * batches that the site has since taken with another disk.
+   */
+  private boolean isAllowedFor(Note note) {
+    Note last = incarnation.getUnheardRise();
+    boolean cameLater =
+        incarnation.hasUnheardRise()
+            && note.getGeneration() == last.getGeneration()
+            && note.getIncarnation() == last.getIncarnation()
+            && note.getSequence() > last.getSequence();
+    return isObsolete(note) && !cameLater;
+  }
+
+  private void noted(NoteReply reply) {
+    if (!reply.getUnsaved()) {
+      update(incarnation.toBuilder().setWitnessed(true).clearUnheardRise());
+    }
+    compare(reply);
   }
 
   private void compare(NoteReply reply) {
-    witnessHadNote |= !reply.getForgetful() && reply.hasEarlier() && isCredible(reply.getEarlier());
+    witnessHadNote |= !reply.getForgetful() && reply.hasEarlier() && isCurrent(reply.getEarlier());
     if (reply.hasProvisional()) {
       compare(reply.getProvisional());
     }
@@ -381,9 +490,15 @@ public final class Recovery {
     }
   }
 
+  /** A witness that has missed a batch may have missed later ones too. */
+  private boolean isCurrent(Note note) {
+    return markedAtStart.filter(mark -> Notes.SUBSTANCE.compare(note, mark) < 0).isEmpty()
+        && isCredible(note);
+  }
+
   /** Compares a witness's note with the batches on the disk. */
   private void compare(Note note) {
-    if (note.getRun() == run || isObsolete(note) || !isCredible(note)) {
+    if (note.getRun() == run || isAllowedFor(note) || !isCredible(note)) {
       return;
     }
     foundNote = true;
@@ -392,7 +507,8 @@ public final class Recovery {
       diskWentBack();
     }
     Mark noted = new Mark(note.getSequence(), note.getChain());
-    if (note.getRecovering() || noted.sequence() > atStart.sequence()) {
+    // A second peer with this site's key may note batches that this run has stored since its start.
+    if (note.getRecovering() || noted.sequence() > history.newest().sequence()) {
       judge(note, true);
     } else if (noted.sequence() == atStart.sequence()) {
       judge(note, !noted.equals(atStart));
@@ -424,7 +540,7 @@ public final class Recovery {
   }
 
   private void judge(Note note, boolean lost) {
-    if (isObsolete(note)) {
+    if (isAllowedFor(note)) {
       return;
     }
     long number = Math.max(ownNumber(), carriedOver(note.getGeneration(), note.getIncarnation()));
@@ -437,6 +553,7 @@ public final class Recovery {
             note.getSequence());
         diskWentBack();
       }
+      incarnation = incarnation.toBuilder().setUnheardRise(note).build();
       become(number + 1, !accepted);
     } else if (number > ownNumber() && note.getGeneration() == generation()) {
       become(number, incarnation.getRecovering());
@@ -453,8 +570,12 @@ public final class Recovery {
   }
 
   private void setRefilling(boolean refilling) {
-    if (refilling != incarnation.getRefilling()) {
-      incarnation = incarnation.toBuilder().setRefilling(refilling).build();
+    update(incarnation.toBuilder().setRefilling(refilling));
+  }
+
+  private void update(Incarnation.Builder next) {
+    if (!next.build().equals(incarnation)) {
+      incarnation = next.build();
       file.save(incarnation::toByteString, _ -> {});
     }
   }
@@ -474,11 +595,13 @@ public final class Recovery {
   }
 
   private Incarnation successor(long number, boolean recovering) {
-    return incarnation.toBuilder()
-        .setGeneration(generation())
-        .setNumber(number)
-        .setRecovering(recovering)
-        .build();
+    Incarnation.Builder next = incarnation.toBuilder();
+    if (number > ownNumber() && !next.hasUnheardRise()) {
+      // Notes of batches that this disk holds show no loss, unless they say so themselves.
+      next.setUnheardRise(
+          present().setSequence(incarnation.getRecovering() ? history.newest().sequence() : 0));
+    }
+    return next.setGeneration(generation()).setNumber(number).setRecovering(recovering).build();
   }
 
   /**

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SiteRecords;
-import org.muster.core.testing.ExpectedFailure;
 
 /** Every holder of an answer leaves the pact, faster than repair can follow. */
 class DeparturesTest {
@@ -126,15 +125,35 @@ class DeparturesTest {
     assertThat(prepare(expulsions(leaving))).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void aSiteOfASmallPactCanResignWhetherOrNotAnotherIsDown(int size) {
-    ReplicaPact small = new ReplicaPact(size);
+  @Test
+  void aSiteOfAPactOfThreeCanResignWhetherOrNotAnotherIsDown() {
+    ReplicaPact small = new ReplicaPact(3);
     small.store(THIN);
 
     assertThat(canResign(small)).isTrue();
     small.host(small.sites().getLast()).crash();
     assertThat(canResign(small)).isTrue();
+  }
+
+  /** They may be back a moment later, in time to take the resignation. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aHandoverIsNotFinishedWhileEverySuccessorIsOutOfReach(int size) throws IOException {
+    ReplicaPact small = new ReplicaPact(size);
+    String only = small.store(THIN);
+    List<String> successors = small.sites().stream().filter(site -> !site.equals(THIN)).toList();
+    small.world.runFor(10_000);
+    for (String site : successors) {
+      small.host(site).crash();
+      small.disk(site).delete(Copies.locator(only));
+    }
+    small.world.runFor(10_000);
+    assertThat(canResign(small)).isFalse();
+
+    successors.forEach(small::restart);
+    assertThat(canResign(small)).isTrue();
+    small.remove(List.of(resignation(small, THIN)));
+    assertThat(small.fetch(successors.getFirst(), only)).isPresent();
   }
 
   @Test
@@ -145,6 +164,41 @@ class DeparturesTest {
     ByteString file = small.disk(successor).read(Copies.locator(only)).orElseThrow();
     small.disk(successor).write(Copies.locator(only), file.substring(0, file.size() - 1));
 
+    assertThat(canResign(small)).isTrue();
+    small.remove(List.of(resignation(small, THIN)));
+    assertThat(small.fetch(successor, only)).isPresent();
+  }
+
+  @Test
+  void norDoesItVouchForFilesThatHaveVanished() {
+    ReplicaPact small = new ReplicaPact(2);
+    String only = small.store(THIN);
+    String successor = small.sites().getLast();
+    small.disk(successor).delete(Copies.locator(only));
+
+    assertThat(canResign(small)).isTrue();
+    small.remove(List.of(resignation(small, THIN)));
+    assertThat(small.fetch(successor, only)).isPresent();
+  }
+
+  /** It fails either when the copy is read, or when the successor has it listed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatCouldNotBeReadForAWhileIsHandedOver(boolean isAskedFor) {
+    ReplicaPact small = new ReplicaPact(2);
+    String only = small.store(THIN);
+    String successor =
+        small.sites().stream().filter(site -> !site.equals(THIN)).findAny().orElseThrow();
+    small.host(successor).crash();
+    small.disk(successor).delete(Copies.locator(only));
+    small.disk(THIN).setUnreadable(true);
+    small.restart(successor);
+    if (isAskedFor) {
+      assertThat(small.fetch(THIN, only)).isEmpty();
+    }
+    assertThat(canResign(small)).isFalse();
+
+    small.disk(THIN).setUnreadable(false);
     assertThat(canResign(small)).isTrue();
     small.remove(List.of(resignation(small, THIN)));
     assertThat(small.fetch(successor, only)).isPresent();
@@ -169,7 +223,6 @@ class DeparturesTest {
   }
 
   @Test
-  @ExpectedFailure("upgraded-site-could-not-resign")
   void membersOfAnEarlierReleaseThatHaveItsAnswersLetASiteResign() {
     ReplicaPact small = new ReplicaPact(3);
     small.store(THIN);
@@ -177,6 +230,25 @@ class DeparturesTest {
     small.world.runFor(30_000);
 
     assertThat(IntStream.range(0, 3).anyMatch(_ -> canResign(small))).isTrue();
+  }
+
+  @Test
+  void butNotIfTheyLackOne() {
+    ReplicaPact small = new ReplicaPact(3);
+    String onTheSecondPage =
+        IntStream.rangeClosed(0, Replica.MOST_CONFIRMED)
+            .mapToObj(_ -> Copies.locator(small.store(THIN)))
+            .max(String::compareTo)
+            .orElseThrow();
+    small.world.runFor(30_000);
+    for (String site : small.sites().stream().filter(site -> !site.equals(THIN)).toList()) {
+      small.disk(site).delete(onTheSecondPage);
+      small.disk(site).setCapacity(0);
+    }
+    small.restartWithUnheardCalls(THIN, AnswerProcedures.TAKE_OVER);
+    small.world.runFor(30_000);
+
+    assertThat(IntStream.range(0, 3).anyMatch(_ -> canResign(small))).isFalse();
   }
 
   @Test
@@ -251,7 +323,6 @@ class DeparturesTest {
   }
 
   @Test
-  @ExpectedFailure("departing-sites-took-the-last-copies")
   void theAnswerOutlastsExpulsionsOneByOneThatAreQuickerThanItsCopying() {
     ReplicaPact small = new ReplicaPact(3, AnswerLimits.DEFAULT, 1);
     String only = small.tryToStore(small.sites().getLast(), 6 << 20).id().orElseThrow();
@@ -260,6 +331,12 @@ class DeparturesTest {
 
     assertThat(small.holders(Copies.locator(only)))
         .anyMatch(site -> !small.roster.hasDeparted(site));
+
+    for (String site : small.sites()) {
+      assertThat(site.equals(THIN) || small.roster.hasDeparted(site) || expel(small, site, THIN))
+          .isTrue();
+    }
+    assertThat(small.roster.members()).hasSize(1);
   }
 
   private static void expelHoldersOneByOne(ReplicaPact small, String answer) {

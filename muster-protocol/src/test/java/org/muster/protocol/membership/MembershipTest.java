@@ -190,6 +190,41 @@ class MembershipTest {
         .isFalse();
   }
 
+  @Test
+  void norDoesItIfTheStewardsHaveNamedThatNewcomerInTheirFile() {
+    RosterPeers pact = RosterPeers.founded(6, 3);
+    pact.world.network().partition(pact.names(0, 1));
+    Replica newcomer = pact.join();
+    pact.world.runUntil(60_000, newcomer::isReady);
+    long generation = newcomer.directory.get().generationOf(newcomer.site());
+    SiteRecords first =
+        pact.pact.expel(siteName(1)).toBuilder()
+            .putAdmittedSites(newcomer.site(), generation)
+            .build();
+    List<SiteRecords> known = List.of(first, pact.pact.expel(siteName(2)));
+    List<SiteRecords> all = List.of(first, known.getLast(), pact.pact.expel(newcomer.site()));
+    Membership cutOff = pact.get(0).membership;
+
+    assertThat(pact.world.<Boolean>await(25_000, done -> cutOff.mayPublish(known, done))).isFalse();
+    assertThat(cutOff.unheardOf(known)).containsExactly(newcomer.site());
+    assertThat(pact.world.<Boolean>await(25_000, done -> cutOff.mayPublish(all, done))).isTrue();
+  }
+
+  /** Nothing signs them, so a member must not be able to plant them at another site. */
+  @Test
+  void noRosterHoldsTheHintsOfAStewardsFile() {
+    SeededPact pact = SeededPact.of(3);
+    SiteRecords admission = pact.admit(SeededPact.plainDetails(3));
+    SiteRecords hinted =
+        admission.toBuilder()
+            .addExpelledSites(siteName(0))
+            .putAdmittedSites(siteName(9), 1)
+            .build();
+
+    assertThat(pact.roster().with(List.of(hinted)).recordsOf(siteName(3)))
+        .isEqualTo(pact.roster().with(List.of(admission)).recordsOf(siteName(3)));
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 1, true", "4, 3, false", "4, 4, true", "6, 1, false", "6, 6, true"})
   void aMinorityMayExpelOnlyAllTheSilentAtOnce(int silent, int expelled, boolean allowed) {
@@ -543,6 +578,30 @@ class MembershipTest {
     assertThat(pact.world.runUntil(20_000, founder::isReady)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soDoTheMembersThatAreLeftWithoutAFounder(int left) {
+    RosterPeers pact = RosterPeers.founded(11, 1);
+    List<Replica> members = new ArrayList<>();
+    for (int number = 1; number <= left; number++) {
+      members.add(pact.join(pact.get(0)));
+      assertThat(pact.world.runUntil(60_000, members.getLast()::isReady)).isTrue();
+    }
+    publish(pact, 1, pact.pact.expel(siteName(0)));
+    pact.get(0).host.crash();
+    for (int number = 1; number <= left; number++) {
+      SiteRecords newKey = pact.pact.admit(SeededPact.plainDetails(number), 7);
+      members.forEach(member -> member.directory.learn(List.of(newKey)));
+    }
+    pact.world.runFor(10_000);
+    members.forEach(Replica::restart);
+    assertThat(pact.world.runUntil(20_000, members.getFirst()::isReady)).isFalse();
+
+    members.forEach(member -> member.membership.acceptLoss());
+    pact.world.runFor(20_000);
+    assertThat(members).allMatch(Replica::isReady);
+  }
+
   @Test
   void aPeerLearnsOfAConfirmedExpulsionFromAMajorityOrSaysThatItCannot() {
     RosterPeers pact = RosterPeers.founded(8, 5);
@@ -606,9 +665,18 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedFailure("one-member-makes-a-peer-ready")
   void norWhileTheSitesNearestMembersAreTheOnlyOnesUp() {
-    RosterPeers pact = RosterPeers.founded(7, 40);
+    assertNotReadyAmongItsNearestLiars(40);
+  }
+
+  @Test
+  @ExpectedFailure("one-member-makes-a-peer-ready")
+  void notEvenInALargePact() {
+    assertNotReadyAmongItsNearestLiars(70);
+  }
+
+  private static void assertNotReadyAmongItsNearestLiars(int founders) {
+    RosterPeers pact = RosterPeers.founded(7, founders);
     pact.all().forEach(founder -> founder.host.crash());
     Replica site = pact.get(0);
     long id = Member.idOf(site.site());
