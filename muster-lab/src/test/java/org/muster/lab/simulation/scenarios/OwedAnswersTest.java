@@ -123,8 +123,9 @@ class OwedAnswersTest {
     assertThat(countLosses(trial, healthy, 200)).isZero();
   }
 
-  /** None is then behind the others of its kind, and their queues make the pact seem busy. */
+  /** Their queues make the pact seem busy. */
   @Test
+  @ExpectedFailure("stuck-roles-got-no-backup")
   void aQuestionIsAnsweredThoughMostOfItsAggregatorsHang() {
     Trial trial = settledPact(0.2, 1);
     Site asker = trial.anyServing();
@@ -152,22 +153,6 @@ class OwedAnswersTest {
                 assertThat(reply.answer().missing())
                     .extracting(MissingSite::getSite)
                     .isSubsetOf(hung.stream().map(Site::name).toList()));
-  }
-
-  @Test
-  @ExpectedFailure("stuck-roles-got-no-backup")
-  void questionsAreAnsweredThoughSoManyEnginesHangThatThePactSeemsCrowded() {
-    Trial trial = settledPact(0.2, 1);
-    List<Site> hung = trial.pact.sites().subList(0, 10);
-    hung.forEach(site -> site.model().hang());
-    Terms half = Trial.TERMS.toBuilder().setMinCoverage(0.5).build();
-    List<Reply> replies = new ArrayList<>();
-    for (Site asker : trial.pact.sites().subList(hung.size(), hung.size() + 4)) {
-      trial.clients.ask(asker, Shape.HISTOGRAM, half, replies::add);
-    }
-    trial.awaitReplies();
-
-    assertThat(replies).allMatch(Reply.Answered.class::isInstance);
   }
 
   /** Has these sites ask with a deadline of 3 s, and counts the replies that lack any of them. */

@@ -126,7 +126,7 @@ public final class Admission {
 
   /**
    * Whether many peers have lately been behind. A role that is slow is then most likely waiting in
-   * a queue, and an early backup would only lengthen the queues.
+   * a queue, and a backup would only lengthen the queues.
    */
   public boolean isBusy() {
     return wasBusySince(overlay.loop().now());

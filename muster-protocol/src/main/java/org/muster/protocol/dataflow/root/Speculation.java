@@ -19,9 +19,8 @@ import org.muster.protocol.dataflow.role.Job;
  * behind, or for a third of the time that was left if that is less.
  *
  * <p>If most of the roles get no further, none is behind. They may hang, or just have much to do,
- * so they wait for the whole third. So does every role while the pact is busy, which a few peers
- * that hang can make it seem. While it is crowded there are no backups, since they would add to the
- * queues that are the likely cause.
+ * so they wait for the whole third. While the pact is busy there are no backups, since they would
+ * add to the queues that are the likely cause.
  */
 final class Speculation {
   /** A role may always be behind for this long, or for a tenth of the deadline if that is more. */
@@ -74,8 +73,7 @@ final class Speculation {
         lag = new Lag(least, areBehind, job.now());
         lags.put(role, lag);
       }
-      if (job.hasReached(dueAt(role, lag))
-          && !job.context().admission().wasCrowdedSince(job.now())) {
+      if (job.hasReached(dueAt(role, lag)) && !job.context().admission().isBusy()) {
         backUp(role, last, budget);
       }
     }
@@ -83,7 +81,7 @@ final class Speculation {
 
   private long dueAt(Role role, Lag lag) {
     long patience = (deadline - lag.since()) / 3;
-    if (lag.isBehind() && !job.context().admission().isBusy()) {
+    if (lag.isBehind()) {
       patience = Math.min(patience, Math.max(leastLagMillis, lag.since() - startedAt));
     }
     return Math.max(lag.since(), role.appointedAt()) + patience;
