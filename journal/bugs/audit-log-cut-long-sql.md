@@ -13,3 +13,6 @@
 **Cost.** Reasoned: long statements can take a quarter of a site's `audit_bytes`, which leaves room for fewer of its other questions in that hour.
 
 **Still open.** Once a site has used a quarter of its hourly `audit_bytes` at another, that one logs only the first 2,000 characters of its questions. The entry still names the columns that left. Raise `audit_bytes` if you need more.
+
+**Attempt to break it**, by an independent tester, on 57565583. A peer of 1g with an unlimited policy answered 300 statements of 900 kB, which made 520 MB of
+audit log. Both of its next starts ended with OutOfMemoryError, since a start holds an hour's entries in memory. With statements of 2,000 characters it started.

@@ -19,8 +19,10 @@ Now `site init` leaves a second such file among the marks beside the key. One of
 
 **Cost.** If a sole founder's state folder is mounted after `muster site init`, it needs `muster site accept-loss` even if it has contacts. So do several founders that have neither file, as when their keys were moved too, or were made by f9e5d496 and never used (reasoned).
 
-**Still open.** If most of several founders lose their disks, get their keys' folders back from copies that were made before their first start, marks included, and reach no member that still has its roster, they take that for the pact's first start. They then answer without their earlier logs and without naming those who had joined, until one of those reaches them. No fix is possible, since their files are then exactly those of a first start.
+**Still open.** If most of several founders lose their disks, get their keys' folders back from copies that were made before their first start, marks included, and reach no member that still has its roster, they take that for the pact's first start. They then answer without their earlier logs and without naming those who had joined, until one of those reaches them.
 
 **Attempt to break it**, by an independent tester, on a7edb4e0. Two founders that were each other's contacts started unaided the first time. After both had lost
 their state and their marks they refused questions while the third member was paused, and once it was back one `muster site accept-loss` made both ready.
 That was before the part for several founders was undone.
+
+**Left to try.** The files then have the very content of a first start. But a copied file has another time of change, so the method of the [anchor](older-disk-counted-without-its-batches.md) could tell, except for an image of the file system.

@@ -23,3 +23,6 @@ newline, has one line reported. A list in UTF-16 is refused as a whole.
 is counted as `ambiguous`.
 
 `LineParsersTest.aBlocklistThatIsCutInsideItsLastAddressDoesNotBlockAnother` shows it.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Lists without a last newline that end in an address, a remark or a full prefix length were
+stored whole. One that ends in fc00::/7 lost that entry with a report, which is the stated cost.

@@ -31,3 +31,12 @@ lines of `parses`).
 program's or host's line, and the next line is written on to it, that one line gets the cut line's time or is passed over. This is not reported.
 
 `LineParsersTest.aLineThatIsCutAfterItsHostDoesNotGiveTheNextItsTime` shows it.
+
+**Another attempt**, by an independent tester, on dbdd33bf. Lines of four formats under three forms of header, with a MikroTik prefix that holds ": in:", were
+cut at every place and joined to the next, and none gave a false row. But whole relayed lines with more than a host between their two times, such as an ASA's
+EMBLEM format, were all taken for cut ones: they got the inner time, hours off, or gave no row if a tag came first. A FortiGate's pairs before its date were
+ignored.
+
+**Another attempt**, by an independent tester, on 05121071. They imported 26 forms of relayed or extended lines in each of five formats, and compared the rows
+with those of 04c164d5. Most were the same. A kept header that directly follows a digit, as after rsyslog's `#011`, or that repeats the host and the tag, gets
+the inner time, and a FortiGate's line without `rcvdpkt` that has a further unquoted time gives no row; these are reported as `truncated`.

@@ -12,3 +12,7 @@ peer was down were never stored, and nothing was reported.
 **Test.** `ChangedFilesTest.eachDayHasAFolderAndThePeerIsDownForOne`, which fails without the fix.
 
 **Cost.** Reasoned: none.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. A link to a folder for each day was moved at random while the peer ran, was paused or was
+killed, and across upgrades from f9e5d496 and 04c164d5. Each line was stored once. Only after an upgrade from 04c164d5 was a day from before the source's start
+read too.

@@ -38,3 +38,6 @@ went through without loss once room was made. Published at the expelled site's o
 
 **Another attempt**, by a further independent tester. On a27610ec, with a full disk at the one site that stayed, the last holder's expulsion at its own peer was
 held back, and so was its resignation. Stopping that site, or stalling it before or during the publication, lost no answer.
+
+**Another attempt**, by an independent tester, on 57565583. A real pact of five shrank to one by two resignations and the expulsions of a running and a dead
+site, and an answer from before its upgrade could still be fetched. Thin links and full disks were not tried again.

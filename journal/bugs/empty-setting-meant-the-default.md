@@ -11,3 +11,6 @@
 **Test.** `ConfigurationFileTest.anEmptyValueIsNotTakenForTheDefault`, which fails without the fix.
 
 **Cost.** A peer with such a value does not start until the line is mended or removed.
+
+**Attempt to break it**, by an independent tester, on 57565583. Empty or blank values for days, gigabytes, mask and one hourly limit were each refused by name.
+The texts `days = "null"` and `per_hour = ""` are still accepted without a word.

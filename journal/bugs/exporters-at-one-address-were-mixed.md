@@ -31,3 +31,7 @@ get the other's rate until their sequence numbers show that they are two. This i
 
 `NetflowDecoderTest.aSecondExportersFirstFlowDoesNotGetItsNeighboursRate` shows it. The same datagrams come from one exporter that has restarted
 on a new port, and whose flows need that rate.
+
+**Another attempt**, by an independent tester, on eaffaa10. One exporter sent running totals from two or three ports with one row of sequence numbers. A single
+lost datagram made it pass for several, and 19,000 bytes were stored for 10,000; a datagram that was overtaken at a change of port gave 15,000. All of these
+were exact on 04c164d5.

@@ -21,3 +21,6 @@ is stored. This is not reported.
 
 `LineParsersTest.aShortMessageOfAFortiGateThatIsCutInsideItsPolicyGivesNoRow` shows it. A message that is cut from `policyid=12` to `policyid=1`
 is, byte for byte, a whole one of policy 1, which must be stored.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. A long message was cut at every place among its counters, and no false count was stored. A short
+message that ends after its two byte counters, without packet counters, is now reported and not stored.

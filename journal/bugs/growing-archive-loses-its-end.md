@@ -14,3 +14,6 @@ opened again at the last stored line.
 
 **Cost.** Reasoned: such a file is unpacked from its start a few times whenever it has grown, so a large one is better followed as plain
 text.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. A followed archive grew by whole members and was rotated by logrotate at random, while the peer
+was paused and killed. Each line was stored once.

@@ -36,3 +36,6 @@ fixed](shortened-file-stored-again.md). Imports that are cut short, or run besid
 **Another attempt**, by an independent tester of the connectors, on cb597307. Imports of a growing file were exact when they and the peer were killed at random,
 and 46 sample imports by f9e5d496 added nothing after an upgrade. Rows were stored twice when a default action was added to a log with few verdicts, when a
 NetFlow capture had given its template to an earlier one, and for an ASA's connections that had been open when the old follower restarted.
+
+**Another attempt**, by an independent tester, on eaffaa10. Files that f9e5d496 and 04c164d5 had imported grew, and were imported again or followed after an
+upgrade. Only their new lines were added. Another mapping was not tried.

@@ -19,3 +19,6 @@ options record. They are late by as long as they had been idle, or early by up t
 
 `NetflowDecoderTest.aFlowThatComesBeforeItsExportersNewBootTimeIsDatedByThat` shows it. Nothing in such a record gives its true time. It could
 be held back until the options come, but that can take half an hour, in which no answer would have it and a crash would lose it.
+
+**Attempt to break it**, by an independent tester, on dbdd33bf. After the peer was killed, flows were dated rightly for an exporter that had just booted, for
+one whose uptime had wrapped, and after 50 idle minutes. A flow that had been idle for 83 minutes was dated at its export, as the cost says.

@@ -21,3 +21,7 @@ A peer without a majority publishes nothing while it lacks one of those, unless 
 
 **Another attempt**, by an independent tester, on c2c25f2e. With three of six real peers silent, the expulsion or resignation of one was refused, and the
 expulsion of all three went through. A site that expelled all the silent members that it knew then answered without a newcomer that had joined behind the cut.
+
+**Another attempt**, by an independent tester, on 57565583. A real peer that was cut off refused to expel the two silent members and named the newcomer behind
+the cut, whether the steward had its request or only an export, and also when the handover was skipped. Expelling all three went through. A new key that was
+signed for the surviving site but not yet in use also held the file back, with the advice to expel that site.

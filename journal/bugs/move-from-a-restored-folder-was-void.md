@@ -11,3 +11,6 @@
 **Test.** In `SiteFolderTest`: `aMoveFromARestoredFolderCountsThoughTheSiteWasAdmittedAgainSince` and `aResignationFromSuchAFolderIsKnownToBeVoid`.
 
 **Cost.** Such a site must take in its latest admission before it can resign.
+
+**Attempt to break it**, by an independent tester, on 57565583. A site was admitted again, restored from an earlier backup, and then moved twice. The pact had
+the right address each time, and covered the site. Its later resignation took effect, and could be published twice.

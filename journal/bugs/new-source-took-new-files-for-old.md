@@ -14,3 +14,6 @@ first decision in memory.
 
 **Cost.** Reasoned: one lasting line of the ledger for a source whose file was missing. A source that could never write anything begins anew
 after a restart.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. A source's file was awaited, and was then written, rotated twice and compressed while the peer
+was down. All 100 lines were stored, where 04c164d5 stored none.

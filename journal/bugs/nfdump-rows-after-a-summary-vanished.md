@@ -12,3 +12,6 @@ reported.
 **Test.** `LineParsersTest.nfdumpsRecordsGoOnAfterItsClosingLines`, which fails without the fix.
 
 **Cost.** None is known.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Outputs were joined with summaries, empty results and missing headers in several orders. All
+records were stored, and none was reported.

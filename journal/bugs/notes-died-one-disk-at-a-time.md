@@ -43,3 +43,6 @@ restored from older backups, or when its own image dated from f9e5d496. The firs
 **Another attempt**, by a further independent tester. On a27610ec, a machine that went back was `recovering` when both its witnesses had been restored and had
 kept their marks. It was still counted without its batch when they had been restored without their marks, or when a newcomer had joined in its absence and was
 passed their old note.
+
+**Another attempt**, by an independent tester, on 57565583. Only false alarms were tried on real peers. Neither an idle site that was upgraded, nor a newcomer
+that was killed as soon as it was ready, nor the last sites of a pact that had shrunk from five to one were taken for having lost their notes.

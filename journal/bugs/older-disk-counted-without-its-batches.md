@@ -16,6 +16,8 @@ That wait was built, and it passed both open tests. But under the churn below on
 **Test.** `RecoveryTest.anOlderDiskWaitsWhileThoseWhoNotedItsBatchesAreAway` and the tests after it, and `BecomingReadyTest.aSnapshotIsNotedBeforeAnAnswerCountsIt`.
 `RecoveryTest.aMachineThatKnowsThatItWasPutBackWaitsForThatWitness`, `witnessesWhoseFilesWereCopiedBackAreNotBelieved` and `FileDiskTest.noCopyOfAFileHasItsStamp` test the anchor.
 The older tests used to restore a machine without its marks, which the anchor would now give away, so they restore an image of it.
+An independent reader found that this also drops a demand of `randomLossesAmongRestartingWitnesses` and of the test of a founder with a disk from when it was alone, which were not wrong: a site that is restored on a new machine,
+and has lost nothing, used to be ready while a witness was away. That is a cost of the anchor. `randomLossesOfWholeMachinesAmongRestartingWitnesses` keeps the old faults, and demands the exact standing once that witness is back.
 `RecoveryTest.aWitnessThatWasCutOffWithTheSiteIsWaitedFor` and `idleWitnessesThatWentBackWithTheSiteAreNotBelieved` show what is still open.
 
 **Cost.** In two simulated half hours of 120 sites under 5% churn a minute, 268 starts took 2.4 s at the median and 5.8 s at most, as before. Running sites waited for witnesses for 0.005% of the time, before and after.
@@ -39,3 +41,8 @@ That wait would also keep a running majority from restarting whenever one of a s
 **Another attempt**, by an independent tester of the core, on cb597307. On real peers, three attacks worked. An absent site's notes died when its four witnesses
 lost their disks one at a time, and its older disk was counted; so was its empty one, if its answers caught up before its check ended; and three sites that were
 all restored from backups cleared each other.
+
+**Another attempt**, by an independent tester, on 57565583. An upgrade from f9e5d496 with one member down, kills of all sites, a join, resignations and
+expulsions raised no false alarm on real peers. Moving the folders of three sites in turn raised none with five seconds between the moves, but left a healthy
+site recovering when each move began as soon as the last site was ready. A moved site in a pact of three with one dead member stayed unready after accept-loss,
+until that member was expelled.

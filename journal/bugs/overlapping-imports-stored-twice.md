@@ -69,3 +69,8 @@ above, in which whatever is not shown is in doubt. `OverlappingImportsTest.aDevi
 `aDeviceThatSharesNearlyAllOfItsLinesWithAnotherCanBeStored` and `aDeviceThatHasOnlySomeOfAnothersLinesCanBeStored`, and
 `ChangedFilesTest.aVeryLongFileWithFewVerdictsIsImportedAndThenFollowed` and `aFollowedDeviceWritesSomeOfTheVeryLinesOfAnImportedOne` fail
 without it.
+
+**Another attempt**, by an independent tester, on eaffaa10. Joined and central logs of several devices were imported, and one device's file, which had grown,
+was then followed. If another device's lines reached a few seconds further, all of its imported lines were stored again, once with no report, where 04c164d5 had
+stored them once. Importing about 240 rotations of followed files added nothing, and two joined exports that overlap were refused until the operator decides, as
+before.

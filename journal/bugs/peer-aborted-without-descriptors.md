@@ -16,3 +16,8 @@ for its next piece of work, and the store fails to open, as it does for any othe
 **Test.** Both tests of `WorkspaceUnderFaultsTest`, whose process aborts without the fix, and `SiteStoreTest.whatAKilledProcessHadSpilledIsRemoved`.
 
 **Cost.** The fix depends on the order in which this version of DuckDB looks for the amount of memory, which the test holds it to. While spilled files cannot be deleted, a worker opens a database for each piece of work. This is reasoned.
+
+**Attempt to break it**, by an independent tester, on 05121071. They left a peer without descriptors eight times under writes, groupings and failing questions,
+with nonsense in the Slurm variables, and ran the first case again. No peer ended, every answer was right, and each confirmed batch was there once after a kill.
+Leftover files or a link at the store's spill folder are removed without harm to the link's target, but a file system that is mounted there now keeps the peer
+from starting.

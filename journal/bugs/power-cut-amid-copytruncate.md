@@ -19,3 +19,6 @@ than all.
 
 **Cost.** Reasoned: an unread rotation is compared with those that begin alike. If lines are deleted from the middle of a followed file, new
 ones of the last stored second are left out and reported.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. The real logrotate was run with copy and copytruncate, with and without compression, while the
+peer was paused and killed. Each line was stored once. No real power cut was made.

@@ -12,3 +12,6 @@ again.
 **Test.** `ChangedFilesTest.rotationsAreReadThoughTheDeviceHasFallenSilent`, which fails without the fix.
 
 **Cost.** Reasoned: the folder is listed at each look while the live file is empty after a rotation.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Logs that were often silent between rotations were rotated by the real logrotate in its usual
+modes, with the peer up, paused or down. All lines were stored without a further write.

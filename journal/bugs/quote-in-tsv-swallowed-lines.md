@@ -16,3 +16,10 @@ joined as in CSV only if they make one whole record, and at most one of them is 
 
 **Attempt to break it.** An independent tester found that a quoted value of several lines in the first or last column was cut. That is mended
 (`ColumnMappingTest.aQuotedTabSeparatedValueMayHaveSeveralLinesInAnyColumn`).
+
+**Another attempt**, by an independent tester, on dbdd33bf. Files from a quoting writer were imported with tabs or spaces, three kinds of line end, a byte order
+mark and awkward values in the first, a middle and the last column. No further row was lost. A value of several lines is stored cut, and the rest reported, in
+the first and last columns as the cost says, and also in the last but one if it has a tab before its line break.
+
+**Another attempt**, by an independent tester, on 05121071. They imported values with tabs, line breaks and lone quotes. Lone quotes swallowed no line. A quoted
+value whose second line has exactly as many fields as the header is split into two records, the second of which was reported.

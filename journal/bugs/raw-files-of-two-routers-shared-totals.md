@@ -21,3 +21,6 @@ nothing or only the growth. Only the operator knows.
 count only for one. The import says that it takes the files to be of one router.
 
 `ImportedFlowsTest.rawFilesOfTwoRoutersThatAreNotNamedHaveTheirOwnTotals` shows it.
+
+**Attempt to break it**, by an independent tester, on eaffaa10. Raw files of two named routers were imported in turn, with one address spelt in two ways and one
+file given twice. The totals were exact.

@@ -28,3 +28,7 @@ lost its time of last change. Imported alone, it gets the first hour; after anot
 Keep the files' times when copying them, or import each device's files in order and in a command of their own.
 
 `ImporterTest.aCopiedFileThatLiesWhollyInTheSecondHourIsPlacedThere` shows it.
+
+**Another attempt**, by an independent tester, on eaffaa10. Hourly files in reverse order, files rotated within either hour and sparse files were placed rightly
+if they had kept their times of change. Without those, hourly files in reverse order were still misplaced. So was the second of two devices' files of the first
+hour in one command, which 04c164d5 had placed rightly.

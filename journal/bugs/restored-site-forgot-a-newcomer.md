@@ -25,3 +25,7 @@ So can a larger pact, if a bare majority expelled a silent site before the join,
 
 **Attempt to break it**, by an independent tester, on c2c25f2e. On real peers a newcomer waited with three of five members, and joined with four. When one
 silent member of five was expelled first, a whole machine that went back still forgot the newcomer; with its marks intact it did not.
+
+**Another attempt**, by an independent tester, on 57565583. In a pact of three, a site whose files were all copied back to before a join did not answer with the
+member that had missed it, even after both operators had accepted a loss. When its files were put back with rsync, which skips the unchanged anchor, it answered
+without naming the newcomer.

@@ -58,3 +58,6 @@ cases, with the late second firewall, were exact. Seven still lost a round, five
 and those where one other packet came last before the rotation.
 
 **What came of it.** The counting of repeats was removed, in favour of the comparison with the kept file.
+
+**Another attempt**, by an independent tester, on eaffaa10. Thirty followed logs, half of them with packets retried within the second, were rotated at random by
+the real logrotate in its usual modes while the peer was paused and killed. In two runs, each of about 34,000 lines was stored once, with no false report.

@@ -56,3 +56,6 @@ were exact. One that was shortened again just as the peer took up the first shor
 
 **What came of it.** The old log had been compared only with the files that were listed when it ended. The position now keeps its name, and
 which files have been searched.
+
+**Another attempt**, by an independent tester, on eaffaa10. The earlier case of a copied tail of one second that ends in a retry was run again. Its 100 lines
+are stored twice again, now with a report, where 04c164d5 stored them once. A copied tail of 100 different seconds was exact.

@@ -27,3 +27,7 @@ Restored onto new machines, none was, and an answer had 30 of their 3,030 acknow
 
 **Left to try.** For images [nothing can be done](older-disk-counted-without-its-batches.md), but rsync does replace the site's note among the marks. That file is then born after its time of modification, which one that the peer wrote never is.
 The site could take that as it takes a changed anchor, and write the note anew after its check. This has not been tried. It needs a file system that records birth times, must raise no alarm when a clock is set back, and needs a stamp for each file in the test.
+
+**Another attempt**, by an independent tester, on 57565583. In pacts of one, two and three, a site that was restored from a complete backup was counted unasked,
+and answered six analysts at once. When all sites of the larger pacts were restored together they stayed out of answers, as intended. So did an only member
+whose backup lacked a batch.

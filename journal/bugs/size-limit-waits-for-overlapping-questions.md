@@ -14,3 +14,7 @@ for a reason that was not found. So it dropped records and could hold up a site'
 **Cost.** None, since nothing has changed.
 
 **Still open.** While long questions overlap at a site without a pause, its logs can grow past `retention.gigabytes`, and a disk that fills refuses batches. The limit is applied again at the first check that finds no question running.
+
+**Attempt to break it**, by an independent tester, on 57565583. One analyst asked questions of two minutes at a site with a limit of 100 MB, while batches came
+in and cheap questions were checked against them. Every count was exact, batches went on and the limit was applied, though the file reached 272 MB. The pause
+kept the site out of all other questions for about 75 seconds.

@@ -12,3 +12,7 @@ On a larger disk the write-ahead log grew too long to be replayed in the room th
 **Test.** `HotCopyTest.aCopyGivesWayWhenTheLogIsLongerThanTheRoomThatIsLeft`, which fails without the fix.
 
 **Cost.** Reasoned: a slow backup of a busy site with a nearly full disk can fail, and must be run again.
+
+**Attempt to break it**, by an independent tester, on 57565583. A backup was suspended while it held its lock, and batches went on until the store made a
+checkpoint after all, at 68 MB of write-ahead log. The peer was then killed. It started with every row, the backup failed with its reason, and the earlier
+archive restored whole.

@@ -21,3 +21,7 @@ file that an earlier build has stored may be refused.
 
 **Attempt to break it.** An independent tester found that a list such as `["connection", "end"]`, or one of TCP flags, now cost the record its
 row. Only lists of ports, and lists with a verdict, are read now (`ColumnMappingTest.aListWithoutAVerdictCostsNoRow`).
+
+**Another attempt**, by an independent tester, on dbdd33bf. Repeated messages counted rightly in five formats, and 100,518 such rows were stored once each
+through four kills of a follower and two imports of its file. A JSON list in an unmapped field, such as tcp_flags ["SYN","ACK"], now makes the record malformed,
+where it had been stored with NULL.

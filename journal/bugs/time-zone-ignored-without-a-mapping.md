@@ -11,3 +11,6 @@
 **Test.** `ColumnMappingTest.theTimeZoneAppliesWithoutAMapping`, which fails without the fix. `theTimeZoneAppliesToParquetWithoutAMapping` checks Parquet.
 
 **Cost.** Rows that were stored with the wrong time stay so.
+
+**Attempt to break it**, by an independent tester, on dbdd33bf. Ten forms of time, with a bare date and both changes of the clocks, were imported as CSV with
+and without a zone, on a machine in another zone. All that were accepted were right. Parquet was not tried with a zone.

@@ -14,4 +14,8 @@ They are synced before anything refers to them, so a power cut cannot tear them.
 
 **Test.** `DamagedStoreTest.soIsOneWhoseLostPageHeldEqualValues`, `suchAPageInAConfirmedBatchIsALoss` and `suchAPageInAMoveOfRowsCostsNothing`, which fail without the fix, and `aSoundLogOutlastsItsChecksums`.
 
-**Cost.** Reasoned: each commit reads back what it wrote, and syncs a second file, so a small batch waits for the disk twice. A start reads the log once more. A batch that was written but not confirmed when its peer was killed is now dropped, and its sender must repeat it, as it always had to.
+**Cost.** Reasoned: each commit reads back what it wrote, and syncs a second file, so a small batch waits for the disk twice. A start reads the log once more. A peer that has no file descriptor left now refuses batches with a 507, probably because of that reading. A batch that was written but not confirmed when its peer was killed is now dropped, and its sender must repeat it, as it always had to.
+
+**Attempt to break it**, by an independent tester, on 57565583. A site of f9e5d496 was killed and upgraded, and then went through 24 more rounds of kills, power
+cuts and full disks under three senders, with every batch checked by its own mark. No confirmed batch was lost or changed, the peer started on a full disk, and
+two backups taken under load restored whole. No page was zeroed by hand.

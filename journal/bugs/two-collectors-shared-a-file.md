@@ -12,3 +12,6 @@ is still found after an upgrade or a change of address.
 **Test.** `SourcesTest.twoCollectorsOnOnePortKeepTheirRunningTotalsAcrossARestart`, which fails without the fix.
 
 **Cost.** Reasoned: the sources of one port take turns to decode. Data that waited for a template in vain may be counted at the other source.
+
+**Attempt to break it**, by an independent tester, on dbdd33bf. Three sources on one port, one of them IPv6, each got running totals of 100 flows across two
+orderly restarts. Every sum was exact, and nothing was reported.

@@ -26,3 +26,7 @@ The hello has a new field. Earlier releases turn such a dial away, so a copy doe
 
 **Still open.** A second peer with a site's key stops only if it can reach the real one at the site's address. If it cannot, as when the site is behind NAT or runs a build up to f9e5d496, the two take each other's links, and answers often leave the site out.
 Such a copy can also answer without the site's newest batches, unless it was started straight from `muster restore`. So try a backup only on a machine that cannot reach the pact.
+
+**Attempt to break it**, by an independent tester, on 57565583. A restored copy was started again and again beside the real site, exited each time, and cost
+none of 332 answers. But the old machine of a site that had moved stored new lines of its firewall's log and sent a note of them before it yielded, and the real
+site was then left out as recovering. That happened in four of six finished runs with new lines, and in none of three without.

@@ -12,3 +12,6 @@ It took a clock that was ahead at the first request, or behind at the second.
 **Test.** `SiteFolderTest.aNewKeyThatAWrongClockHasOutrankedIsKnownForThatAndCanBeAskedForAgain`.
 
 **Cost.** Reasoned: the stewards must sign a second request, and the stolen key works until they have. Publishing a replaced admission again is now an error.
+
+**Attempt to break it**, by an independent tester, on 57565583. A site changed its key with an `--after` far in the future, and was counted with its logs.
+Publishing its first admission again was refused, with the right generation named. Its resignation still took effect.

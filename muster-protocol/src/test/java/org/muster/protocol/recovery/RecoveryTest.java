@@ -1327,6 +1327,36 @@ class RecoveryTest {
     }
   }
 
+  /** Without its marks, a site knows where it stands only once the absent witness is back. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void randomLossesOfWholeMachinesAmongRestartingWitnesses(long seed) {
+    world = new World(seed);
+    startPact();
+    RandomGenerator random = world.newRandom();
+    List<Site> all = List.copyOf(sites.values());
+    for (int step = 0; step < 40; step++) {
+      Site site = all.get(random.nextInt(all.size()));
+      Site absent = site.witnesses().get(random.nextInt(Witnesses.COUNT));
+      Backup old = site.backUp();
+      int lost = random.nextInt(3);
+      for (int i = 0; i < lost; i++) {
+        site.ingest();
+      }
+      absent.host.losePower();
+      site.restoreOnANewMachine(old);
+      site.boot();
+      world.runFor(5_000);
+      if (lost > 0) {
+        assertThat(site.standing()).as("step %d", step).isNotEqualTo(INTACT);
+      }
+      assertThat(absent.restart()).isEqualTo(INTACT);
+      world.runUntil(20_000, () -> site.standing() != CHECKING);
+      assertThat(site.standing()).as("step %d", step).isEqualTo(lost > 0 ? RECOVERING : INTACT);
+      site.accept();
+    }
+  }
+
   private Site startPact() {
     roster.members().forEach(member -> sites.computeIfAbsent(member.site(), Site::new));
     world.runFor(10_000);
