@@ -14,3 +14,7 @@ The test then showed a third cause. A listing left out an unreadable copy withou
 
 **Cost.** Reasoned: none while the disk works. A peer does not start while a folder of its answers cannot be looked up, as was already so if one could not be listed.
 A newcomer can still be ready before it has a copy that its only holder cannot read. Repair brings it once the fault is over.
+
+**Attempt to break it**, by an independent tester, on 29cbc3e3. The whole folder of answers lost its execute permission, and in another run one subfolder lost
+all permissions; the sole holder's resignation was refused both times, and all five answers were handed over after the fault. A lasting fault at one of three
+sites did not keep a newcomer or a wiped site from becoming ready, nor a healthy site from resigning.

@@ -16,3 +16,7 @@ to be the same. Such rows are in doubt, so they are left out and reported.
 
 **Cost.** Reasoned: the report is a false alarm if the file was indeed joined. A second device that shares a long run of rows with an
 imported one, or its name and some lines, [has those left out](overlapping-imports-stored-twice.md), which is reported.
+
+**Attempt to break it**, by an independent tester, on 29cbc3e3. Eight kinds of joined import (merged by time, halves, a quiet device, a burst, 30,000 lines,
+filtered ones) were followed afterwards, each with three kinds of header. All were exact with a plain host and tag. With BusyBox or RFC 5424 headers, an import
+that had only a third or a fifth of the lines was stored again, which was reported, and which 04c164d5 got right.

@@ -24,3 +24,7 @@ is, byte for byte, a whole one of policy 1, which must be stored.
 
 **Attempt to break it**, by an independent tester, on eaffaa10. A long message was cut at every place among its counters, and no false count was stored. A short
 message that ends after its two byte counters, without packet counters, is now reported and not stored.
+
+**Another attempt**, by an independent tester, on 29cbc3e3. Sessions with seven endings, three lengths and both separators were followed, sent by UDP and
+imported. All those under 900 characters gave the same bytes as at 04c164d5. Longer ones that end among their counters were refused and reported as truncated,
+as documented.

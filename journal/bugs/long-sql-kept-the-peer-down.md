@@ -11,3 +11,7 @@
 **Test.** `AuditFilesTest.anHourOfLongStatementsIsNotHeldInMemoryAtOnce`, which fails without the fix.
 
 **Cost.** Reasoned: for such an hour, `muster audit` lists the entries in order only for each asking site, and may show a question's start as well as its end.
+
+**Attempt to break it**, by an independent tester, on 29cbc3e3. A site with 1 GB answered 120 questions, half of them with 600 to 700 kB of ASCII or three-byte
+characters, and was then killed. It started again, `muster audit` listed each release once, and two starts besides, and `muster verify` found the signatures
+behind four answers from across that hour.

@@ -11,3 +11,7 @@
 **Test.** `OwedAnswersTest.aFewPeersThatKeepStallingForSecondsCostNoHealthySiteAndNoAnswer` and `StarvationTest.longStallsWithLittleRunningBetweenThemAreStarvation`, which fail without the fix.
 
 **Cost.** Somewhat more peers are spared roles, each for 25 s. It still takes three stalls for a peer to know, and questions can meet those. This is reasoned.
+
+**Attempt to break it**, by an independent tester, on 29cbc3e3. Of six real peers on a busy machine, one ran only briefly between pauses of 2.3 or 3 s, and 73
+of 73 questions with a deadline of 4 s covered every healthy site. With two such peers, 16 of 77 questions left out a healthy site and named it as late, and one
+was refused; the cause was not traced. Every answer was exact for the sites that it covered.

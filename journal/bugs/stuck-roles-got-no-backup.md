@@ -18,3 +18,6 @@ Giving them only to roles for whose holders `Admission.isBehindOthers` holds did
 **Cost.** In a calm pact, a sound question whose roles all need over a third of its time now gets backups that it does not need, for two roles or an eighth of them at a time. Their rows are sent and merged twice. This is reasoned.
 
 **Still open.** If the engines of several sites hang at once while their peers keep running, the pact can take their queues for overload, and then does not move their work elsewhere. That takes two sites, and over a tenth of those that the peer which leads the question is linked to. A question can then be refused, or leave out healthy sites, although enough sites could have answered it.
+
+**Attempt to break it**, by an independent tester, on 29cbc3e3. Four of six real peers were paused together for every other second, and all 66 questions were
+answered with exact counts and sums. Engines that hang while their peers keep running were not tried, and it was not checked whether any role got a backup.

@@ -102,7 +102,14 @@ reported again after an hour of silence (four if it said that it goes on and a m
 exactly the uptime of an unfinished one of an earlier boot; two equal records in one second from an exporter that does not number its messages;
 and, in separate imported files, flows that differ only in output interface or flow ID. A flow is also silently counted again if it is quiet and an
 interface or its flow ID changes; if it has no start and its flow ID changes; if its input interface changes after its first report, and that gave
-no reason or came less than half a minute before; or if its input interface changes between the files of two import commands. Deltas avoid all of this.
+no reason or came less than half a minute before; if its input interface changes between the files of two import commands, or of one that gives them newest first; or if its VLAN changes.
+Totals with interfaces that an unreleased build after f9e5d496 imported count again if they are imported once more. Deltas avoid all of this.
 
 `NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach` and `aQuietFlowThatHasOnlyADurationIsNotCountedAgain` show it, as do
-`aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain` and `aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain`.
+`aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain`, `aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain` and `aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain`.
+A flow whose interface or VLAN changes was exact at 04c164d5. Left to try: treat the VLAN like the input interface, and let an import also count the log that is named by the exporter alone.
+
+**Another attempt**, by an independent tester, on 29cbc3e3. Some thirty histories of rerouted and parallel flows went through the collector and imports, with
+restarts and upgrades, and plain changes of an interface were exact. A flow was silently counted again if its VLAN changed too, or if its input changed and the
+files were imported newest first, and a report that a reroute had overtaken counted in full; 04c164d5 had all three right. Totals with interfaces that 04c164d5
+had imported were silently stored again after the upgrade, while those of f9e5d496 were not.

@@ -12,3 +12,7 @@ The machine from the drills took its place, and an answer had 10 of the site's 5
 **Test.** `RecoveryTest.norDoTwoDrillsCoverThemIfTheRealSiteHasAcceptedOnce`, which fails without the fix. `aSitesOwnMarkDoesNotUndoAnAcceptanceThatNobodyHasHeard` holds the exception.
 
 **Cost.** Reasoned: a site needs a second acceptance if a witness has noted that it is `recovering`, but none of their replies reached it before it accepted and restarted.
+
+**Attempt to break it**, by an independent tester, on 29cbc3e3. A standby went through four accepted drills with batches of its own, while the real site
+accepted twice out of the pact's reach and was killed each time. The real site was then counted with all its rows, and the standby that replaced it was
+`recovering`. One more acceptance, made while it was cut off, held across two restarts.

@@ -24,7 +24,11 @@ peer was down. One source took the other's log for its own, and 100 rows were lo
 **What came of it.** The other source's rotations are now searched too. For lines that name their host, the fix was undone.
 
 **Still open.** If two followed files begin with the very same lines, host name and all, they count as one log. Lines that only one of them
-has can then be lost or stored twice. That happens if two devices have one name, or if one file has only some of a host's firewall lines,
+has can then be lost or stored twice. That happens if two devices have one name, or if one file has only some of a host's firewall lines, or is rotated at other times,
 and it is reported. Give each device its own name, and follow only the fuller of a host's files.
 
 Left to try: give a file a log of its own from the line at which it parts from the other.
+
+**Another attempt**, by an independent tester, on 29cbc3e3. Thirty logs were followed through fifteen kinds of rotation, with retries, pauses and kills, and
+their 253 files were then imported. All 36,589 rows were stored once. The rule that gives each source a log of its own still silently doubles one device's two
+files if their header is not recognised as naming a host.

@@ -31,9 +31,9 @@ public final class Opening {
   /** Two logs may well have one record in common, but not so many of their first few. */
   private static final int RECORDS_AS_PROOF = 3;
 
-  /** The end of a syslog header: the time, the host and a program's tag. */
+  /** A line's first time, and then a word that is neither a program's tag nor Proxmox's zone. */
   private static final Pattern HOST =
-      Pattern.compile("\\d:\\d\\d:\\d\\d\\S*+ (?!localhost)[\\w.-]++ [\\w./\\[\\]-]++: ");
+      Pattern.compile("^(?>.{0,60}?\\d:\\d\\d:\\d\\d)\\S*+ ++(?![-+]\\d{4} )\\S++(?<!:) ");
 
   /** A question about a log that the file may be. */
   public interface Check {

@@ -380,6 +380,21 @@ class NetflowDecoderTest {
 
   @Test
   @ExpectedFailure("totals-without-a-start-counted-again")
+  void aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain() {
+    int vlan = 58;
+    for (int report = 1; report <= 3; report++, exportSeconds += 60) {
+      int side = report < 3 ? 1 : 2;
+      report(
+          0,
+          exportSeconds - START,
+          1000 * report,
+          Map.of(INTERFACE, side, vlan, side, END_REASON, 2));
+    }
+    assertThat(found.sum(Flow::bytes)).isEqualTo(3000);
+  }
+
+  @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
   void aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain() {
     for (int id = 1; id <= 2; id++, exportSeconds += 60) {
       flow(Map.of(START_SECONDS, 0, FLOW_ID, id, TOTAL_BYTES, 1000 * id, END_REASON, 2));

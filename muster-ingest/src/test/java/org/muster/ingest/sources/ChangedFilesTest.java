@@ -1047,9 +1047,16 @@ class ChangedFilesTest {
     assertThat(status.trouble()).isEmpty();
   }
 
-  @ParameterizedTest(name = "the second is {0}")
-  @ValueSource(strings = {"current/kern.log", "copy/fw.log"})
-  void aHostWritesEachLineToTwoFollowedFiles(String name) throws Exception {
+  @ParameterizedTest(name = "the second is {0}, and the host is {1}")
+  @CsvSource({
+    "current/kern.log, gate",
+    "copy/fw.log, gate",
+    "copy/fw.log, gate kern.warn",
+    "copy/fw.log, 2001:db8::1",
+    "copy/fw.log, localhost"
+  })
+  void aHostWritesEachLineToTwoFollowedFiles(String name, String header) throws Exception {
+    host = header;
     Path other = top.resolve(name);
     Files.createDirectories(other.getParent());
     followed.addAll(List.of(live, other));

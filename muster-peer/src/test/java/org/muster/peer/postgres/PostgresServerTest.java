@@ -424,6 +424,7 @@ class PostgresServerTest {
           2027-01-04 14:00    | timestamp   | SELECT 1 FROM flows WHERE ts >= $1 AND ts < $1 AT TIME ZONE 'Asia/Tokyo'
           2027-01-04 14:00    | timestamptz | SELECT 1 FROM flows WHERE ts >= $1::timestamptz AND ts::date = $1
           7 | integer | SELECT 1 FROM flows WHERE ts > now() - make_interval(hours => $1) AND bytes / $1 = 14
+          2027-01-04 14:00 | | SELECT 1 FROM flows WHERE ts >= $1 AT TIME ZONE 'Asia/Tokyo' AND ts < $1 AT TIME ZONE 'UTC'
           7 | numeric | SELECT div(max(packets), $1), 10 / $1 FROM flows
           7 | bigint  | SELECT DISTINCT ON (bytes * 1.0 / $1) bytes / $1 FROM flows
           """)

@@ -24,7 +24,7 @@ final class TimeOffsets {
   /** These are matched against the words and symbols around a parameter, which is written as $. */
   private static final Pattern BESIDE_STORED_TIME =
       Pattern.compile(
-          "\\b(ts|added_at) (([<>=!] ?)+|(not )?between (\\S+ and )?)\\$(?! :)"
+          "\\b(ts|added_at) (([<>=!] ?)+|(not )?between (\\S+ and )?)\\$(?! (:|at ))"
               + "|\\$ ([<>=!] ?)+(\\S+ \\. )?(ts|added_at)\\b(?! (:|at ))");
 
   /** Without one of these words, a statement has no timestamptz. */
