@@ -213,7 +213,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Security
 
-- **Partly fixed:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
+- **Open:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
 - **Partly fixed:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
 - **Partly fixed:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
 - **Partly fixed:** [One member could make a peer ready too soon](one-member-makes-a-peer-ready.md)

@@ -1,18 +1,16 @@
 # The audit log kept only the first 2,000 characters of a question's SQL
 
-**Partly fixed.** Security. It was found by an independent tester of the operator's commands.
+**Open.** Security. It was found by an independent tester of the operator's commands.
 
 **How it showed.** An analyst put a comment of 2,000 spaces before a question. The entry named the columns that left, but not the filter, and so not whom the question was about. A long `IN` list lost its end in the same way.
 
-**Cause.** `PolicyLedger` cut all SQL, so that large statements would not use up their site's `audit_bytes`.
+**Cause.** `PolicyLedger` cuts all SQL, so that large statements do not use up their site's `audit_bytes`.
 
-**Fix.** SQL is logged whole, and charged for, as long as that leaves its site three quarters of the hour's budget. Logging it whole in every case would let five large statements shut a site's analysts out for an hour.
+**Fix.** One was tried, and undone. It logged SQL whole while that left its site three quarters of the hour's budget. That [kept a peer from starting](long-sql-kept-the-peer-down.md), and broke `GreedyAskerIT`:
+a site that sent long statements was then declined by every other, sooner than that test allows. Left to try: log the SQL without its comments and spare spaces, together with a hash of the whole.
 
-**Test.** `GuardedEngineTest.longSqlIsLoggedWhole`, which fails without the fix. `evenAfterMuchOfIt` is expected to fail.
+**Test.** `GuardedEngineTest.longSqlIsLoggedWhole` is expected to fail.
 
-**Cost.** Reasoned: long statements can take a quarter of a site's `audit_bytes`, which leaves room for fewer of its other questions in that hour.
+**Cost.** None, since nothing has changed.
 
-**Still open.** Once a site has used a quarter of its hourly `audit_bytes` at another, that one logs only the first 2,000 characters of its questions. The entry still names the columns that left. Raise `audit_bytes` if you need more.
-
-**Attempt to break it**, by an independent tester, on 57565583. A peer of 1g with an unlimited policy answered 300 statements of 900 kB, which made 520 MB of
-audit log. Both of its next starts ended with OutOfMemoryError, since a start holds an hour's entries in memory. With statements of 2,000 characters it started.
+**Still open.** A site's audit log has only the first 2,000 characters of a question's SQL, so an analyst can hide its filter behind a comment. The entry still names the columns that left.

@@ -6,12 +6,8 @@
 
 **Cause.** `AuditFiles.read` held all entries of an hour in memory, to sort them and to join each question's start to its end. The peer's start, replays, `muster verify` and `muster audit` all read through it.
 
-**Fix.** It hands over what it holds whenever that has more than 16 million characters of long SQL. Statements of up to 2,000 characters do not count, so other hours are read as before.
+**Fix.** The fix that caused it was undone, so an entry has at most 2,000 characters of SQL again. Reading a large hour in parts had mended it too, and went with it.
 
-**Test.** `AuditFilesTest.anHourOfLongStatementsIsNotHeldInMemoryAtOnce`, which fails without the fix.
+**Test.** `GreedyAskerIT.aFloodOfQuestionsNeitherErasesItsSendersTraceNorStopsOtherAskers` fails if long SQL is logged whole.
 
-**Cost.** Reasoned: for such an hour, `muster audit` lists the entries in order only for each asking site, and may show a question's start as well as its end.
-
-**Attempt to break it**, by an independent tester, on 29cbc3e3. A site with 1 GB answered 120 questions, half of them with 600 to 700 kB of ASCII or three-byte
-characters, and was then killed. It started again, `muster audit` listed each release once, and two starts besides, and `muster verify` found the signatures
-behind four answers from across that hour.
+**Cost.** The older bug is open again.

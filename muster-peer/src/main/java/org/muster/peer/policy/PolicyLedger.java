@@ -47,13 +47,10 @@ public final class PolicyLedger implements AutoCloseable {
   /** Questions that are turned away cost their asker nothing, so only a sample is logged. */
   private static final long TURNED_AWAY_GAP_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
-  /** SQL is cut short if logging it whole would leave less of the asker's hourly budget. */
-  private static final double SHARE_KEPT_FROM_LONG_SQL = 0.75;
-
   /** Older charges than these are dated by this site's clock alone, to bound the memory. */
   private static final int MOST_RECALLED = 50_000;
 
-  private static final int CUT_SQL_CHARACTERS = 2_000;
+  private static final int MAX_SQL_CHARACTERS = 2_000;
   private static final int MAX_TEXT_CHARACTERS = 200;
 
   /** What an entry is charged for all but its texts. */
@@ -81,10 +78,6 @@ public final class PolicyLedger implements AutoCloseable {
    * Queries whose first copy has been charged and has not left yet. They are compared by identity.
    */
   private final Set<Query> prepaid = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
-
-  /** Queries whose long SQL has been charged in full. They are compared by identity too. */
-  private final Set<Query> loggedWhole =
-      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
   /** What the log had since the floors were saved, until {@link #budgets()} has charged it. */
   private final Deque<Charge> recalled = new ArrayDeque<>();
@@ -206,12 +199,6 @@ public final class PolicyLedger implements AutoCloseable {
    */
   Map<Resource, Long> admit(Query query) throws Declined {
     String asker = query.getAskingSite();
-    double kept = SHARE_KEPT_FROM_LONG_SQL * policy.allowance(Resource.AUDIT_BYTES).perHour();
-    if (query.getSql().length() > CUT_SQL_CHARACTERS
-        && budgets().allowed(asker, Resource.AUDIT_BYTES) - AuditFiles.bytesOf(query.getSql())
-            >= kept) {
-      loggedWhole.add(query);
-    }
     Asked asked = asked(query);
     Map<Resource, Long> entry =
         Map.of(
@@ -395,11 +382,11 @@ public final class PolicyLedger implements AutoCloseable {
     return byKey;
   }
 
-  private Asked asked(Query query) {
+  private static Asked asked(Query query) {
     return asked(
         query,
         shorten(query.getAnalyst(), MAX_TEXT_CHARACTERS),
-        loggedWhole.contains(query) ? query.getSql() : shorten(query.getSql(), CUT_SQL_CHARACTERS));
+        shorten(query.getSql(), MAX_SQL_CHARACTERS));
   }
 
   private static Asked asked(Query query, String analyst, String sql) {
