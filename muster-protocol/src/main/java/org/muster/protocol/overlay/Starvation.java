@@ -22,10 +22,7 @@ final class Starvation {
   /** A timer that is later than this shows a stall. After one, the timers follow at this gap. */
   private static final long STALL_MILLIS = 150;
 
-  /**
-   * A peer is starved if it stalls so many times while it runs for {@link #SPELL_MILLIS}. The
-   * stalls do not count towards that time, or long ones could never come often enough.
-   */
+  /** A peer is starved if it stalls so many times within {@link #SPELL_MILLIS}. */
   private static final int STALLS = 3;
 
   private static final long SPELL_MILLIS = 4_000;
@@ -37,12 +34,8 @@ final class Starvation {
 
   private final Loop loop;
   private final IntSupplier sitesInReach;
-
-  /** When the last stalls came, on a clock that stands still whenever the peer does. */
   private final Queue<Long> stalls = EvictingQueue.create(STALLS);
-
   private final Map<String, Long> toldAt = new HashMap<>();
-  private long lostMillis;
   private long stalledAt = Contact.NEVER;
   private long announcedAt = Contact.NEVER;
 
@@ -60,9 +53,8 @@ final class Starvation {
     loop.schedule(
         gap,
         () -> {
-          long lateMillis = loop.now() - due;
-          if (lateMillis > STALL_MILLIS) {
-            stalled(lateMillis, announce);
+          if (loop.now() - due > STALL_MILLIS) {
+            stalled(announce);
           }
           watch(announce);
         });
@@ -80,13 +72,11 @@ final class Starvation {
         && toldAt.size() <= Math.ceil(OUTLIER_SHARE * sitesInReach.getAsInt());
   }
 
-  private void stalled(long millis, Runnable announce) {
+  private void stalled(Runnable announce) {
     stalledAt = loop.now();
-    lostMillis += millis;
-    long runningTime = stalledAt - lostMillis;
-    stalls.add(runningTime);
+    stalls.add(stalledAt);
     if (stalls.size() == STALLS
-        && runningTime - stalls.element() < SPELL_MILLIS
+        && stalledAt - stalls.element() < SPELL_MILLIS
         && stalledAt - announcedAt >= ANNOUNCING_GAP_MILLIS) {
       announcedAt = stalledAt;
       announce.run();

@@ -112,6 +112,7 @@ class OwedAnswersTest {
   }
 
   @Test
+  @ExpectedFailure("long-stalls-were-no-starvation")
   void aFewPeersThatKeepStallingForSecondsCostNoHealthySiteAndNoAnswer() {
     Trial trial = settledPact(0.2, 1);
     List<Site> starved = Stream.of(5, 11, 17).map(trial.pact.sites()::get).toList();

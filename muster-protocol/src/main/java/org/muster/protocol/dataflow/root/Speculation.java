@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.root;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,11 +15,8 @@ import org.muster.protocol.dataflow.role.Job;
  *
  * <p>A role is behind while at least half of the others have got further, and none has got less
  * far. It gets its backup once it has been behind for as long as the query had run when it fell
- * behind, or for a third of the time that was left if that is less.
- *
- * <p>If most of the roles get no further, none is behind. They may hang, or just have much to do,
- * so they wait for the whole third. While the pact is busy there are no backups, since they would
- * add to the queues that are the likely cause.
+ * behind, or for a third of the time that was left if that is less. While the pact is busy, falling
+ * behind earns no backup, since that would add to the queues that are the likely cause.
  */
 final class Speculation {
   /** A role may always be behind for this long, or for a tenth of the deadline if that is more. */
@@ -29,7 +25,7 @@ final class Speculation {
   private static final int LEAST_BUDGET = 2;
   private static final int ROLES_PER_BACKUP = 8;
 
-  private record Lag(int progress, boolean isBehind, long since) {}
+  private record Lag(int progress, long since) {}
 
   private final Job job;
   private final long startedAt;
@@ -55,44 +51,30 @@ final class Speculation {
     List<? extends Role> held = roles.stream().filter(Role::isHeld).toList();
     int least = held.stream().mapToInt(Role::progress).min().orElse(finished);
     long ahead = held.stream().filter(role -> role.progress() > least).count();
-    boolean areBehind = 2 * ahead >= held.size() - 1;
+    boolean someLag = least < finished && 2 * ahead >= held.size() - 1;
     int budget = Math.max(LEAST_BUDGET, roles.size() / ROLES_PER_BACKUP);
-    List<Role> last = new ArrayList<>();
     for (Role role : held) {
-      if (least < finished && role.progress() == least) {
-        last.add(role);
-      } else {
-        lags.remove(role);
-      }
-    }
-    for (Role role : last) {
+
       Lag lag = lags.get(role);
-      if (lag == null
-          || lag.progress() != least
-          || (lag.isBehind() != areBehind && job.now() < dueAt(role, lag))) {
-        lag = new Lag(least, areBehind, job.now());
+      if (!someLag || role.progress() > least) {
+        lags.remove(role);
+        continue;
+      }
+      if (lag == null || lag.progress() != least) {
+        lag = new Lag(least, job.now());
         lags.put(role, lag);
       }
-      if (job.hasReached(dueAt(role, lag)) && !job.context().admission().isBusy()) {
-        backUp(role, last, budget);
+      long patience =
+          Math.min(Math.max(leastLagMillis, lag.since() - startedAt), (deadline - lag.since()) / 3);
+      long due = Math.max(lag.since(), role.appointedAt()) + patience;
+      if (job.hasReached(due) && !job.context().admission().isBusy()) {
+        backUp(role, budget);
       }
     }
   }
 
-  private long dueAt(Role role, Lag lag) {
-    long patience = (deadline - lag.since()) / 3;
-    if (lag.isBehind()) {
-      patience = Math.min(patience, Math.max(leastLagMillis, lag.since() - startedAt));
-    }
-    return Math.max(lag.since(), role.appointedAt()) + patience;
-  }
-
-  /** A role that has got further since its backup leaves its part of the budget to another. */
-  private void backUp(Role role, List<Role> last, int budget) {
-    boolean isAllowed =
-        backedUp.contains(role)
-            ? !role.hasBackup()
-            : last.stream().filter(backedUp::contains).count() < budget;
+  private void backUp(Role role, int budget) {
+    boolean isAllowed = backedUp.contains(role) ? !role.hasBackup() : backedUp.size() < budget;
     if (isAllowed && role.backUp()) {
       backedUp.add(role);
       job.context().counters().add(Counter.BACKUPS, 1);
