@@ -6,8 +6,8 @@
 
 **Cause.** `AuditFiles.read` held all entries of an hour in memory, to sort them and to join each question's start to its end. The peer's start, replays, `muster verify` and `muster audit` all read through it.
 
-**Fix.** It hands over what it holds whenever that has more than 16 million characters of long SQL. Statements of up to 2,000 characters do not count, so other hours are read as before.
+**Fix.** The fix that caused it was undone, so an entry has at most 2,000 characters of SQL again. Reading a large hour in parts had mended it too, and went with it.
 
-**Test.** `AuditFilesTest.anHourOfLongStatementsIsNotHeldInMemoryAtOnce`, which fails without the fix.
+**Test.** `GreedyAskerIT.aFloodOfQuestionsNeitherErasesItsSendersTraceNorStopsOtherAskers` fails if long SQL is logged whole.
 
-**Cost.** Reasoned: for such an hour, `muster audit` lists the entries in order only for each asking site, and may show a question's start as well as its end.
+**Cost.** The older bug is open again.
