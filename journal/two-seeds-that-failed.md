@@ -8,3 +8,5 @@ So the seeds pass again by luck, and both failures are open. To replay them, che
 That is [a recorded cost](bugs/wiped-replicas-vouched-for-each-other.md): the destroyed sites must be expelled, or an operator must accept the loss. The simulator's operator does neither in this case.
 
 **Seed 40.** site-0035 had been given an older or empty disk, and became ready. Half a minute later it still turned down every request for its rows, while the simulator counted it as healthy, so a question that needed it was refused.
+It was `recovering`, because four of its eight witnesses doubted their note of it. Only one of those four had lost a disk. The other three had probably been passed a note [with a doubt on it](bugs/notes-died-one-disk-at-a-time.md), which is new.
+So the site waits for its operator although a sound witness has its note. Left to try: a witness that gets the same note from a source without doubt, or that had it before, should vouch for it.
