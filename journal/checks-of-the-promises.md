@@ -38,13 +38,15 @@ From here on the pact had eight cores that nothing else used.
 | 04c164d5 | 6628 | 859 | 6,876 | 120 | | 54 | none |
 | a trial merge of the anchor and the store's checksums, on shared cores | 2713 | 656 | 6,097 | 115 | | 55 | none |
 | 05121071 | 4862 | 823 | 6,886 | 124 | | 54 | none |
+| 29cbc3e3, on shared cores | 5519 | 841 | 5,825 | 117 | | 55 | none |
+| 3f012d34, on shared cores | 7730 | 806 | 6,544 | 135 | | 54 | none |
 
 A tester with a load and a checker of their own compared 976 more answers on cb597307, and all were exact. That load had wiped and restored disks, new keys, expulsions, 72 split cells
 and 5 GB of spills. One of its three runs failed, for a 422 at a site that had just resigned, and one at a site that had been expelled; the documents name only the second.
 By reading the code, that tester also found two ways to leave a ready member unnamed, which the check had never met.
 
 On 04c164d5 another tester compared 1,760 answers under kills, pauses, power cuts, frozen and full disks, lost machines and bad links, and all were exact. In one run a peer [ended by itself](bugs/peer-aborted-without-descriptors.md).
-A second independent check passed on seed 9914. On seed 7351 it **failed** its rule on deadlines, when the whole machine stood still; that seed was not run again.
+A second independent check passed on seed 9914. On seed 7351 it **failed** its rule on deadlines, when the whole machine stood still; that seed was not run again. It passed on seed 6173 at 3f012d34.
 
 ### Further episodes
 
