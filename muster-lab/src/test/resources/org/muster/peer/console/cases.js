@@ -45,6 +45,30 @@ check(
   histogram("3 minutes", lastDay),
 );
 
+const perBucket = (columns, where, more = "") =>
+  `SELECT date_trunc('minute', ts)${columns} FROM flows WHERE ${where} AND src_ip <<= '10.0.0.0/8' GROUP BY 1${more}`;
+const lastHour = "ts >= now() - INTERVAL '1 hour'";
+for (const [columns, more] of [
+  [", sum(bytes) / 60"],
+  [", count(*) * 60"],
+  [", div(count(*), 60)"],
+  [", count(*) AS per_minute"],
+  [" + INTERVAL '1 minute', count(*)"],
+  [", avg(count(*)) OVER (ORDER BY 1 ROWS 4 PRECEDING)"],
+  [", count(*) FILTER (WHERE ts >= date_trunc('minute', now()))"],
+  [", count(*)", " HAVING count(*) > 100"],
+]) {
+  const refitted = withRange(perBucket(columns, lastHour, more), { last: 1440 * MINUTE });
+  check("a bucket whose length matters", refitted, perBucket(columns, lastDay, more));
+}
+const peak = (where) => `SELECT max(n) FROM (${perBucket(", count(*) AS n", where)}) t`;
+check("the peak of buckets", withRange(peak(lastHour), { last: 1440 * MINUTE }), peak(lastDay));
+check(
+  "the bucket of plain totals",
+  withRange(perBucket(", count(*), sum(bytes)", lastHour), { last: 1440 * MINUTE }),
+  perBucket(", count(*), sum(bytes)", lastDay).replace("date_trunc('minute'", "time_bucket(INTERVAL '30 minutes'"),
+);
+
 const afterAnHour = { sql: `SELECT 1 FROM flows WHERE ${recent}`, as_of: "1970-01-01T01:00:00.000Z" };
 check("a pivot from a new answer", rangeToFollow(afterAnHour, 61 * MINUTE), { last: 15 * MINUTE });
 check("a pivot from an old answer", rangeToFollow(afterAnHour, 600 * MINUTE), { from: 45 * MINUTE, to: 60 * MINUTE });

@@ -16,6 +16,12 @@ const BUCKET = new RegExp(
   "gi",
 );
 
+/** Signs that a result relies on the length of its buckets: arithmetic, a threshold, a window or a unit in a name. */
+const USES_OF_BUCKETS = [
+  /[-+*/<>=]|\b(div|between|having|over)\b/i,
+  /(?<![a-z])(secs?|seconds?|minutes?|hours?|hourly|days?|daily|per|rate|[a-z]?[bfp]ps)(?![a-z])/i,
+];
+
 /** Lengths of time that suit a bucket, or the gap between an axis's labels. */
 const ROUND_LENGTHS = [
   10 * SECOND,
@@ -52,9 +58,20 @@ export function readRange(sql) {
   return agree && !hasOtherBounds && lengthOf(ranges[0]) > 0 ? ranges[0] : null;
 }
 
-/** Returns the question over another range. Buckets that fitted the old range are fitted to the new one. */
+/** Whether the question only gives totals for each bucket, and so means the same with buckets of any length. */
+function isPlainSeries(sql) {
+  const code = sql
+    .replace(BUCKET, "@(")
+    .replace(/'[^']*'|--.*/g, " ")
+    .replace(/count\(\*\)/gi, "");
+  // What picks the rows does not matter, unless it reads a bucket.
+  const results = code.replace(/\bFROM\s+(flows|firewall)\b[^@]*?(\bGROUP\s+BY\b|$)/i, "");
+  return code.match(/\bSELECT\b/gi)?.length === 1 && USES_OF_BUCKETS.every((use) => !use.test(results));
+}
+
+/** Returns the question over another range. A plain series' buckets are refitted, if they fitted the old range. */
 export function withRange(sql, range) {
-  const fitting = bucketFor(readRange(sql));
+  const fitting = isPlainSeries(sql) ? bucketFor(readRange(sql)) : null;
   return sql
     .replace(RANGE, (...match) => condition(match.at(-1).column, range))
     .replace(BUCKET, (text, ...match) =>
