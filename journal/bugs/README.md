@@ -81,7 +81,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
-- **Partly fixed:** [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
 - **Partly fixed:** [Some rare whole lines are taken for cut or malformed ones](rare-whole-lines-are-misread.md)
 - **Partly fixed:** [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
 - **Partly fixed:** [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)
@@ -125,6 +124,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
 - [Following both ufw.log and kern.log stored every packet twice](one-hosts-two-files-counted-twice.md)
+- [A parameter without a type got another at each of its uses](parameter-was-typed-at-each-use.md)
 - [The PostgreSQL port asked another question if its text was not UTF-8](port-misread-other-encodings.md)
 - [The power of a numeric was a double if its exponent was quoted](power-with-a-quoted-exponent.md)
 - [A quotient in VALUES lost its digits](quotient-in-values-lost-its-digits.md)
@@ -150,6 +150,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Repeated messages counted once, and three other forms of log gave wrong rows](syslog-wrappers-were-misread.md)
 - [A table that was given twice lost its first file](table-given-twice-lost-its-first-file.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
+- [The time picker changed the buckets of a rate, and kept its divisor](time-picker-changed-the-buckets-of-a-rate.md)
 - [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
 - [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)

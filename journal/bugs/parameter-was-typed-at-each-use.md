@@ -1,6 +1,6 @@
 # A parameter without a type got another at each of its uses
 
-**Partly fixed.** Wrong answer. It was found by an independent tester of the clients.
+**Fixed.** Wrong answer. It was found by an independent tester of the clients.
 
 **How it showed.** asyncpg sent `SELECT sum(bytes)/$1, max(dst_port)/$1` with `8`. The second column was 555, where PostgreSQL gives 555.625.
 
@@ -9,13 +9,15 @@
 **Fix.** `RepeatedParameters` plans the statement with a probe in the place of the first use, and the planner's objection to the probe names the type. Every use is then cast to it.
 `FirstUse` follows the order in which PostgreSQL reads a statement: `WITH`, `FROM`, the select list, `WHERE`, and so on. The description of a prepared statement uses the same types.
 A parameter that is first read as text stays a plain literal, since PostgreSQL then allows only explicit casts of it, which give the same values.
+Parameters are typed in the order in which they are read, since one's type can depend on another's. An array of dates or times is typed too.
 
-**Test.** `PostgresServerTest.aParameterWithoutATypeHasThatOfItsFirstUseEverywhere` and `aStatementIsDescribedWithTheTypeOfItsParametersFirstUse`. The two tests that follow the first of those show what is open.
+Two rare cases are rejected with advice. If a second probe, which no place accepts, changes nothing either, then the planner never came to the first use, as in a `WITH` query that nothing reads.
+And the planner has one type for `timestamp` and `timestamptz`. Where the text does not show which of them a first use gives, the statement is planned with a value that may be either, and is rejected if the planner has to know.
 
-**Cost.** The statement is planned once more for each such parameter, or each `IN` list of them. A tester measured 14 s for 256 such plans on a busy machine. A statement with more than 256 of them is rejected. 
+**Test.** `PostgresServerTest.aParameterWithoutATypeHasThatOfItsFirstUseEverywhere` and `aStatementIsDescribedWithTheTypeOfItsParametersFirstUse`. The rare forms are in the first of those, and in the four tests that follow it.
 
-**Still open.** On the PostgreSQL port, a parameter that has no type and is used twice is still typed at each use in two rare cases: if its first use is in a `WITH` query that nothing reads, or if that use is as a time which may have a zone,
-and neither casts it nor compares it with `ts`. A later use as a whole number, as a date or under `AT TIME ZONE` can then give other rows than PostgreSQL's. So can the last of those if the parameter is first compared with a subquery's `ts::timestamptz`. Cast its first use, outside any unread query.
+**Cost.** The statement is planned once more for each such parameter, or each `IN` list of them, and up to three times if it is a text or an array. A time that may have a zone adds two plans to the statement. A tester measured 14 s for 256 such plans on a busy machine. A statement with more than 256 of them is rejected.
+Some statements that happened to be answered rightly are now rejected too: any whose first use is unread, and one with a subquery that compares a parameter with `ts` and then makes it text or gives it to `AT TIME ZONE`.
 
 **Attempt to break it**, by an independent tester, on eaffaa10. About 250 statements with untyped parameters, most of them repeated, were compared with
 PostgreSQL and the previous release. Most agreed, but a first use in `make_interval` made the parameter a double (0 rows for 134, where the release was right),
@@ -29,4 +31,4 @@ a time that first met `ts` was converted the other way by `AT TIME ZONE`, and `D
 for 0), which had been right before the second fix. A later `$1 AT TIME ZONE` also went the wrong way after a first use in `now() - $1`, or beside a subquery's
 `ts` that had been cast to `timestamptz`.
 
-**What came of it.** A parameter that `AT TIME ZONE` follows no longer counts as compared with `ts`. The rarer forms are under "Still open".
+**What came of it.** A parameter that `AT TIME ZONE` follows no longer counts as compared with `ts`. The rarer forms were mended or rejected later. Their author then compared 275 statements with PostgreSQL, most of which paired 18 first uses of a time with 12 later ones. 225 agreed, 50 were rejected, and none gave other rows.

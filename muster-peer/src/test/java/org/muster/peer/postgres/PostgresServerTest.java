@@ -46,7 +46,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.LocalPact;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
@@ -424,33 +423,75 @@ class PostgresServerTest {
           2027-01-04 14:00    | timestamp   | SELECT 1 FROM flows WHERE ts >= $1 AND ts < $1 AT TIME ZONE 'Asia/Tokyo'
           2027-01-04 14:00    | timestamptz | SELECT 1 FROM flows WHERE ts >= $1::timestamptz AND ts::date = $1
           7 | integer | SELECT 1 FROM flows WHERE ts > now() - make_interval(hours => $1) AND bytes / $1 = 14
-          2027-01-04 14:00 | | SELECT 1 FROM flows WHERE ts >= $1 AT TIME ZONE 'Asia/Tokyo' AND ts < $1 AT TIME ZONE 'UTC'
+          2027-01-04 14:00 | timestamptz | SELECT 1 FROM flows WHERE ts >= $1 AT TIME ZONE 'Asia/Tokyo' AND ts < $1 AT TIME ZONE 'UTC'
           7 | numeric | SELECT div(max(packets), $1), 10 / $1 FROM flows
           7 | bigint  | SELECT DISTINCT ON (bytes * 1.0 / $1) bytes / $1 FROM flows
+          2027-01-04 14:00    | timestamptz | SELECT 1 FROM flows WHERE ts >= timezone('Asia/Tokyo', $1) AND ts::date = $1
+          2027-01-04 14:00+01 | timestamptz | SELECT $1::timestamptz AT TIME ZONE 'Asia/Tokyo', ts::date = $1 FROM flows
+          {2027-01-04 14:00}  | timestamp[] | SELECT ts = ANY ($1), ts::date = ANY ($1) FROM flows
+          {2027-01-04 14:00}  | date[]      | SELECT ts::date = ANY ($1), ts = ANY ($1) FROM flows
+          hour | | SELECT date_trunc($1, ts), count(*) FROM flows GROUP BY date_trunc($1, ts)
+          x    | | SELECT concat(site, $1), count(*) FROM flows GROUP BY concat(site, $1)
           """)
   void aParameterWithoutATypeHasThatOfItsFirstUseEverywhere(String value, String type, String sql)
       throws IOException {
-    try (RawClient client = new RawClient(server.port(), "secret")) {
-      client.send('P', "\0%s\0\0\0".formatted(sql));
-      client.send('B', "\0\0\0\0\0\1\0\0\0%c%s\0\0".formatted(value.length(), value));
-      client.send('E', "\0".repeat(5));
-      client.send('S', "");
-      client.readUntil('Z');
-    }
+    executeWithUntyped(sql, value);
     String literal = (type == null ? "'%s'" : "CAST('%s' AS %s)").formatted(value, type);
     assertThat(pact.asked.getLast().sql()).isEqualToIgnoringWhitespace(sql.replace("$1", literal));
   }
 
-  @Test
-  @ExpectedFailure("parameter-was-typed-at-each-use")
-  void alsoIfThatUseIsInAWithQueryThatNothingReads() throws IOException {
-    aParameterWithoutATypeHasThatOfItsFirstUseEverywhere(
-        "8", "numeric", "WITH unread AS (SELECT $1::numeric) SELECT dst_port / $1 FROM flows");
+  /** Gives the server's replies. */
+  private String executeWithUntyped(String sql, String... values) throws IOException {
+    StringBuilder bind = new StringBuilder("\0\0\0\0\0").append((char) values.length);
+    for (String value : values) {
+      bind.append("\0\0\0").append((char) value.length()).append(value);
+    }
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send('P', "\0%s\0\0\0".formatted(sql));
+      client.send('B', bind + "\0\0");
+      client.send('E', "\0".repeat(5));
+      client.send('S', "");
+      return client.readUntil('Z');
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          8 | nothing reads | WITH unread AS (SELECT $1::numeric) SELECT dst_port / $1 FROM flows
+          2027-01-04 14:00 | cast its first use | SELECT now() > $1, $1::text FROM flows
+          2027-01-04 14:00 | cast its first use | SELECT now() - $1, $1 AT TIME ZONE 'Asia/Tokyo' FROM flows
+          2027-01-04 14:00 | cast its first use | SELECT ts + INTERVAL '1 s' > $1, $1 AT TIME ZONE 'Asia/Tokyo' FROM flows
+          2027-01-04 14:00 | cast its first use | SELECT ts > $1, $1 AT TIME ZONE 'Asia/Tokyo' FROM (SELECT ts::timestamptz FROM flows) f
+          """)
+  void aParameterWhoseTypeIsInDoubtIsRejected(String value, String advice, String sql)
+      throws IOException {
+    assertThat(executeWithUntyped(sql, value)).contains(advice);
+    assertThat(pact.asked).isEmpty();
   }
 
   @Test
-  @ExpectedFailure("parameter-was-typed-at-each-use")
-  void alsoIfItIsATimeThatMayHaveAZone() throws IOException {
+  void parametersAreTypedInTheOrderInWhichTheyAreRead() throws IOException {
+    executeWithUntyped(
+        "SELECT dst_port * $2 / $1, dst_port / $1 FROM (SELECT dst_port FROM flows WHERE 1.0 * $2 > 0) f",
+        "8",
+        "2");
+    assertThat(pact.asked.getLast().sql())
+        .containsIgnoringWhitespaces("dst_port / CAST('8' AS numeric)");
+  }
+
+  @Test
+  void anOffsetIsDroppedAtEveryUseIfTheFirstIsCastToTimestamp() throws IOException {
+    executeWithUntyped("SELECT $1::timestamp, ts::date = $1 FROM flows", "2027-01-04 14:00+01");
+    assertThat(pact.asked.getLast().sql())
+        .containsIgnoringWhitespaces("ts::date = CAST('2027-01-04 14:00' AS timestamp)");
+  }
+
+  @Test
+  void aTimeThatMayHaveAZoneIsStillATimeAtItsOtherUses() throws IOException {
     aParameterWithoutATypeHasThatOfItsFirstUseEverywhere(
         "2027-01-04 14:00",
         "timestamptz",

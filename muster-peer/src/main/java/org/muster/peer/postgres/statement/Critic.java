@@ -18,12 +18,16 @@ interface Critic {
 
   /** The type as which the statement reads {@link #PROBE}, unless that is text or an array. */
   default Optional<ValueType> typeOfProbe(SqlText statement) throws SqlError {
-    return objectionTo(statement)
+    return typeNamedIn(objectionTo(statement));
+  }
+
+  static Optional<ValueType> typeNamedIn(Optional<String> objection) {
+    return objection
         .map(OBJECTION_TO_PROBE::matcher)
         .filter(Matcher::find)
         .map(
-            objection ->
-                switch (objection.group(1)) {
+            found ->
+                switch (found.group(1)) {
                   case "boolean" -> ValueType.BOOLEAN;
                   case "integer" -> ValueType.INTEGER;
                   case "bigint" -> ValueType.BIGINT;

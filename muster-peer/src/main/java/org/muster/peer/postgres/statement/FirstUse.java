@@ -1,8 +1,13 @@
 package org.muster.peer.postgres.statement;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.muster.sql.syntax.Lexeme.Kind;
 
 /** Finds the use of a parameter that PostgreSQL reads first, and that decides its type. */
@@ -27,19 +32,23 @@ final class FirstUse {
 
   /** Returns its token's index, which lies beyond the statement if the parameter is not used. */
   static int of(SqlText statement, int number) {
-    String name = Integer.toString(number);
+    return inReadingOrder(statement, Set.of(number)).stream().findFirst().orElse(statement.size());
+  }
+
+  /** The index of each of these parameters' first use, in the order in which they are read. */
+  static List<Integer> inReadingOrder(SqlText statement, Set<Integer> numbers) {
     Deque<Level> outer = new ArrayDeque<>();
     Level level = new Level();
     for (int index = 0; index < statement.size(); index++) {
       String value = statement.value(index);
       Kind kind = statement.kind(index);
-      if (kind == Kind.PARAMETER && value.equals(name)) {
-        level.offer(index);
+      if (kind == Kind.PARAMETER && numbers.contains(Integer.parseInt(value))) {
+        level.offer(List.of(index));
       } else if (kind == Kind.SYMBOL && value.equals("(")) {
         outer.push(level);
         level = new Level();
       } else if (kind == Kind.SYMBOL && value.equals(")") && !outer.isEmpty()) {
-        int inner = level.first;
+        List<Integer> inner = level.firstUses(statement);
         level = outer.pop();
         level.offer(inner);
         level.leaveDistinctOn();
@@ -47,7 +56,7 @@ final class FirstUse {
         level.read(value);
       }
     }
-    return level.first < 0 ? statement.size() : level.first;
+    return level.firstUses(statement);
   }
 
   /** These words are also names, and parts of IS DISTINCT FROM and WITHIN GROUP. */
@@ -64,8 +73,7 @@ final class FirstUse {
     private boolean isQuery;
     private int branch;
     private int clause = -1;
-    private int first = -1;
-    private int rankOfFirst = Integer.MAX_VALUE;
+    private final SortedMap<Integer, List<Integer>> usesByRank = new TreeMap<>();
 
     void read(String word) {
       isQuery |= word.equals("select");
@@ -82,12 +90,23 @@ final class FirstUse {
       }
     }
 
-    void offer(int use) {
-      int rank = branch * CLAUSES.size() + clause;
-      if (use >= 0 && rank < rankOfFirst) {
-        first = use;
-        rankOfFirst = rank;
+    void offer(List<Integer> uses) {
+      usesByRank
+          .computeIfAbsent(branch * CLAUSES.size() + clause, _ -> new ArrayList<>())
+          .addAll(uses);
+    }
+
+    List<Integer> firstUses(SqlText statement) {
+      Set<String> seen = new HashSet<>();
+      List<Integer> firsts = new ArrayList<>();
+      for (List<Integer> uses : usesByRank.values()) {
+        for (int use : uses) {
+          if (seen.add(statement.value(use))) {
+            firsts.add(use);
+          }
+        }
       }
+      return firsts;
     }
   }
 }

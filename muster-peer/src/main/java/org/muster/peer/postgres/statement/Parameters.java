@@ -89,16 +89,15 @@ public final class Parameters {
     for (String text : texts) {
       int number = literals.size() + 1;
       int type = types.get(number - 1);
-      if (text == null || !TimeOffsets.hasOffset(text) || !mayBeTime(decided.get(number - 1))) {
-        literals.add(ParameterLiterals.of(decided.get(number - 1), text));
+      int firstUsedAs = decided.get(number - 1);
+      if (text == null || !TimeOffsets.hasOffset(text) || !mayIgnoreOffset(firstUsedAs)) {
+        literals.add(ParameterLiterals.of(firstUsedAs, text));
       } else if (type == ValueType.TIMESTAMP.oid()
-          || (isUntyped(type) && TimeOffsets.isCastToTimestamp(statement, number))) {
-        literals.add(ParameterLiterals.of(type, TimeOffsets.withoutOffset(text)));
+          || TimeOffsets.isCastToTimestamp(statement, number)) {
+        literals.add(ParameterLiterals.of(firstUsedAs, TimeOffsets.withoutOffset(text)));
       } else {
         literals.add(ParameterLiterals.of(type, text));
-        if (isUntyped(type)) {
-          undecided.put(number, text);
-        }
+        undecided.put(number, text);
       }
     }
     if (undecided.size() <= MOST_UNTYPED_TIMES) {
@@ -138,8 +137,8 @@ public final class Parameters {
     return literals;
   }
 
-  private static boolean mayBeTime(int oid) {
-    return isUntyped(oid) || oid == ValueType.TIMESTAMP.oid() || oid == ValueType.INSTANT.oid();
+  private static boolean mayIgnoreOffset(int oid) {
+    return isUntyped(oid) || oid == ValueType.TIMESTAMP.oid();
   }
 
   private static boolean isUntyped(int oid) {

@@ -27,17 +27,9 @@ final class TimeOffsets {
           "\\b(ts|added_at) (([<>=!] ?)+|(not )?between (\\S+ and )?)\\$(?! (:|at ))"
               + "|\\$ ([<>=!] ?)+(\\S+ \\. )?(ts|added_at)\\b(?! (:|at ))");
 
-  /** Without one of these words, a statement has no timestamptz. */
-  private static final List<String> SOURCES_OF_ZONES =
-      List.of(
-          "zone",
-          "timezone",
-          "timestamptz",
-          "to_timestamp",
-          "now",
-          "current_timestamp",
-          "transaction_timestamp",
-          "statement_timestamp");
+  /** Without one of these, or a subquery, nothing but a table can have a column named ts. */
+  private static final List<String> MAKERS_OF_COLUMNS =
+      List.of("values", "unnest", "generate_series");
 
   private static final int NEARBY_TOKENS = 6;
 
@@ -74,7 +66,7 @@ final class TimeOffsets {
     return statement.has(index, "timestamp") && !statement.has(index + 1, "with");
   }
 
-  private static boolean hasLocalTimes(SqlText statement) {
+  static boolean hasLocalTimes(SqlText statement) {
     return statement.find("at", "time", "zone") >= 0
         || statement.find("timezone", "(") >= 0
         || IntStream.range(0, statement.size()).anyMatch(index -> isTimestamp(statement, index));
@@ -97,11 +89,24 @@ final class TimeOffsets {
     if (statement.has(cast, "timestamptz") || statement.has(cast, "timestamp", "with")) {
       return Optional.of(ValueType.INSTANT);
     }
+    int use = FirstUse.of(statement, number);
+    if (statement.has(use + 1, "at", "time", "zone")
+        || (statement.has(use - 4, "timezone", "(")
+            && statement.has(use - 1, ",", statement.value(use), ")"))) {
+      return Optional.of(ValueType.INSTANT);
+    }
     boolean isPlain =
         isTimestamp(statement, cast)
-            || isBesideStoredTime(statement, number)
-            || SOURCES_OF_ZONES.stream().allMatch(word -> statement.find(word) < 0);
+            || (isBesideStoredTime(statement, number) && readsOnlyTables(statement));
     return isPlain ? Optional.of(ValueType.TIMESTAMP) : Optional.empty();
+  }
+
+  private static boolean readsOnlyTables(SqlText statement) {
+    return IntStream.range(0, statement.size())
+                .filter(index -> statement.has(index, "select"))
+                .count()
+            == 1
+        && MAKERS_OF_COLUMNS.stream().allMatch(word -> statement.find(word) < 0);
   }
 
   /**
