@@ -167,6 +167,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
+- [Binding a statement's parameters had no deadline](binding-parameters-had-no-deadline.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
 - [A query of the PostgreSQL catalogue could take any time and memory](catalogue-query-harmed-the-peer.md)
 - [The cursors of one PostgreSQL connection could fill the heap](cursors-of-one-connection-filled-the-heap.md)
@@ -260,6 +261,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)
 - [Blocks found no relay round a partial cut, and the question was refused](no-relay-was-found-round-a-partial-cut.md)
+- [One old row made questions look too expensive](one-old-row-made-questions-too-expensive.md)
 - [After a site's clock was set back by over an hour, every member declined its questions as replays](questions-declined-after-clock-went-back.md)
 - [A healthy reducer got a backup as soon as a new round began](reducer-was-blamed-for-an-earlier-round.md)
 - [A root that was partly cut off kept thinking that the cut had healed, and refused the question](relay-was-taken-for-a-healed-cut.md)

@@ -127,6 +127,12 @@ public final class TableReader {
         : OptionalLong.of(all.getFirst().firstMicros() / 1000);
   }
 
+  /** About how many records a log has, including any that retention is hiding. None is read. */
+  public long storedRows(Table table) throws SQLException {
+    return segments(table).stream().mapToLong(Segment::rows).sum()
+        + Database.number(connection, "SELECT count(*) FROM " + Schema.name(table)).orElse(0);
+  }
+
   /** Statistics cannot answer for a hash, so DuckDB has to read the blocks. */
   void readEverything() throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement("SHOW TABLES");

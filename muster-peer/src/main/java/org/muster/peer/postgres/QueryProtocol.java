@@ -170,18 +170,16 @@ final class QueryProtocol {
     if (portals.size() >= MOST_PORTALS) {
       throw new SqlError(State.OVER_LIMIT, "This connection has too many open portals.");
     }
-    SqlText statement = parameters.attachLongArrays(new SqlText(prepared.sql()));
     memory.awaitPeer();
-    List<String> literals = parameters.literals(statement, interpreter);
+    SqlText bound =
+        interpreter.byDeadline(
+            () -> {
+              SqlText statement = parameters.attachLongArrays(new SqlText(prepared.sql()));
+              return statement.bind(parameters.literals(statement, interpreter));
+            });
     memory.awaitClient();
     portals.put(
-        name,
-        new Portal(
-            statement.bind(literals),
-            parameters.lists(),
-            message.formats(),
-            0,
-            prepared.description()));
+        name, new Portal(bound, parameters.lists(), message.formats(), 0, prepared.description()));
     output.signal(Signal.BOUND);
   }
 
@@ -195,7 +193,8 @@ final class QueryProtocol {
     makeRoom(BYTES_PER_CHARACTER * prepared.sql().length());
     memory.awaitPeer();
     SqlText statement =
-        Parameters.withNulls(new SqlText(prepared.sql()), prepared.types(), interpreter);
+        interpreter.byDeadline(
+            () -> Parameters.withNulls(new SqlText(prepared.sql()), prepared.types(), interpreter));
     makeRoom(statement.bytes());
     List<ResultColumn> fields = statement.isEmpty() ? List.of() : interpreter.describe(statement);
     memory.awaitClient();

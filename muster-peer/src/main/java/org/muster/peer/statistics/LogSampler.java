@@ -74,13 +74,15 @@ final class LogSampler {
     boolean goOn = newest >= now.minus(LONGEST_PAUSE).toEpochMilli();
     // A short burst, such as a file that was imported, is no rate at which the logs go on.
     boolean isRate = newest - oldestRecent >= LONGEST_PAUSE.toMillis();
+    long older = Math.max(0, reader.storedRows(table) - count);
     return Optional.of(
         TableSample.ofLog(
-            table,
-            rows,
-            (double) count * TableSample.SPAN.toMillis() / (newest - oldestRecent),
-            Math.min(oldest, oldestRecent) * 1000,
-            goOn && isRate ? Long.MAX_VALUE : newest * 1000));
+                table,
+                rows,
+                (double) count * TableSample.SPAN.toMillis() / (newest - oldestRecent),
+                Math.min(oldest, oldestRecent) * 1000,
+                goOn && isRate ? Long.MAX_VALUE : newest * 1000)
+            .withOlderRows(older, from * 1000));
   }
 
   private Optional<TableSample> blocklist() throws SQLException {

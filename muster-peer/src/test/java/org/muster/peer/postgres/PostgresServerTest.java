@@ -498,6 +498,23 @@ class PostgresServerTest {
         "SELECT 1 FROM flows WHERE now() > $1 AND ts::date = $1");
   }
 
+  /** Each of its 256 plans would be made in time. */
+  @Test
+  void bindingParametersHasOneDeadline() throws IOException {
+    String tests =
+        IntStream.rangeClosed(1, 1_500)
+            .mapToObj(n -> "bytes + $%d > %d".formatted(1 + n % 256, n))
+            .collect(Collectors.joining(" OR "));
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send('Q', "SET statement_timeout = 500\0");
+      client.readUntil('Z');
+      client.send('P', "\0SELECT 1 FROM flows WHERE %s\0\0\0".formatted(tests));
+      client.send('B', "\0\0\0\0\1\0" + "\0\0\0\1%s".formatted(7).repeat(256) + "\0\0");
+      client.send('S', "");
+      assertThat(client.readUntil('Z')).contains("could not plan the question by its deadline");
+    }
+  }
+
   @Test
   void aLongListOfParametersCanBeUsedTwice() throws IOException {
     String list =

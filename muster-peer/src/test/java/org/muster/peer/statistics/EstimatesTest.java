@@ -1,7 +1,9 @@
 package org.muster.peer.statistics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -33,6 +35,7 @@ import org.muster.sql.cost.TableSample;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
+import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 import org.muster.testkit.synthetic.Feeder;
 import org.muster.testkit.synthetic.LogDesign;
@@ -183,6 +186,25 @@ class EstimatesTest {
         TableSample.ofLog(Table.FLOWS, List.<long[]>of(new long[14]), 2_000_000, 0, Long.MAX_VALUE);
     String sql = "SELECT site, count(*) FROM flows WHERE src_ip = '203.0.113.9' GROUP BY 1";
     assertThat(check(sql, new SiteStatistics(Map.of(Table.FLOWS, week), false), 3000)).isEmpty();
+  }
+
+  @Test
+  void oneOldRowDoesNotPassForAWeekOfLogs(@TempDir Path folder) throws IOException, SQLException {
+    StringBuilder flows = new StringBuilder("ts,src_ip,dst_ip,proto,packets,bytes\n");
+    for (int row = 0; row <= 20_000; row++) {
+      Instant time = row == 0 ? NOW.minus(Duration.ofDays(6)) : NOW.minusMillis(40L * row);
+      flows.append("%s,198.51.100.%d,10.0.0.%d,6,1,60\n".formatted(time, row % 251, row % 199));
+    }
+    String sql =
+        "SELECT a.dst_ip, b.dst_ip, count(*) FROM flows a JOIN flows b ON a.src_ip = b.src_ip AND a.ts < b.ts GROUP BY 1, 2";
+    try (LocalPact alone = new LocalPact(folder, 1)) {
+      SiteStore store = alone.store(0);
+      store.appendCsv(
+          Table.FLOWS, new ByteArrayInputStream(flows.toString().getBytes(UTF_8)), null);
+      try (Snapshot snapshot = store.pin()) {
+        assertThat(check(sql, LogSampler.sample(snapshot, Pseudonyms.NONE, NOW), 3)).isEmpty();
+      }
+    }
   }
 
   @Test

@@ -161,6 +161,13 @@ final class SampleRelations {
               : SampledColumn.stored(column, sample.columns[position]));
     }
     double population = sample.population * (isLog ? (double) span / SPAN_MICROS : 1);
+    if (isLog && outlook.isHopeful()) {
+      // The site may have been far quieter before the time that was sampled.
+      long olderSpan = Math.clamp(sample.olderUntilMicros, from, from + span) - from;
+      population =
+          sample.population * (span - olderSpan) / SPAN_MICROS
+              + Math.min(sample.population * olderSpan / SPAN_MICROS, sample.olderRows);
+    }
     double meanToOwn = setting.statistics.meanToOwn(table, outlook);
     double compacted =
         isLog && outlook.isHopeful() && span > 0

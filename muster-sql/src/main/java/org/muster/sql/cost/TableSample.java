@@ -33,12 +33,28 @@ public final class TableSample {
   final long oldestMicros;
   final long newestMicros;
 
+  /** The log has at most so many rows from before a time, whatever its rate is now. */
+  final double olderRows;
+
+  final long olderUntilMicros;
+
   private TableSample(List<long[]> rows, double population, long oldestMicros, long newestMicros) {
     this.columns = new long[rows.getFirst().length][];
     Arrays.setAll(columns, column -> rows.stream().mapToLong(row -> row[column]).toArray());
     this.population = population;
     this.oldestMicros = oldestMicros;
     this.newestMicros = newestMicros;
+    this.olderRows = 0;
+    this.olderUntilMicros = oldestMicros;
+  }
+
+  private TableSample(TableSample sample, double olderRows, long olderUntilMicros) {
+    this.columns = sample.columns;
+    this.population = sample.population;
+    this.oldestMicros = sample.oldestMicros;
+    this.newestMicros = sample.newestMicros;
+    this.olderRows = olderRows;
+    this.olderUntilMicros = olderUntilMicros;
   }
 
   /**
@@ -72,6 +88,11 @@ public final class TableSample {
               .toArray());
     }
     return new TableSample(rows, population, 0, Long.MAX_VALUE);
+  }
+
+  /** The same sample, of a log that has so many rows before the time that was sampled. */
+  public TableSample withOlderRows(long rows, long untilMicros) {
+    return new TableSample(this, (double) rows, untilMicros);
   }
 
   int size() {

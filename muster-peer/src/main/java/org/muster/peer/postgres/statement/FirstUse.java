@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.muster.core.runtime.Interruption;
 import org.muster.sql.syntax.Lexeme.Kind;
 
 /** Finds the use of a parameter that PostgreSQL reads first, and that decides its type. */
@@ -37,6 +38,7 @@ final class FirstUse {
 
   /** The index of each of these parameters' first use, in the order in which they are read. */
   static List<Integer> inReadingOrder(SqlText statement, Set<Integer> numbers) {
+    Interruption.check();
     Deque<Level> outer = new ArrayDeque<>();
     Level level = new Level();
     for (int index = 0; index < statement.size(); index++) {

@@ -56,6 +56,13 @@ public final class Interpreter {
         : pact.describe(statement, List.of());
   }
 
+  /**
+   * Does the work of binding or describing a statement, and stops it at the deadline or a cancel.
+   */
+  public <T> T byDeadline(ScopedValue.CallableOp<T, SqlError> work) throws SqlError {
+    return pact.byDeadline(work);
+  }
+
   /** Why the planner would reject the statement, if it would. */
   Optional<String> objectionTo(SqlText statement, List<AttachedList> lists) throws SqlError {
     return pact.objectionTo(statement, lists).map(SqlError::getMessage);

@@ -42,6 +42,7 @@ final class PactQuestions {
   private final String analyst;
   private volatile CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
   private @Nullable String lastAnswerId;
+  private boolean isPreparing;
 
   PactQuestions(Questions questions, LocalPlans local, Settings settings, String analyst) {
     this.questions = questions;
@@ -75,17 +76,9 @@ final class PactQuestions {
     }
   }
 
-  /** Plans on this connection's own thread, until it is cancelled or the deadline passes. */
   private Plan plan(String sql, Attachments attachments) throws InvalidQueryException, SqlError {
-    Interruption interruption = new Interruption();
-    CompletableFuture<Void> planning = new CompletableFuture<>();
-    var _ =
-        planning
-            .orTimeout(settings.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
-            .whenComplete((_, _) -> interruption.request());
-    underWay = planning;
     try {
-      return interruption.call(
+      return byDeadline(
           () ->
               new Planner()
                   .firstPass(
@@ -97,12 +90,34 @@ final class PactQuestions {
                   .plan());
     } catch (PlannerBusyException busy) {
       throw new SqlError(State.OVERLOADED, String.valueOf(busy.getMessage()));
+    }
+  }
+
+  /**
+   * Works on this connection's own thread, until it is cancelled or the deadline passes. All the
+   * plans that the work makes share that deadline.
+   */
+  <T> T byDeadline(ScopedValue.CallableOp<T, SqlError> work) throws SqlError {
+    if (isPreparing) {
+      return work.call();
+    }
+    Interruption interruption = new Interruption();
+    CompletableFuture<Void> planning = new CompletableFuture<>();
+    var _ =
+        planning
+            .orTimeout(settings.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
+            .whenComplete((_, _) -> interruption.request());
+    underWay = planning;
+    isPreparing = true;
+    try {
+      return interruption.call(work);
     } catch (CancellationException stopped) {
       throw planning.isCancelled()
           ? new SqlError(State.CANCELLED, "The question was cancelled.")
           : new SqlError(
               State.OVERLOADED, "This peer could not plan the question by its deadline.");
     } finally {
+      isPreparing = false;
       planning.complete(null);
     }
   }

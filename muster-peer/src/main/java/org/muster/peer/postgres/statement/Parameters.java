@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Interruption;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
@@ -61,14 +62,20 @@ public final class Parameters {
         Optional<Use> use = searchAt(statement, index);
         int number = use.isEmpty() ? 0 : Integer.parseInt(statement.value(index));
         String text = number == 0 ? null : texts.get(number - 1);
-        List<Optional<String>> elements = text == null ? List.of() : ArraySyntax.elementsOf(text);
-        if (elements.size() > LONGEST_WRITTEN_ARRAY) {
-          String name = "parameter_" + number;
-          Optional<String> cast = use.orElseThrow().cast();
-          if (!lists.containsKey(name)) {
+        if (text == null) {
+          continue;
+        }
+        Interruption.check();
+        String name = "parameter_" + number;
+        Optional<String> cast = use.orElseThrow().cast();
+        if (!lists.containsKey(name)) {
+          List<Optional<String>> elements = ArraySyntax.elementsOf(text);
+          if (elements.size() > LONGEST_WRITTEN_ARRAY) {
             lists.put(
                 name, listOf(name, elements, elementType(types.get(number - 1)).or(() -> cast)));
           }
+        }
+        if (lists.containsKey(name)) {
           String value = cast.map(type -> "CAST(value AS " + type + ")").orElse("value");
           edit.replace(use.get().from(), use.get().until(), "SELECT " + value + " FROM " + name);
         }

@@ -203,6 +203,6 @@ final class RepeatedParameters {
             .filter(number -> uses.count(number) > 1 && types.get(number - 1) == 0)
             .collect(Collectors.toSet());
     checkCount((long) repeated.size() * statement.size() <= MOST_TOKENS_SEARCHED);
-    return FirstUse.inReadingOrder(statement, repeated);
+    return repeated.isEmpty() ? List.of() : FirstUse.inReadingOrder(statement, repeated);
   }
 }
