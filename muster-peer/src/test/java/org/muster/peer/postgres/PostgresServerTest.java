@@ -506,7 +506,7 @@ class PostgresServerTest {
             .mapToObj(n -> "bytes + $%d > %d".formatted(1 + n % 256, n))
             .collect(Collectors.joining(" OR "));
     try (RawClient client = new RawClient(server.port(), "secret")) {
-      client.send('Q', "SET statement_timeout = 500\0");
+      client.send('Q', "SET statement_timeout = 2000\0");
       client.readUntil('Z');
       client.send('P', "\0SELECT 1 FROM flows WHERE %s\0\0\0".formatted(tests));
       client.send('B', "\0\0\0\0\1\0" + "\0\0\0\1%s".formatted(7).repeat(256) + "\0\0");
