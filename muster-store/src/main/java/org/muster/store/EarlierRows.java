@@ -108,6 +108,11 @@ public final class EarlierRows {
     return new EarlierRows(store, source, OLD + " OR source = $1");
   }
 
+  /** The rows from before format 4, and those of the source and its siblings. */
+  public static EarlierRows oldOrOfKind(SiteStore store, String source) {
+    return new EarlierRows(store, source, OLD + " OR source = $1 OR " + SIBLING);
+  }
+
   /** The rows from before format 4, and those of the source's siblings. */
   public static EarlierRows oldOrOfSiblings(SiteStore store, String source) {
     return new EarlierRows(store, source, OLD + " OR " + SIBLING);

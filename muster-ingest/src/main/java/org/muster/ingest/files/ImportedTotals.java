@@ -67,6 +67,10 @@ final class ImportedTotals {
   /** The logs in which flows may differ by something that the site does not store. */
   private final Set<String> mixed = new HashSet<>();
 
+  /** For each log, the one in which earlier builds kept all of its exporter's totals. */
+  private final Map<String, String> undividedLogs = new HashMap<>();
+
+  private long command;
   private int file;
   private EqualRows equalRows = EqualRows.REFUSE;
 
@@ -81,8 +85,11 @@ final class ImportedTotals {
       throws IOException {
     String log = CountedFlows.logOf(report);
     equalRows = choice;
+    command = reports.isEmpty() ? record : command;
+    undividedLogs.computeIfAbsent(log, _ -> CountedFlows.undividedLogOf(report));
     Progress.Builder mine =
-        reports.computeIfAbsent(log, _ -> Progress.newBuilder().setFirstReport(record));
+        reports.computeIfAbsent(
+            log, _ -> Progress.newBuilder().setFirstReport(record).setVantage(report.vantage()));
     if (report.start() == TotalReport.Start.UNKNOWN && checked.add(log)) {
       checkStandsAlone(log, mine, report.exportMillis());
     }
@@ -144,7 +151,13 @@ final class ImportedTotals {
   private void checkStandsAlone(String log, Progress.Builder mine, long exportMillis)
       throws IOException {
     Progress last = known(log).progress();
-    if (last.getFirstReport() == mine.getFirstReport() || last.getReportedMillis() == 0) {
+    long first = mine.getFirstReport();
+    if (last.getReportedMillis() == 0) {
+      Progress undivided = known(requireNonNull(undividedLogs.get(log))).progress();
+      last = undivided.getVantage() == 0 ? undivided : last;
+      first = command;
+    }
+    if (last.getFirstReport() == first || last.getReportedMillis() == 0) {
       return;
     }
     if (equalRows != EqualRows.STORE
@@ -176,6 +189,7 @@ final class ImportedTotals {
               ImportNotes.newBuilder()
                   .setEqualRows(equalRows)
                   .setMixed(mixed.contains(name))
+                  .setUndividedLog(requireNonNull(undividedLogs.get(name)))
                   .build());
       for (Flow total : waiting.get(name)) {
         trail.add(0, total);
@@ -188,6 +202,8 @@ final class ImportedTotals {
               trail
                   .toProgress()
                   .setFirstReport(mine.getFirstReport())
+                  .setCommand(command)
+                  .setVantage(mine.getVantage())
                   .setReportedMillis(newest)
                   .setHasOpenFlows(
                       mine.getHasOpenFlows()

@@ -40,10 +40,22 @@ final class DataRecord {
   /** The flowEndReason of a flow that goes on. */
   private static final int ACTIVE_TIMEOUT = 2;
 
-  /** These say where a flow was seen, and do not change with its route. */
+  /** These say where a flow was seen, interfaces aside. */
   private static final ImmutableList<Element> PLACE =
       ImmutableList.of(
           Element.FLOW_DIRECTION, Element.VLAN, Element.VRF, Element.OBSERVATION_POINT);
+
+  /** These of them do not change with its route. */
+  private static final ImmutableList<Element> VANTAGE =
+      ImmutableList.of(Element.FLOW_DIRECTION, Element.VRF, Element.OBSERVATION_POINT);
+
+  private static final ImmutableList<Element> INPUT =
+      ImmutableList.of(Element.INPUT_INTERFACE, Element.VLAN);
+
+  /** These tell flows apart, but some exporters change them within one. */
+  private static final ImmutableList<Element> LABELS =
+      ImmutableList.of(
+          Element.INPUT_INTERFACE, Element.VLAN, Element.OUTPUT_INTERFACE, Element.FLOW_ID);
 
   private final long[] values = new long[ELEMENTS];
   private final long[] highHalves = new long[ELEMENTS];
@@ -136,13 +148,15 @@ final class DataRecord {
     }
     Report report = report(header, times, flow, volume);
     Increment increment = totals.increment(report, offset, header);
-    Flow first = flow.startingAt(increment.startMillis());
+    Flow first = flow.startingAt(increment.base().getStartMillis());
     TotalReport about =
         new TotalReport(
-            increment.observer(),
+            report.getExporter(),
+            report.getExporter() ^ hashOf(VANTAGE),
+            increment.base().getObserver(),
             header.exportMillis(),
             times.kindOfStart(this, header, bootMillis),
-            FlowTimes.startAsSent(this),
+            increment.base().getFirstStartAsSent(),
             isPlacedWithoutItsOutput() && !report.getNamed() && !totals.sharesItsAddress(header),
             !hasEnded() && times.isElusive(this, header, bootMillis));
     List<Flow> rows = rowsOf(first, volume);
@@ -173,12 +187,11 @@ final class DataRecord {
   private Report report(Header header, FlowTimes times, Flow flow, Volume totals) {
     long exporter = RunningTotals.hashOf(header.exporter());
     OptionalLong ownStart = times.ownStart(this);
-    long series =
+    long family =
         Hashing.farmHashFingerprint64()
             .newHasher()
             .putLong(exporter)
-            .putLong(place())
-            .putLong(ownStart.isPresent() ? 0 : get(Element.FLOW_ID))
+            .putLong(hashOf(VANTAGE))
             .putBytes(flow.source().toBytes())
             .putBytes(flow.destination().toBytes())
             .putInt(requireNonNullElse(flow.sourcePort(), -1))
@@ -188,15 +201,17 @@ final class DataRecord {
             .asLong();
     Report.Builder report =
         Report.newBuilder()
-            .setSeries(series)
+            .setSeries(ownStart.isPresent() ? family : family + get(Element.FLOW_ID))
+            .setFamily(family)
             .setExporter(exporter)
-            .setObserver(exporter ^ (place() + get(Element.INPUT_INTERFACE)))
-            .setInputInterface(get(Element.INPUT_INTERFACE))
-            .setLabels(labels())
+            .setObserver(exporter ^ (hashOf(PLACE) + get(Element.INPUT_INTERFACE)))
+            .setInput(hashOf(INPUT))
+            .setLabels(hashOf(LABELS))
             .setPlaced(isPlacedWithoutItsOutput() || get(Element.OUTPUT_INTERFACE) != 0)
             .setNamed(get(Element.FLOW_ID) != 0)
             .setByUptime(FlowTimes.isByUptime(this))
             .setStartMillis(times.startMillis())
+            .setFirstStartAsSent(FlowTimes.startAsSent(this))
             .setExportMillis(header.exportMillis())
             .setPort(header.port())
             .setSequence(header.sequence())
@@ -217,28 +232,17 @@ final class DataRecord {
   }
 
   private boolean isPlacedWithoutItsOutput() {
-    return place() != 0 || get(Element.INPUT_INTERFACE) != 0;
+    return hashOf(PLACE) != 0 || get(Element.INPUT_INTERFACE) != 0;
   }
 
-  /** Returns a hash of where the flow was seen, interfaces aside; 0 if the record does not say. */
-  private long place() {
-    if (PLACE.stream().allMatch(element -> get(element) == 0)) {
+  /** Returns a hash of some values; 0 if the record has none of them. */
+  private long hashOf(List<Element> elements) {
+    if (elements.stream().allMatch(element -> get(element) == 0)) {
       return 0;
     }
     Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
-    PLACE.forEach(element -> hasher.putLong(get(element)));
+    elements.forEach(element -> hasher.putLong(get(element)));
     return hasher.hash().asLong();
-  }
-
-  /** Returns a hash of the fields that tell flows apart, but that some exporters change in one. */
-  private long labels() {
-    return Hashing.farmHashFingerprint64()
-        .newHasher()
-        .putLong(get(Element.INPUT_INTERFACE))
-        .putLong(get(Element.OUTPUT_INTERFACE))
-        .putLong(get(Element.FLOW_ID))
-        .hash()
-        .asLong();
   }
 
   private List<Flow> rowsOf(Flow flow, Volume volume) {

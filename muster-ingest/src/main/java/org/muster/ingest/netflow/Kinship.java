@@ -2,6 +2,7 @@ package org.muster.ingest.netflow;
 
 import static org.muster.ingest.TotalReport.JITTER_MILLIS;
 import static org.muster.ingest.TotalReport.LONGEST_PAUSE_MILLIS;
+import static org.muster.ingest.TotalReport.LONGEST_ROUND_MILLIS;
 
 import org.muster.ingest.netflow.Numbering.Stretch;
 import org.muster.ingest.netflow.SavedTotals.Reason;
@@ -9,7 +10,7 @@ import org.muster.ingest.netflow.SavedTotals.Report;
 
 /**
  * Whether two reports of running totals are of one flow. They have the same exporter, addresses and
- * ports, and were seen at the same place as far as they state that, interfaces aside.
+ * ports, and were seen at the same place as far as they state that, interfaces and VLAN aside.
  */
 enum Kinship {
   SAME,
@@ -24,9 +25,6 @@ enum Kinship {
 
   /** A flow that has said that it goes on is awaited this long, with no further message lost. */
   private static final long LONGEST_WAIT_MILLIS = 4 * LONGEST_PAUSE_MILLIS;
-
-  /** Two flows that began together are reported within this time of each other. */
-  private static final long LONGEST_ROUND_MILLIS = 30_000;
 
   /**
    * Compares a new report with an earlier one, whose start differs by a second at most.
@@ -87,13 +85,20 @@ enum Kinship {
 
   /** A flow may get another route while it lasts, and some exporters number each record. */
   private static Kinship withOtherLabels(Report last, Report next, Stretch stretch) {
-    boolean grown =
-        last.getReason() != Reason.ENDED
-            && exceeds(next, last)
-            && !exceeds(last, next)
-            && isAfter(next, last)
-            && !areSentTogether(last, next);
-    if (!grown || isOfASecondInput(last, next)) {
+    boolean overtaken = next.hasOwnStart() && next.getExportMillis() < last.getExportMillis();
+    Report older = overtaken ? next : last;
+    Report newer = overtaken ? last : next;
+    boolean late = isOfALaterRound(older, newer);
+    boolean follows =
+        older.getReason() != Reason.ENDED
+            && (exceeds(newer, older) || (late && next.hasOwnStart()))
+            && !exceeds(older, newer)
+            && isAfter(newer, older)
+            && !areSentTogether(older, newer);
+    // A connection often comes in on two interfaces of one exporter. The second's first report then
+    // comes before the first's second report.
+    boolean ofASecondInput = last.getInput() != next.getInput() && !last.getContinued() && !late;
+    if (!follows || ofASecondInput) {
       return OTHER;
     }
     boolean mayGoOn =
@@ -103,15 +108,11 @@ enum Kinship {
     return mayGoOn ? IN_DOUBT : OTHER;
   }
 
-  /**
-   * A connection often comes in on two interfaces of one exporter. The second's first report then
-   * comes before the first's second report.
-   */
-  private static boolean isOfASecondInput(Report last, Report next) {
-    boolean late =
-        last.getReason() == Reason.GOES_ON
-            && next.getExportMillis() - last.getExportMillis() >= LONGEST_ROUND_MILLIS;
-    return last.getInputInterface() != next.getInputInterface() && !last.getContinued() && !late;
+  private static boolean isOfALaterRound(Report older, Report newer) {
+    long pause = newer.getExportMillis() - older.getExportMillis();
+    return older.getReason() == Reason.GOES_ON
+        ? pause >= LONGEST_ROUND_MILLIS
+        : pause > LONGEST_ROUND_MILLIS;
   }
 
   /** Only a report that the end has overtaken, or a repeat of the end, is still that flow's. */

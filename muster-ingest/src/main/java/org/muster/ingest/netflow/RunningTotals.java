@@ -14,6 +14,7 @@ import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hashing;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,11 +60,10 @@ final class RunningTotals {
   /**
    * What a report adds to the earlier ones.
    *
-   * @param startMillis as the flow's first report gave it
-   * @param observer likewise
+   * @param base has the start and the observer that the flow's first report gave
    * @param kinship with the earlier report that is most like this one
    */
-  record Increment(long startMillis, long observer, Volume added, Kinship kinship) {}
+  record Increment(Report base, Volume added, Kinship kinship) {}
 
   private record Key(long series, long ownStart, long startAsSent, int port, long labels) {
     static final Comparator<Key> ORDER =
@@ -90,6 +90,9 @@ final class RunningTotals {
 
   /** The flows that may go on, with the one that has been silent for longest first. */
   private final SequencedSet<Key> open = new LinkedHashSet<>();
+
+  /** By their families, the last flows that have an ID and no start, and are said to go on. */
+  private final Map<Long, Report> awaited = new HashMap<>();
 
   /** The last flows that ended, so that a report which the end has overtaken adds nothing. */
   private final SequencedSet<Key> ended = new LinkedHashSet<>();
@@ -127,7 +130,7 @@ final class RunningTotals {
    */
   Increment increment(Report next, int offset, Header header) {
     if (isCopy(sharesItsAddress(header) ? next : next.toBuilder().clearPort().build(), offset)) {
-      return new Increment(next.getStartMillis(), next.getObserver(), Volume.NONE, Kinship.SAME);
+      return new Increment(next, Volume.NONE, Kinship.SAME);
     }
     forgottenBefore.asMap().replace(next.getExporter(), UNTIL_NEXT_REPORT, next.getExportMillis());
     Match match = match(next, header);
@@ -135,10 +138,10 @@ final class RunningTotals {
     Kinship kinship = match == null ? Kinship.OTHER : match.kinship();
     Report last = match == null ? null : match.last();
     if (last != null && isOvertaken(next, last)) {
-      return new Increment(last.getStartMillis(), last.getObserver(), Volume.NONE, kinship);
+      return new Increment(last, Volume.NONE, kinship);
     }
     Report.Builder fresh =
-        Report.newBuilder().setStartMillis(next.getStartMillis()).setObserver(next.getObserver());
+        next.toBuilder().clearPackets().clearBytes().clearPacketsBack().clearBytesBack();
     boolean begins = last == null || kinship == Kinship.ALIKE || Kinship.exceeds(last, next);
     Report base = begins ? fresh.build() : requireNonNull(last);
     if (!next.hasOwnStart() && (last == null) != (next.getReason() == Reason.ENDED)) {
@@ -151,6 +154,7 @@ final class RunningTotals {
         next.toBuilder()
             .setStartMillis(base.getStartMillis())
             .setObserver(base.getObserver())
+            .setFirstStartAsSent(base.getFirstStartAsSent())
             .setContinued(!begins)
             .setStretch(header.stretch().id())
             .build());
@@ -158,7 +162,7 @@ final class RunningTotals {
       throw new MalformedException(
           DropReason.AMBIGUOUS, "a running total, of a flow whose earlier reports are not known");
     }
-    return new Increment(base.getStartMillis(), base.getObserver(), since(base, next), kinship);
+    return new Increment(base, since(base, next), kinship);
   }
 
   /** While this is set, nothing is counted. */
@@ -226,15 +230,22 @@ final class RunningTotals {
     if (from.ownStart() > to.ownStart()) {
       throw new MalformedException(DropReason.BAD_VALUE, "the flow's start is out of range");
     }
-    return Stream.of(
-            reported.subMap(from, true, key, false).reversed(),
-            reported.subMap(key, true, to, true))
-        .flatMap(side -> side.values().stream().limit(MOST_NEIGHBOURS))
+    Stream<Report> neighbours =
+        Stream.of(
+                reported.subMap(from, true, key, false).reversed(),
+                reported.subMap(key, true, to, true))
+            .flatMap(side -> side.values().stream().limit(MOST_NEIGHBOURS));
+    // If a message was lost, it may have had that flow's end, and another ID is another flow.
+    Stream<Report> renamed =
+        Stream.ofNullable(awaited.get(next.getFamily()))
+            .filter(last -> last.getStretch() == header.stretch().id());
+    return Stream.concat(neighbours, renamed)
         .filter(last -> !last.getForgotten() && last.hasOwnStart() == next.hasOwnStart())
         .map(last -> new Match(last, kinship(last, next, header)))
         .filter(match -> match.kinship() != Kinship.OTHER)
         .min(
             comparing((Match match) -> match.last().getPort() != next.getPort())
+                .thenComparing(match -> match.last().getSeries() != next.getSeries())
                 .thenComparing(match -> match.last().getLabels() != next.getLabels())
                 .thenComparing(match -> !Kinship.haveOneStart(match.last(), next))
                 .thenComparingLong(match -> Math.abs(match.last().getOwnStart() - key.ownStart())))
@@ -295,16 +306,24 @@ final class RunningTotals {
     drop(key);
     reported.put(key, report);
     (report.getReason() == Reason.ENDED ? ended : open).add(key);
+    if (report.getSeries() != report.getFamily() && report.getReason() == Reason.GOES_ON) {
+      awaited.put(report.getFamily(), report);
+    }
     if (ended.size() > MOST_ENDED_FLOWS) {
       drop(ended.getFirst());
     }
     if (open.size() > MOST_FLOWS) {
-      evict(requireNonNull(reported.remove(open.removeFirst())));
+      Report oldest = requireNonNull(reported.get(open.getFirst()));
+      drop(Key.of(oldest));
+      evict(oldest);
     }
   }
 
   private void drop(Key key) {
-    reported.remove(key);
+    Report report = reported.remove(key);
+    if (report != null) {
+      awaited.remove(report.getFamily(), report);
+    }
     open.remove(key);
     ended.remove(key);
   }

@@ -2,9 +2,10 @@ package org.muster.ingest.progress;
 
 import static java.util.Objects.requireNonNullElse;
 import static org.muster.ingest.TotalReport.JITTER_MILLIS;
+import static org.muster.ingest.TotalReport.LONGEST_ROUND_MILLIS;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,6 +77,15 @@ public final class CountedFlows {
   /** The starts of rows from another command, where that or this one has left a flow open. */
   private final Set<Long> openStarts = new HashSet<>();
 
+  /** The starts of all of this log's rows from another command. */
+  private final Set<Long> startsOfOtherCommands = new HashSet<>();
+
+  /** The starts of the rows that an earlier build stored for any of the exporter's interfaces. */
+  private final Set<Long> undividedStarts = new HashSet<>();
+
+  /** The rows that other commands have stored for the exporter's other input interfaces. */
+  private final Map<Tuple, ListMultimap<String, Flow>> elsewhere = new HashMap<>();
+
   private final Bookmark bookmark;
   private final Progress progress;
   private final ImportNotes notes;
@@ -90,14 +100,23 @@ public final class CountedFlows {
 
   /** Names the log of an exporter's totals. */
   public static String logOf(TotalReport report) {
+    return name(report.start(), report.observer());
+  }
+
+  /** Names the log in which earlier builds kept them, whatever their direction and interface. */
+  public static String undividedLogOf(TotalReport report) {
+    return name(report.start(), report.exporter());
+  }
+
+  private static String name(TotalReport.Start start, long hash) {
     String kind =
-        switch (report.start()) {
+        switch (start) {
           case STATED -> EXACT_STARTS;
           case UNKNOWN -> EXACT_STARTS + "first-report-";
           case ROUGH -> ROUGH_STARTS;
           case BY_HEADER -> ALIGNED_STARTS;
         };
-    return kind + HexFormat.of().toHexDigits(report.observer());
+    return kind + HexFormat.of().toHexDigits(hash);
   }
 
   /**
@@ -118,23 +137,7 @@ public final class CountedFlows {
   List<Flow> increments(List<Row> totals, SiteStore store) throws IOException {
     EqualRows choice = notes.getEqualRows();
     totals.forEach(total -> counted.putIfAbsent(Tuple.of((Flow) total), new TreeMap<>()));
-    EarlierRows stored = EarlierRows.oldOrOf(store, log);
-    SetMultimap<Long, Long> startsByBatch = HashMultimap.create();
-    stored.findWithin(
-        reachMillis(),
-        totals,
-        (row, batch) -> {
-          count((Flow) row);
-          startsByBatch.put(batch, Trail.timeOf(row));
-        });
-    for (var batch : stored.batches(startsByBatch.keySet()).entrySet()) {
-      Bookmark theirs = batch.getValue().bookmark();
-      if (theirs == null) {
-        oldStarts.addAll(startsByBatch.get(batch.getKey()));
-      } else if (mayShareOpenFlows(progressOf(theirs))) {
-        openStarts.addAll(startsByBatch.get(batch.getKey()));
-      }
-    }
+    readStored(totals, store);
     List<Flow> increments = new ArrayList<>();
     Set<List<Object>> begunHere = new HashSet<>();
     for (Row row : totals) {
@@ -144,8 +147,10 @@ public final class CountedFlows {
           partsOf(total).stream()
               .filter(part -> apart(part, total) == 0 || !begunHere.contains(identity(part)))
               .sorted(Comparator.comparingLong(part -> apart(part, total)));
-      List<Flow> parts =
-          settle((log.startsWith(EXACT_STARTS) ? near.limit(1) : near).toList(), total, choice);
+      List<Flow> parts = settle((isExact() ? near.limit(1) : near).toList(), total, choice);
+      if (parts.isEmpty() && isLeftOutAsRerouted(total, choice)) {
+        continue;
+      }
       Flow added = parts.isEmpty() ? total : total.startingAt(parts.getFirst().timeMillis());
       if (choice == EqualRows.REFUSE && !parts.isEmpty() && isAmbiguous(parts.getFirst(), total)) {
         ambiguous++;
@@ -167,6 +172,75 @@ public final class CountedFlows {
     return increments;
   }
 
+  private void readStored(List<Row> totals, SiteStore store) throws IOException {
+    EarlierRows stored = EarlierRows.oldOrOfKind(store, log);
+    ListMultimap<Long, Flow> byBatch = ArrayListMultimap.create();
+    stored.findWithin(reachMillis(), totals, (row, batch) -> byBatch.put(batch, (Flow) row));
+    for (var batch : stored.batches(byBatch.keySet()).entrySet()) {
+      Bookmark theirs = batch.getValue().bookmark();
+      List<Flow> rows = byBatch.get(batch.getKey());
+      List<Long> starts = rows.stream().map(Flow::timeMillis).toList();
+      if (theirs == null) {
+        rows.forEach(this::count);
+        oldStarts.addAll(starts);
+        continue;
+      }
+      Progress its = progressOf(theirs);
+      boolean ofOtherCommand = its.getCommand() != progress.getCommand();
+      if (theirs.source().equals(log)) {
+        rows.forEach(this::count);
+        openStarts.addAll(mayShareOpenFlows(its) ? starts : List.of());
+        startsOfOtherCommands.addAll(ofOtherCommand ? starts : List.of());
+      } else if (its.getVantage() == 0 && theirs.source().equals(notes.getUndividedLog())) {
+        rows.forEach(this::count);
+        undividedStarts.addAll(starts);
+      } else if (ofOtherCommand && its.getVantage() == progress.getVantage()) {
+        for (Flow row : rows) {
+          elsewhere
+              .computeIfAbsent(Tuple.of(row), _ -> ArrayListMultimap.create())
+              .put(theirs.source(), row);
+        }
+      }
+    }
+  }
+
+  /**
+   * A flow whose input interface has changed between two commands has its rows in another log.
+   * Within a command, the decoder has followed it.
+   */
+  private boolean isLeftOutAsRerouted(Flow total, EqualRows choice) {
+    ListMultimap<String, Flow> logs = elsewhere.get(Tuple.of(total));
+    if (choice == EqualRows.STORE
+        || logs == null
+        || logs.asMap().values().stream().noneMatch(rows -> mayBeRerouted(rows, total))) {
+      return false;
+    }
+    if (choice == EqualRows.SKIP) {
+      ambiguous++;
+      return true;
+    }
+    throw new OverlapException(
+        "The import was stopped, since a running total may go on from a stored one that has another"
+            + " input interface or VLAN. If it is the same flow, name the earlier files and these in"
+            + " one command, in the order in which they were imported, or leave the flow out with"
+            + " --equal-rows skip. If it is another, run it again with --equal-rows store.");
+  }
+
+  /** The first reports of a connection that comes in on two interfaces end at about one time. */
+  private boolean mayBeRerouted(Collection<Flow> rows, Flow total) {
+    List<Flow> same =
+        rows.stream()
+            .filter(
+                row -> apart(row, total) <= JITTER_MILLIS || (!isExact() && areOneFlow(row, total)))
+            .toList();
+    return same.size() > 1
+        || same.stream().anyMatch(row -> Math.abs(end(row) - end(total)) > LONGEST_ROUND_MILLIS);
+  }
+
+  private boolean isExact() {
+    return log.startsWith(EXACT_STARTS);
+  }
+
   /** Returns the batch's bookmark, with what the import should tell the operator. */
   Bookmark bookmark() {
     Bookmark noted = KnownLog.UNNAMED.movedTo(progress.toBuilder().setAmbiguous(ambiguous).build());
@@ -184,7 +258,8 @@ public final class CountedFlows {
 
   private boolean isAmbiguous(Flow part, Flow total) {
     return !areOneFlow(part, total)
-        || (notes.getMixed() && log.startsWith(EXACT_STARTS) && apart(part, total) > 0);
+        || undividedStarts.contains(part.timeMillis())
+        || (notes.getMixed() && isExact() && apart(part, total) > 0);
   }
 
   /** Keeps those parts, of which the nearest is first, that are sure or that the operator wants. */
@@ -207,11 +282,21 @@ public final class CountedFlows {
    * start that has moved far may be that of the next flow.
    */
   private boolean mayBeAnother(Flow part, Flow total) {
-    return log.startsWith(EXACT_STARTS)
+    return isExact()
         ? apart(part, total) > 0
             && !continued.contains(identity(part))
             && Math.abs(end(part) - end(total)) <= JITTER_MILLIS
-        : apart(part, total) > USUAL_IDLE_MILLIS;
+        : apart(part, total) > USUAL_IDLE_MILLIS || (notes.getMixed() && hasMoved(part, total));
+  }
+
+  /** Returns whether a long flow of another command began at nearly, but not quite, this uptime. */
+  private boolean hasMoved(Flow part, Flow total) {
+    return log.startsWith(ALIGNED_STARTS)
+        && startsOfOtherCommands.contains(part.timeMillis())
+        && apart(part, total) % 1_000 != 0
+        && apart(part, total) <= 2 * JITTER_MILLIS
+        && lasts(part)
+        && lasts(total);
   }
 
   private static List<Object> identity(Flow flow) {
@@ -233,7 +318,7 @@ public final class CountedFlows {
 
   /** A rough start is late by as long as the flow had been idle when it was reported. */
   private long reachMillis() {
-    return log.startsWith(EXACT_STARTS) ? JITTER_MILLIS : TotalReport.LONGEST_PAUSE_MILLIS;
+    return isExact() ? JITTER_MILLIS : TotalReport.LONGEST_PAUSE_MILLIS;
   }
 
   private List<Flow> partsOf(Flow total) {
@@ -247,7 +332,7 @@ public final class CountedFlows {
     List<Flow> parts = near.stream().filter(part -> areOneFlow(part, total)).toList();
     return parts.isEmpty()
         ? near.stream()
-            .filter(part -> openStarts.contains(part.timeMillis()))
+            .filter(part -> openStarts.contains(part.timeMillis()) || hasMoved(part, total))
             .filter(part -> mayGrowInto(part, total) || mayGrowInto(total, part))
             .toList()
         : parts;
@@ -260,7 +345,7 @@ public final class CountedFlows {
   /** One exporter does not have two such flows at once, but short ones may follow each other. */
   private boolean areOneFlow(Flow one, Flow other) {
     long apart = apart(one, other);
-    if (log.startsWith(EXACT_STARTS)) {
+    if (isExact()) {
       return apart == 0 || (lasts(one) && lasts(other));
     }
     if (log.startsWith(ALIGNED_STARTS)

@@ -1,5 +1,6 @@
 package org.muster.ingest.files;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,12 +10,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
@@ -23,6 +28,9 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.progress.ImportNotes.EqualRows;
+import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.Progress;
+import org.muster.store.Bookmark;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -246,6 +254,99 @@ class ImportedFlowsTest {
     load(files);
     assertThat(bytes()).isEqualTo(30);
     assertThat(ambiguous).isEqualTo(2);
+    ambiguous = 0;
+  }
+
+  @Test
+  void aFlowWhoseInputChangesBetweenTwoCommandsMustBeImportedInOne() throws Exception {
+    byte[][] files = minutesOnInterfaces(1, 1, 2, 2);
+    load(files[0], files[1]);
+    assertThatThrownBy(() -> load(files[2], files[3])).hasMessageContaining("in one command");
+    equalRows = EqualRows.SKIP;
+    load(files[2]);
+    assertThat(bytes()).isEqualTo(2_000);
+    equalRows = EqualRows.REFUSE;
+    load(files);
+    assertThatThrownBy(() -> load(files[3])).hasMessageContaining("in one command");
+    assertThat(bytes()).isEqualTo(4_000);
+    assertThat(ambiguous).isEqualTo(2);
+    ambiguous = 0;
+  }
+
+  @Test
+  void aFlowWhoseInputChangesMayBeImportedNewestFirst() throws Exception {
+    byte[][] files = minutesOnInterfaces(1, 1, 2, 2);
+    load(files[3], files[2], files[1], files[0]);
+    assertThat(bytes()).isEqualTo(4_000);
+    assertThat(ambiguous).isEqualTo(2);
+    ambiguous = 0;
+  }
+
+  @Test
+  void totalsThatAnEarlierBuildKeptInOneLogForTheExporterAreNotCountedAgain() throws Exception {
+    // A record that names no interface still goes to that log.
+    Importer earlier = new Importer(LogFormat.NETFLOW, new SiteOfAnEarlierBuild(store), _ -> {});
+    earlier.read(
+        Files.write(folder.resolve("capture"), minutesOnInterfaces(0, 0)[1]), Findings.OPTIONS);
+    load(minutesOnInterfaces(1, 1, 1));
+    assertThat(bytes()).isEqualTo(3_000);
+    assertThat(ambiguous).isEqualTo(3);
+    ambiguous = 0;
+  }
+
+  /** Stores an import's progress without the fields that earlier builds lacked. */
+  private record SiteOfAnEarlierBuild(SiteStore store) implements Importer.Site {
+    @Override
+    public Map<String, String> positions(Collection<String> names) throws IOException {
+      return new LocalSite(store).positions(names);
+    }
+
+    @Override
+    public Importer.Stored send(Table table, byte[] body, String key, @Nullable Bookmark bookmark)
+        throws IOException {
+      Progress now =
+          new KnownLog(requireNonNull(bookmark).source(), bookmark.position()).progress();
+      Progress then = now.toBuilder().clearCommand().clearVantage().build();
+      return new LocalSite(store)
+          .send(table, body, key, new KnownLog(bookmark.source(), "").movedTo(then));
+    }
+  }
+
+  /** One report of a flow for each minute, which adds 1,000 bytes. */
+  private byte[][] minutesOnInterfaces(int... inputs) {
+    int[] elements = {INTERFACE, START_SECONDS, END_SECONDS, TOTAL_BYTES, END_REASON};
+    byte[][] files = new byte[inputs.length][];
+    for (int minute = 1; minute <= files.length; minute++) {
+      int[] values = {
+        inputs[minute - 1], BOOT_SECONDS, BOOT_SECONDS + 60 * minute, 1_000 * minute, GOES_ON
+      };
+      files[minute - 1] = record(60_000 * minute, elements, values);
+    }
+    return files;
+  }
+
+  @ParameterizedTest(name = "from uptime {0}, moving by {1} ms, in the commands {2}")
+  @CsvSource({
+    "-100000, 0, 012 012",
+    "-100000, 0, 0 2 1",
+    "-100000, 1, 012 012",
+    "5000, 1, 012",
+    "-100000, 1, 0 1 2",
+    "5000, -3, 2 01"
+  })
+  void aStartByUptimeMayMoveAndTheUptimeMayWrap(int start, int step, String commands)
+      throws Exception {
+    int[] elements = {INTERFACE, START_UPTIME, END_UPTIME, TOTAL_BYTES, END_REASON};
+    byte[][] files = new byte[3][];
+    for (int i = 0; i < files.length; i++) {
+      int end = start + 60_000 * (i + 1);
+      files[i] = record(end, elements, 1, start + step * i, end, 1_000 * (i + 1), GOES_ON);
+    }
+    for (String command : commands.split(" ", -1)) {
+      load(command.chars().mapToObj(digit -> files[digit - '0']).toArray(byte[][]::new));
+    }
+    assertThat(bytes()).isEqualTo(3_000);
+    assertThat(ambiguous > 0).isEqualTo(step != 0 && !commands.startsWith("012"));
     ambiguous = 0;
   }
 

@@ -29,6 +29,7 @@ class NetflowDecoderTest {
   private static final int END_UPTIME = 21;
   private static final int START_UPTIME = 22;
   private static final int SAMPLING_INTERVAL = 34;
+  private static final int VLAN = 58;
   private static final int FLOW_DIRECTION = 61;
   private static final int TOTAL_BYTES = 85;
   private static final int END_REASON = 136;
@@ -370,7 +371,6 @@ class NetflowDecoderTest {
   }
 
   @Test
-  @ExpectedFailure("totals-without-a-start-counted-again")
   void aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain() {
     for (int side = 1; side <= 2; side++, exportSeconds += 60) {
       report(0, exportSeconds - START, 1000 * side, Map.of(INTERFACE, side));
@@ -379,22 +379,19 @@ class NetflowDecoderTest {
   }
 
   @Test
-  @ExpectedFailure("totals-without-a-start-counted-again")
   void aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain() {
-    int vlan = 58;
     for (int report = 1; report <= 3; report++, exportSeconds += 60) {
       int side = report < 3 ? 1 : 2;
       report(
           0,
           exportSeconds - START,
           1000 * report,
-          Map.of(INTERFACE, side, vlan, side, END_REASON, 2));
+          Map.of(INTERFACE, side, VLAN, side, END_REASON, 2));
     }
     assertThat(found.sum(Flow::bytes)).isEqualTo(3000);
   }
 
   @Test
-  @ExpectedFailure("totals-without-a-start-counted-again")
   void aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain() {
     for (int id = 1; id <= 2; id++, exportSeconds += 60) {
       flow(Map.of(START_SECONDS, 0, FLOW_ID, id, TOTAL_BYTES, 1000 * id, END_REASON, 2));
@@ -419,6 +416,39 @@ class NetflowDecoderTest {
     exportSeconds += 8 * 3_600;
     flow(Map.of(START_SECONDS, 0, TOTAL_BYTES, 1200, END_REASON, 3));
     assertThat(found.sum(Flow::bytes)).isEqualTo(2200);
+  }
+
+  @Test
+  void aConnectionThatIsSeenInTwoVlansCountsForEach() {
+    for (int report = 0; report < 4; report++, exportSeconds += report == 2 ? 58 : 2) {
+      int end = exportSeconds - START;
+      report(0, end, 10 * end, Map.of(VLAN, 1 + report % 2, END_REASON, 2));
+    }
+    assertThat(flows().map(Flow::bytes)).containsExactly(600L, 620L, 600L, 600L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {INTERFACE, OUTPUT_INTERFACE, VLAN, FLOW_ID})
+  void aQuietFlowWhoseLabelChangesIsNotCountedAgain(int element) {
+    for (int label = 1; label <= 2; label++, exportSeconds += 60) {
+      report(0, 50, 1000, Map.of(element, label));
+    }
+    assertAmbiguous(1000);
+  }
+
+  @Test
+  void aReportOfTheOldRouteThatComesLateAddsNothing() {
+    for (int number : new int[] {1, 3, 2}) {
+      exportSeconds = START + 10 * number;
+      report(0, 10 * number, 1000 * number, Map.of(OUTPUT_INTERFACE, 1 + number / 3));
+    }
+    assertThat(found.sum(Flow::bytes)).isEqualTo(3000);
+  }
+
+  @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void aFlowWhoseInputChangesSoonAfterItsFirstReportIsNotCountedAgain() {
+    anotherInputAfterOneReportIsAnotherFlowUnlessItComesLate(10, 1);
   }
 
   @Test
