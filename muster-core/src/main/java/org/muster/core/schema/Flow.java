@@ -106,20 +106,7 @@ public record Flow(
   }
 
   public Flow withCounts(long otherPackets, long otherBytes) {
-    return new Flow(
-        timeMillis,
-        durationMillis,
-        source,
-        destination,
-        sourcePort,
-        destinationPort,
-        protocol,
-        otherPackets,
-        otherBytes,
-        tcpFlags,
-        direction,
-        reply,
-        sampling);
+    return with(timeMillis, otherPackets, otherBytes);
   }
 
   /** Returns this flow with the other's packets and bytes added. */
@@ -129,16 +116,20 @@ public record Flow(
   }
 
   public Flow startingAt(long millis) {
+    return with(millis, packets, bytes);
+  }
+
+  private Flow with(long otherMillis, long otherPackets, long otherBytes) {
     return new Flow(
-        millis,
+        otherMillis,
         durationMillis,
         source,
         destination,
         sourcePort,
         destinationPort,
         protocol,
-        packets,
-        bytes,
+        otherPackets,
+        otherBytes,
         tcpFlags,
         direction,
         reply,

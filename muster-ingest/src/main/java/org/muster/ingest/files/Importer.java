@@ -23,6 +23,7 @@ import org.muster.ingest.progress.ImportNotes;
 import org.muster.ingest.progress.ImportNotes.EqualRows;
 import org.muster.ingest.progress.ImportedBatch;
 import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.Opening;
 import org.muster.store.BadRowException;
 import org.muster.store.Bookmark;
 
@@ -60,7 +61,8 @@ public final class Importer implements RecordSink {
   private final Site site;
   private final Consumer<String> problems;
   private final LogFiles reader;
-  private final ImportedTimes times = new ImportedTimes();
+  private String currentRecord = "";
+  private final ImportedTimes times = new ImportedTimes(() -> Opening.hostOf(currentRecord));
   private final RecordTally tally = new RecordTally();
   private volatile CountingInputStream file =
       new CountingInputStream(InputStream.nullInputStream());
@@ -142,6 +144,12 @@ public final class Importer implements RecordSink {
       file = new CountingInputStream(in);
       readOpen(path, options);
     }
+    if (reader.endsInAnOpenValue()) {
+      problems.accept(
+          path
+              + ": the last line has no newline, and was taken as whole. If the file is cut, or"
+              + " still being written, its last value is wrong.");
+    }
     if (format == LogFormat.BLOCKLIST
         && rowsRead == rowsBefore
         && tally.malformedInAll() > malformedBefore) {
@@ -166,7 +174,8 @@ public final class Importer implements RecordSink {
 
   @Override
   public void begin(Supplier<String> record) {
-    origin = ImportedLog.Origin.of(record.get(), unterminated);
+    currentRecord = record.get();
+    origin = ImportedLog.Origin.of(currentRecord, unterminated);
     (late ? lateRows : log).addRecord(origin.hash());
   }
 
@@ -238,7 +247,11 @@ public final class Importer implements RecordSink {
       if (Files.isRegularFile(path)) {
         Compression.check(path);
       }
-      reader.read(path, file, times.forNextFile(options, again -> reread(path, again)));
+      reader.read(
+          path,
+          file,
+          times.forNextFile(
+              options, again -> reread(path, again), doubt -> malformed(path.toString(), doubt)));
     } catch (IOException | BadRowException e) {
       throw new IOException(
           "Cannot read %s to its end: %s. Mend it and import it again; no row will count twice."

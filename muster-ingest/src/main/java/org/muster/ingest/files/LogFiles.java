@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -44,6 +45,7 @@ public final class LogFiles {
   private String exporter = "";
 
   private boolean anonymous;
+  private @Nullable WholeLines table;
 
   /** Serves NetFlow as its clock, by which data from an earlier file is late. */
   private long filesRead;
@@ -59,6 +61,7 @@ public final class LogFiles {
     name = file.toString();
     filesRead++;
     anonymous = false;
+    table = null;
     try (InputStream in = new BufferedInputStream(Compression.undo(raw))) {
       switch (format) {
         case NETFLOW, SFLOW -> readDatagrams(in, options);
@@ -83,6 +86,11 @@ public final class LogFiles {
   /** Returns whether the present file has messages whose sender is not known. */
   boolean isAnonymous() {
     return anonymous;
+  }
+
+  /** Returns whether the last file was a table that may have been cut inside its last value. */
+  boolean endsInAnOpenValue() {
+    return table != null && table.endsInAnOpenValue();
   }
 
   /** Reports NetFlow data whose template was in none of the files. */
@@ -162,7 +170,8 @@ public final class LogFiles {
     MalformedException cut =
         new MalformedException(
             DropReason.TRUNCATED, "the last line seems cut; end it if it is whole");
-    InputStream in = new BufferedInputStream(new WholeLines(text, () -> sink.malformed(name, cut)));
+    table = new WholeLines(text, () -> sink.malformed(name, cut));
+    InputStream in = new BufferedInputStream(table);
     if (!options.columns().isEmpty()) {
       DelimitedText.read(in, name, options.columns(), options.clock().getZone(), sink);
       return;

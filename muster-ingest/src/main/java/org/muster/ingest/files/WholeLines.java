@@ -20,10 +20,16 @@ final class WholeLines extends InputStream {
   private ByteArrayInputStream ready = new ByteArrayInputStream(new byte[0]);
   private byte[] tail = new byte[0];
   private long length;
+  private byte last = '\n';
 
   WholeLines(InputStream in, Runnable whenCut) {
     this.in = in;
     this.whenCut = whenCut;
+  }
+
+  /** Returns whether what has been passed on ends in a value that may have been longer. */
+  boolean endsInAnOpenValue() {
+    return "\r\n\"".indexOf(last) < 0;
   }
 
   @Override
@@ -56,6 +62,7 @@ final class WholeLines extends InputStream {
     } else if (end == 0) {
       end = bytes.length;
     }
+    last = end > 0 ? bytes[end - 1] : last;
     ready = new ByteArrayInputStream(bytes, 0, end);
     tail = Arrays.copyOfRange(bytes, end, bytes.length);
   }

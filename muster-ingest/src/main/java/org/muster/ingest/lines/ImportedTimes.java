@@ -4,8 +4,13 @@ import static org.muster.ingest.lines.LocalTimes.areNear;
 import static org.muster.ingest.lines.LocalTimes.isWellBefore;
 
 import java.time.ZonedDateTime;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
 
 /**
  * Places the local times of one import's files, as {@link LocalTimes} does for a growing log. A
@@ -13,17 +18,31 @@ import org.jspecify.annotations.Nullable;
  * that has a time in the hour that comes twice is surveyed to its end before that time is placed.
  */
 public final class ImportedTimes {
+  private final Supplier<String> host;
+
+  /** The hosts that have begun a file, or have had a line in the hour that comes twice. */
+  private final Set<String> hosts = new HashSet<>();
+
   private long lastMillis;
   private boolean inOrder = true;
+
+  /**
+   * @param host gives the host of the line that is being parsed
+   */
+  public ImportedTimes(Supplier<String> host) {
+    this.host = host;
+  }
 
   /**
    * Returns the options for the next file.
    *
    * @param options their clock stands at the file's last change
    * @param rereading parses the file once more with the given options, if it can
+   * @param doubts hears if nothing in the file shows which of the two hours it begins in
    */
-  public LineOptions forNextFile(LineOptions options, Consumer<LineOptions> rereading) {
-    return options.placedBy(new FileTimes(options, rereading)::place);
+  public LineOptions forNextFile(
+      LineOptions options, Consumer<LineOptions> rereading, Consumer<MalformedException> doubts) {
+    return options.placedBy(new FileTimes(options, rereading, doubts)::place);
   }
 
   /** How a file begins and ends, if each time is merely taken to follow the one before. */
@@ -54,17 +73,26 @@ public final class ImportedTimes {
   private final class FileTimes {
     private final LineOptions options;
     private final Consumer<LineOptions> rereading;
+    private final Consumer<MalformedException> doubts;
     private @Nullable Survey survey;
     private boolean begun;
 
-    FileTimes(LineOptions options, Consumer<LineOptions> rereading) {
+    FileTimes(
+        LineOptions options, Consumer<LineOptions> rereading, Consumer<MalformedException> doubts) {
       this.options = options;
       this.rereading = rereading;
+      this.doubts = doubts;
     }
 
     long place(ZonedDateTime time) {
       long earlier = LocalTimes.earlier(time);
       long later = LocalTimes.later(time);
+      boolean newHost = (!begun || earlier != later) && hosts.add(host.get());
+      if (newHost && !begun) {
+        // Another device's file says nothing about this one.
+        lastMillis = 0;
+        inOrder = true;
+      }
       boolean second =
           earlier != later && (begun ? goesOnLater(earlier, later) : beginsLater(earlier, later));
       begun = true;
@@ -94,7 +122,18 @@ public final class ImportedTimes {
           whole.afterOpening == 0
               ? areNear(laterEnd, changed)
               : Math.abs(whole.afterOpening - laterEnd) < shift;
-      return fitsWhatFollows || (inOrder && isWellBefore(earlier, lastMillis));
+      return fitsWhatFollows || guessesLater(earlier);
+    }
+
+    private boolean guessesLater(long earlier) {
+      boolean second = inOrder && isWellBefore(earlier, lastMillis);
+      doubts.accept(
+          new MalformedException(
+              DropReason.AMBIGUOUS,
+              ("it begins in the hour that comes twice as summer time ends. It is dated in the %s,"
+                      + " but neither its lines nor its time of last change show that")
+                  .formatted(second ? "second" : "first")));
+      return second;
     }
 
     private Survey survey() {

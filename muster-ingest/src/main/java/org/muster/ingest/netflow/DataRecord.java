@@ -168,7 +168,7 @@ final class DataRecord {
     if (increment.kinship() == Kinship.ALIKE) {
       throw new MalformedException(
           DropReason.AMBIGUOUS,
-          "a running total was stored as a new flow's, but may repeat a quiet one's; have the"
+          "a running total was stored as a new flow's, but may repeat an earlier one; have the"
               + " exporter send each flow's start, why it reports, or deltas");
     }
     if (increment.kinship() == Kinship.IN_DOUBT) {

@@ -90,8 +90,7 @@ enum Kinship {
     Report newer = overtaken ? last : next;
     boolean late = isOfALaterRound(older, newer);
     boolean follows =
-        older.getReason() != Reason.ENDED
-            && (exceeds(newer, older) || (late && next.hasOwnStart()))
+        (exceeds(newer, older) || (late && next.hasOwnStart()))
             && !exceeds(older, newer)
             && isAfter(newer, older)
             && !areSentTogether(older, newer);
@@ -100,6 +99,10 @@ enum Kinship {
     boolean ofASecondInput = last.getInput() != next.getInput() && !last.getContinued() && !late;
     if (!follows || ofASecondInput) {
       return OTHER;
+    }
+    if (older.getReason() == Reason.ENDED) {
+      // Some exporters go on counting a flow that they have reported as idle.
+      return late && next.hasOwnStart() && haveOneStart(last, next) ? ALIKE : OTHER;
     }
     boolean mayGoOn =
         next.hasOwnStart()
@@ -147,7 +150,7 @@ enum Kinship {
     boolean wasHeld = goesOn && last.getExportMillis() - next.getStartMillis() > 2 * JITTER_MILLIS;
     boolean overlap = overlap(last, next) && (goesOn || lasts(last) || next.getPlaced());
     if (areSentTogether(last, next) || !(overlap || wasHeld)) {
-      return OTHER;
+      return isOfALaterRound(last, next) ? ALIKE : OTHER;
     }
     boolean sure =
         next.getPlaced() && (overlap || goesOn) && (apart || last.getReason() != next.getReason());

@@ -49,6 +49,7 @@ public final class NetflowDecoder {
   private final RecordSink sink;
   private final ExporterTemplates templates = new ExporterTemplates();
   private final SamplingRates rates = new SamplingRates();
+  private final Assumptions assumptions = new Assumptions();
   private final Numbering numbering = new Numbering();
   private final RunningTotals totals = new RunningTotals(numbering);
   private final WaitingSets waiting;
@@ -261,21 +262,38 @@ public final class NetflowDecoder {
                     + " "
                     + ISO_8859_1.decode(set.slice(start, set.position() - start)));
         // The exporter may have restarted where messages are missing.
-        boolean holds =
-            boot.stretch().equals(header.stretch())
-                || FlowTimes.fits(record, header, boot.millis());
+        boolean confirmed = boot.stretch().equals(header.stretch());
+        if (!confirmed
+            && boot.millis() != 0
+            && FlowTimes.isByUptime(record)
+            && !record.has(Element.BOOT_MILLIS)) {
+          assumptions.keepBoot(header, separate, boot.millis());
+        }
+        boolean holds = confirmed || FlowTimes.fits(record, header, boot.millis());
         emit(header, start, holds ? boot.millis() : 0, separate, place);
         continue;
       }
       if (record.has(Element.BOOT_MILLIS)) {
-        Boot stated = new Boot(record.get(Element.BOOT_MILLIS), header.stretch());
-        templates.noteBoot(exporter, port, stated);
-        templates.noteBoot(exporter, 0, stated);
+        learnBoot(header, separate, place);
       }
       rates.learn(exporter, port, record);
       sink.skipped();
     }
     return count;
+  }
+
+  private void learnBoot(Header header, boolean separate, Supplier<String> place) {
+    Boot stated = new Boot(record.get(Element.BOOT_MILLIS), header.stretch());
+    templates.noteBoot(header.exporter(), header.port(), stated);
+    templates.noteBoot(header.exporter(), 0, stated);
+    if (assumptions.wasBootMissed(header, separate, stated.millis())) {
+      sink.malformed(
+          place.get(),
+          new MalformedException(
+              DropReason.AMBIGUOUS,
+              "an exporter restarted, and its flows were dated wrongly until it said so; have it"
+                  + " send dates instead of uptimes"));
+    }
   }
 
   private void emit(
@@ -285,10 +303,17 @@ public final class NetflowDecoder {
         record.set(Element.SAMPLING_INTERVAL, header.sampling());
       }
       Integer rate = rates.of(header.exporter(), header.port(), record);
-      if (rate == null && !separate) {
+      boolean known = rate != null || separate;
+      if (!known) {
         rate = rates.of(header.exporter(), 0, record);
+        if (rate != null) {
+          assumptions.borrowRate(header, record, rate);
+        }
       }
       record.emit(header, offset, bootMillis, rate, totals, sink);
+      if (known) {
+        assumptions.checkRate(header, record, rate);
+      }
     } catch (MalformedException e) {
       sink.malformed(place.get(), e);
     } catch (IllegalArgumentException e) {

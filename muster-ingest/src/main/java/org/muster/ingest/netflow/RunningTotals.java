@@ -134,15 +134,15 @@ final class RunningTotals {
     }
     forgottenBefore.asMap().replace(next.getExporter(), UNTIL_NEXT_REPORT, next.getExportMillis());
     Match match = match(next, header);
-    boolean forgotten = held || (match == null && mayBeForgotten(next));
     Kinship kinship = match == null ? Kinship.OTHER : match.kinship();
-    Report last = match == null ? null : match.last();
+    Report last = match == null || kinship == Kinship.ALIKE ? null : match.last();
+    boolean forgotten = held || (last == null && mayBeForgotten(next));
     if (last != null && isOvertaken(next, last)) {
       return new Increment(last, Volume.NONE, kinship);
     }
     Report.Builder fresh =
         next.toBuilder().clearPackets().clearBytes().clearPacketsBack().clearBytesBack();
-    boolean begins = last == null || kinship == Kinship.ALIKE || Kinship.exceeds(last, next);
+    boolean begins = last == null || Kinship.exceeds(last, next);
     Report base = begins ? fresh.build() : requireNonNull(last);
     if (!next.hasOwnStart() && (last == null) != (next.getReason() == Reason.ENDED)) {
       unfinishedChanges++;
@@ -244,7 +244,8 @@ final class RunningTotals {
         .map(last -> new Match(last, kinship(last, next, header)))
         .filter(match -> match.kinship() != Kinship.OTHER)
         .min(
-            comparing((Match match) -> match.last().getPort() != next.getPort())
+            comparing((Match match) -> match.kinship() == Kinship.ALIKE)
+                .thenComparing(match -> match.last().getPort() != next.getPort())
                 .thenComparing(match -> match.last().getSeries() != next.getSeries())
                 .thenComparing(match -> match.last().getLabels() != next.getLabels())
                 .thenComparing(match -> !Kinship.haveOneStart(match.last(), next))

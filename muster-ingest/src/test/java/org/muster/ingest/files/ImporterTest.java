@@ -283,7 +283,19 @@ class ImporterTest {
   @ValueSource(ints = {4_096, 65_536, 69_632})
   void aTableIsImportedWhileItsWriterHasFlushedHalfANumber(int length) throws Exception {
     importWithHalfANumber(length);
-    assertThat(problems).singleElement().asString().endsWith("(truncated)");
+    assertThat(problems).hasSize(2);
+    assertThat(problems.getFirst()).endsWith("(truncated)");
+    // The whole file, too, lacks its last newline.
+    assertThat(problems.getLast()).contains("taken as whole");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"123, 1", "123#, 0", "'\"123\"', 0"})
+  void aTableThatMayBeCutInsideItsLastNumberIsReported(String end, int reports) throws Exception {
+    String start = "ts,src_ip,dst_ip,proto,packets,bytes\n2027-01-01T00:00:00Z,::1,::2,6,1,";
+    load(LogFormat.CSV, file(start + end.replace('#', '\n')));
+    assertThat(count(store, Table.FLOWS)).isOne();
+    assertThat(problems).hasSize(reports).allMatch(problem -> problem.contains("no newline"));
   }
 
   @Test
@@ -341,31 +353,55 @@ class ImporterTest {
     "-90:20, 10, false",
     "-40:20, 10, false",
     "0:59, 1, false",
+    "-60:-1:1 -60:-1:2, 1, true",
+    "-60:-1:1 0:59:1 -60:-1:2 0:59:2, 1, true",
     "10:200, 10, true"
   })
   void theHourThatComesTwiceIsToldInFinishedFiles(String files, int step, boolean copied)
+      throws Exception {
+    List<String> expected = importAroundTheEndOfSummerTime(files, step, copied);
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "dst_port || ' ' || epoch_ms(ts)", Table.FIREWALL))
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  /** Returns the port and the true time of each line. A number after a span is its host's. */
+  private List<String> importAroundTheEndOfSummerTime(String files, int step, boolean copied)
       throws Exception {
     ZonedDateTime change = Instant.parse("2026-10-25T01:00:00Z").atZone(ZoneId.of("CET"));
     Importer importer = new Importer(LogFormat.NETFILTER, new LocalSite(store), problems::add);
     List<String> expected = new ArrayList<>();
     for (String span : files.split(" ", -1)) {
       int[] ends = Arrays.stream(span.split(":", -1)).mapToInt(Integer::parseInt).toArray();
+      int host = ends.length > 2 ? ends[2] : 0;
       StringBuilder text = new StringBuilder();
       for (int minute = ends[0]; minute <= ends[1]; minute += step) {
         ZonedDateTime time = change.plusMinutes(minute);
         text.append(
-            "Oct 25 %tT fw kernel: IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=1 DPT=%d SYN\n"
-                .formatted(time, 100 + minute));
-        expected.add((100 + minute) + " " + time.toInstant().toEpochMilli());
+            "Oct 25 %tT fw%d kernel: IN= OUT= SRC=::1 DST=::2 PROTO=TCP SPT=1 DPT=%d SYN\n"
+                .formatted(time, host, 1_000 * host + 100 + minute));
+        expected.add((1_000 * host + 100 + minute) + " " + time.toInstant().toEpochMilli());
       }
       Instant changed = change.plusMinutes(copied ? 5_000 : ends[1]).toInstant();
       importer.read(
           file(text.toString()), new LineOptions(Clock.fixed(changed, change.getZone()), "drop"));
     }
-    try (Snapshot snapshot = store.pin()) {
-      assertThat(SampleRows.select(snapshot, "dst_port || ' ' || epoch_ms(ts)", Table.FIREWALL))
-          .containsExactlyInAnyOrderElementsOf(expected);
-    }
+    return expected;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0:59, true, 1",
+    "-60:-1, true, 1",
+    "0:59, false, 0",
+    "-60:-1, false, 0",
+    "-30:30, true, 0"
+  })
+  void aFileWhoseHourIsGuessedIsReported(String span, boolean copied, int reports)
+      throws Exception {
+    importAroundTheEndOfSummerTime(span, 1, copied);
+    assertThat(problems).hasSize(reports).allMatch(problem -> problem.contains("comes twice"));
   }
 
   @Test

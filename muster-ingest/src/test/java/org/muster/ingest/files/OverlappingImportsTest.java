@@ -255,13 +255,31 @@ class OverlappingImportsTest {
   }
 
   @Test
-  @ExpectedFailure("import-run-again-stored-twice")
   void aTableOfAnEarlierReleaseIsKnownWithNeitherItsAddressesNorItsPorts() throws Exception {
     format = LogFormat.CSV;
     loadAsFormat2Did(export(0, 100));
     options =
         options.withColumns(
             ColumnMapping.of(Map.of("src_ip", ":::3", "dst_ip", ":::4", "src_port", ":999")));
+    assertThatThrownBy(() -> load(export(0, 100))).hasMessageContaining("--map");
+  }
+
+  @Test
+  void aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherAction() throws Exception {
+    importAgainWithOtherTimesAnd("action", ":reject");
+  }
+
+  @Test
+  @ExpectedFailure("import-run-again-stored-twice")
+  void aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherAddress() throws Exception {
+    importAgainWithOtherTimesAnd("src_ip", ":::3");
+  }
+
+  private void importAgainWithOtherTimesAnd(String column, String field) throws Exception {
+    format = LogFormat.CSV;
+    loadAsFormat2Did(export(0, 100));
+    String time = ":" + Instant.ofEpochSecond(1_799_001_234);
+    options = options.withColumns(ColumnMapping.of(Map.of("ts", time, column, field)));
     assertThatThrownBy(() -> load(export(0, 100))).hasMessageContaining("--map");
   }
 

@@ -3,6 +3,7 @@ package org.muster.ingest.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Clock;
@@ -194,6 +195,25 @@ class LineParsersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "fw ", "fw kern.", "fw kernel:", "other "})
+  void aCutBetweenWordsIsKnownIfTheFirewallsLastMessageWasNotRelayed(String words) {
+    String line = "Jan  1 02:00:00 fw kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=47";
+    Findings found = parsed("ufw", line, "Jan  1 01:00:00 " + words + line);
+    assertThat(found.lines()).isEqualTo(parsed("ufw", line, line).lines());
+    assertThat(found.problems).singleElement().asString().endsWith("(truncated)");
+  }
+
+  @Test
+  void aLogMayHaveRelayedLinesAmongAnotherFirewallsOwn() {
+    String message = " kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=47";
+    String direct = "Jan  1 01:00:00 fw" + message;
+    String relayed = "Jan  1 01:00:00 10.0.0.1 Jan  1 09:00:00 gw" + message;
+    Findings found = parsed("ufw", direct, relayed, relayed, direct, relayed);
+    assertThat(found.problems).isEmpty();
+    assertThat(found.lines()).hasSize(5).containsOnly(found.lines().getFirst());
+  }
+
   @Test
   @ExpectedFailure("cut-header-gave-the-next-line-its-time")
   void aLineThatIsCutAfterItsHostDoesNotGiveTheNextItsTime() {
@@ -309,6 +329,36 @@ class LineParsersTest {
     parser.acceptUnterminated(last, () -> "here", found);
     assertThat(found.rows).hasSize(rows);
     assertThat(String.join(" ", found.problems).replaceAll(".*\\(|\\)", "")).isEqualTo(reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "action=\"deny\" policyid=12 policyname=\"No tel",
+        "action=\"close\" sentbyte=100 rcvd",
+        "action=\"close\" sentbyte=100 rcvdbyte="
+      })
+  void aShortMessageOfAFortiGateThatIsPlainlyCutGivesNoRow(String end) {
+    String start =
+        "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47 ";
+    Findings found = parsed("fortigate", start + end);
+    assertThat(found.rows).isEmpty();
+    assertThat(found.problems).singleElement().asString().endsWith("(truncated)");
+  }
+
+  @ParameterizedTest(name = "the message before has {0} characters")
+  @CsvSource({"480, 1", "700, 0"})
+  void aFortiGatesMessageThatEndsInANumberAtARelaysLimitIsReported(int before, int reports) {
+    String start =
+        "eventtime=1799000000 logid=\"0000000013\" type=\"traffic\" srcip=::1 dstip=::2 proto=47"
+            + " action=\"deny\"";
+    Findings found =
+        parsed(
+            "fortigate",
+            Strings.padEnd(start + " policyid=12 note=", before, 'x'),
+            Strings.padEnd(start + " note=", 469, 'x') + " policyid=1");
+    assertThat(found.rows).hasSize(2);
+    assertThat(found.problems).hasSize(reports).allMatch(text -> text.endsWith("(ambiguous)"));
   }
 
   @Test

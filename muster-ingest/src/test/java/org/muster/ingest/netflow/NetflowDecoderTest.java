@@ -436,6 +436,23 @@ class NetflowDecoderTest {
     assertAmbiguous(1000);
   }
 
+  @ParameterizedTest(name = "the second report ends after {0} seconds, with {1} bytes")
+  @CsvSource({"1, 60", "80, 1000"})
+  void aShortFlowWhoseStartMayHaveMovedCountsInFullAndIsAmbiguous(int end, int total) {
+    report(0, 0, 60, Map.of(INTERFACE, 1));
+    exportSeconds += 60;
+    report(1, end, total, Map.of(INTERFACE, 1));
+    assertAmbiguous(60 + total);
+  }
+
+  @Test
+  void anIdleFlowThatMayHaveResumedOnAnotherRouteCountsInFullAndIsAmbiguous() {
+    report(0, 30, 1000, Map.of(OUTPUT_INTERFACE, 2, END_REASON, 1));
+    exportSeconds += 140;
+    report(0, 190, 3000, Map.of(OUTPUT_INTERFACE, 3, END_REASON, 3));
+    assertAmbiguous(4000);
+  }
+
   @Test
   void aReportOfTheOldRouteThatComesLateAddsNothing() {
     for (int number : new int[] {1, 3, 2}) {
@@ -529,7 +546,17 @@ class NetflowDecoderTest {
     announceBoot(START - 5 * 86_400);
     flow(Map.of(START_SECONDS, 0, START_UPTIME, 40_000, END_UPTIME, 41_000, BYTES, 1));
     announceBoot(START);
-    assertThat(flows().map(flow -> flow.timeMillis() / 1_000 - START)).containsExactly(40L);
+    assertThat(found.sum(Flow::timeMillis) / 1_000 - START).isEqualTo(40);
+  }
+
+  @ParameterizedTest(name = "the next boot time is {0} seconds after the start of the test")
+  @CsvSource({"0, 1", "-432000, 0", "100, 0"})
+  void flowsThatWereDatedWithoutTheirExportersNewBootTimeAreReported(int boot, int reports) {
+    announceBoot(START - 5 * 86_400);
+    flow(Map.of(START_SECONDS, 0, START_UPTIME, 40_000, END_UPTIME, 41_000, BYTES, 1));
+    announceBoot(START + boot);
+    announceBoot(START + boot);
+    assertThat(found.problems).hasSize(reports).allMatch(text -> text.contains("dated wrongly"));
   }
 
   private void announceBoot(int seconds) {
@@ -579,6 +606,28 @@ class NetflowDecoderTest {
     speakFrom(2);
     flow(Map.of(BYTES, 1));
     assertThat(flows().map(Flow::sampling)).singleElement().isNull();
+  }
+
+  @Test
+  void flowsThatGotANeighboursRateAreReportedOnceTheTwoAreToldApart() {
+    send(true, Map.of(DOMAIN, 0, SAMPLING_INTERVAL, 10));
+    for (int from : new int[] {2, 1, 2, 1, 2}) {
+      speakFrom(from);
+      flow(Map.of(BYTES, 1));
+    }
+    assertThat(found.rows).hasSize(5);
+    assertThat(found.problems).singleElement().asString().contains("sampling rate of another");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "20, 1"})
+  void aBorrowedRateIsReportedIfThePortAnnouncesAnother(int rate, int reports) {
+    send(true, Map.of(DOMAIN, 0, SAMPLING_INTERVAL, 10));
+    speakFrom(2);
+    flow(Map.of(BYTES, 1));
+    send(true, Map.of(DOMAIN, 0, SAMPLING_INTERVAL, rate));
+    flow(Map.of(BYTES, 1));
+    assertThat(found.problems).hasSize(reports);
   }
 
   @Test

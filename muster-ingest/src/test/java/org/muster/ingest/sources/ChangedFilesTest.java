@@ -993,10 +993,16 @@ class ChangedFilesTest {
     beginTwoSourcesAlike(shared, readAtOnce);
   }
 
-  @Test
+  @ParameterizedTest(name = "{0} lines are shared, and are read before the rest is written: {1}")
+  @CsvSource({"1, true", "8, true", "8, false"})
   @ExpectedFailure("two-sources-shared-a-first-line")
-  void twoDevicesWithOneNameBeginWithTheSameLine() throws Exception {
-    beginTwoSourcesAlike(1, true);
+  void twoDevicesWithOneNameBeginWithTheSameLine(int shared, boolean readAtOnce) throws Exception {
+    beginTwoSourcesAlike(shared, readAtOnce);
+  }
+
+  @Test
+  void twoDevicesWithOneNameHavePartedBeforeTheirOneSharedLineIsRead() throws Exception {
+    beginTwoSourcesAlike(1, false);
   }
 
   private void beginTwoSourcesAlike(int shared, boolean readAtOnce) throws Exception {
@@ -1377,11 +1383,23 @@ class ChangedFilesTest {
     followSomeOfTheVeryLinesOfAnImport();
   }
 
+  /** These are the files of the last test, taken as one device's, of which some were imported. */
+  @Test
+  void linesThatAFollowedDeviceSharesWithAnImportOfItsNameAreStoredOnceAndReported()
+      throws Exception {
+    assertThat(rowsAfterSomeOfTheVeryLinesOfAnImport()).isEqualTo(1_999 - 199);
+    assertThat(status.trouble()).get().asString().contains("left out");
+  }
+
   private void followSomeOfTheVeryLinesOfAnImport() throws Exception {
+    assertThat(rowsAfterSomeOfTheVeryLinesOfAnImport()).isEqualTo(1_999);
+  }
+
+  private long rowsAfterSomeOfTheVeryLinesOfAnImport() throws Exception {
     importFile(Files.writeString(top.resolve("first"), lines(0, 1_000)));
     Files.writeString(live, lines(1, 1_000).replaceAll("(?<![05]) DPT=22", " DPT=23"));
     drain();
-    assertThat(SampleRows.count(store, Table.FIREWALL)).isEqualTo(1_999);
+    return SampleRows.count(store, Table.FIREWALL);
   }
 
   @Test
