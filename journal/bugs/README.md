@@ -121,6 +121,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A followed log that was named after an address took its neighbours' rotations](log-named-by-an-address-took-other-files.md)
 - [Five kinds of input became wrong rows without a complaint](logs-misread-without-complaint.md)
 - [Questions about the manifest were answered in DuckDB's dialect](manifest-queried-in-another-dialect.md)
+- [An imported NetFlow version 9 flow counted again if its start by uptime moved](moved-uptime-was-imported-again.md)
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)

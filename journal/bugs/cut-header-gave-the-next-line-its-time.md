@@ -27,8 +27,14 @@ time and a host before the header. Every line of such a log got the inner time, 
 too. That was worse than the bug, so the fix was narrowed to what is said above (`LineParsersTest.aHeaderThatARelayHasKeptIsNoCut`, and three
 lines of `parses`).
 
+**A further fix.** The line before can tell. If the firewall's last message had one header, with the host and tag of this line's second, the firewall
+is not relayed, and the line is a cut one (`LineParsersTest.aCutBetweenWordsIsKnownIfTheFirewallsLastMessageWasNotRelayed`, which fails without
+it). The cost is reasoned: if one device's lines reach a file both directly and through a relay, a relayed one can get its inner time, and is counted as
+`truncated`. Without such a line before it, the two histories above remain the same, and to report them would be to report every relayed line.
+
 **Still open.** If a syslog file is cut at a space or a punctuation mark before the end of a line's tag, or anywhere between two words of another
-program's or host's line, and the next line is written on to it, that one line gets the cut line's time or is passed over. This is not reported.
+program's or host's line, and the next line is written on to it, that one line can get the cut line's time or be passed over. This happens only if it is
+the first firewall message that is read, or if the one before had another host or tag. It is not reported.
 
 `LineParsersTest.aLineThatIsCutAfterItsHostDoesNotGiveTheNextItsTime` shows it.
 

@@ -26,8 +26,14 @@ another with other numbers, has NULL for its rate.
 that its totals counted again. A port must now go on with its own numbers, after another's message that does not fit among them
 (`NetflowDecoderTest.aLostOrLateMessageDoesNotMakeTwoExportersOfOnesPorts`).
 
+**A further fix.** `Assumptions` remembers which flows got another port's rate. If their port then proves to be another exporter, or announces
+another rate, its next such flow is counted as `ambiguous`, which raises `source_failing`
+(`NetflowDecoderTest.flowsThatGotANeighboursRateAreReportedOnceTheTwoAreToldApart` and `aBorrowedRateIsReportedIfThePortAnnouncesAnother`, which
+fail without it). The stored rows stay as they are. To report at once would raise a false alarm at each restart of a sampled exporter.
+
 **Still open.** If a second exporter begins to send from the address and observation domain of another, and announces no sampling rate, its flows
-get the other's rate until their sequence numbers show that they are two. This is not reported. Give each exporter an observation domain of its own.
+get the other's rate until their sequence numbers show that they are two. That is reported afterwards, unless the peer restarts in between.
+Give each exporter an observation domain of its own.
 
 `NetflowDecoderTest.aSecondExportersFirstFlowDoesNotGetItsNeighboursRate` shows it. The same datagrams come from one exporter that has restarted
 on a new port, and whose flows need that rate.

@@ -13,10 +13,13 @@ writer or on a full disk.
 `aTableIsImportedWhenItHasBeenCutInsideItsLastNumber` shows what is open. That file is, byte for byte, a valid one, so the only fix is to
 drop the last row of every valid file without a last newline, which is worse.
 
+**A further fix.** Wherever else a table ends in an unquoted value without a newline, the import says that it took the line as whole
+(`ImporterTest.aTableThatMayBeCutInsideItsLastNumberIsReported`, which fails without it). A valid file of that kind gets the remark too.
+
 **Cost.** Reasoned: one valid file in a thousand of those without a last newline needs one added.
 
 **Still open.** If a CSV file has been cut inside its last value, and not at the end of a block, it looks like a whole file without a last
-newline. The shortened value is stored, and importing the whole file is then refused.
+newline. The shortened value is stored, with a warning, and importing the whole file is then refused.
 
 **Attempt to break it**, by an independent tester, on 8635c537. Two growing CSV files, one compressed and with CRLF, were imported while they ended inside a
 number at a block's end, and again when whole. Every row was stored once, with its whole value.

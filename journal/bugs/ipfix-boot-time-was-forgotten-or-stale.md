@@ -14,8 +14,13 @@ export. Any other flow is taken to have ended when it was sent, as for an export
 
 **Cost.** Reasoned: a flow that is exported over an hour after its end, and after a lost message, is dated as if it had just ended.
 
+**A further fix.** `Assumptions` remembers when a flow was last dated after a gap in the sequence numbers. If a new boot time then shows that the
+exporter had restarted before that, it is counted as `ambiguous`, which raises `source_failing`
+(`NetflowDecoderTest.flowsThatWereDatedWithoutTheirExportersNewBootTimeAreReported`, which fails without it). The stored rows stay as they are.
+
 **Still open.** If an IPFIX exporter gives uptimes, reboots, and its new boot time is lost on the way, its flows are dated wrongly until its next
-options record. They are late by as long as they had been idle, or early by up to an hour if it had last booted within that hour. This is not reported.
+options record. They are late by as long as they had been idle, or early by up to an hour if it had last booted within that hour. That is reported when
+the options come, unless the peer restarts in between.
 
 `NetflowDecoderTest.aFlowThatComesBeforeItsExportersNewBootTimeIsDatedByThat` shows it. Nothing in such a record gives its true time. It could
 be held back until the options come, but that can take half an hour, in which no answer would have it and a crash would lose it.

@@ -60,6 +60,13 @@ file's device, and compare only the logs of one device. `ChangedFilesTest.aFollo
 and `aFileIsFollowedAfterItWasImportedInFrontOfALaterOne` show the follower's cases. In the second, the file is taken for the imported log
 that has lost its end. Left to try: look the lines in doubt up among that log's stored rows.
 
+**Why a followed device with an imported one's name is not told apart.** That case was exact at 04c164d5. Take an imported file and a followed one that
+name one host, share every fifth line, and have lines of their own between those. They may be two devices of one name, whose shared lines are two
+packets each. Or the import was put together from some of the followed file's lines and others of that host, and the shared lines are one packet each.
+The bytes are the same, so no rule is exact for both. A rule that [stored such lines](follower-doubled-a-joined-import.md) doubled ordinary imports of
+joined files, once silently, and needed no mistake of the operator's. Leaving them out harms only two devices that have one name and write the very same
+lines, and is reported (`ChangedFilesTest.linesThatAFollowedDeviceSharesWithAnImportOfItsNameAreStoredOnceAndReported`). So it is kept.
+
 **Another attempt**, by an independent tester, on a27610ec. An excerpt imported with `--equal-rows store`, and followed files with imported lines among others,
 were stored once, but a file of 150,000 lines of which three in ten had been imported had 15,000 stored again. With `--equal-rows store`, a second device's file
 silently lost the 4 % of its lines that it shared with a followed log, if they came in a row or that log had been stored line by line.

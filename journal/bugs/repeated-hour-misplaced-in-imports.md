@@ -21,11 +21,16 @@ hour. It gets the first.
 **Cost.** Reasoned: on one night a year, a file is parsed twice. Rows that were stored with the wrong hour stay so.
 
 **Attempt to break it.** An independent tester found that two devices' files of the first hour are taken for one device's two hours, if both
-have lost their times of change. Their times are the same in either case, and a host's name need not differ.
+have lost their times of change. 04c164d5 had placed those rightly.
 
-**Still open.** A log in local time that lies wholly in one of the two equal hours at the end of summer time can be dated an hour wrongly, if it has
-lost its time of last change. Imported alone, it gets the first hour; after another file of that hour, it gets the second. This is not reported.
-Keep the files' times when copying them, or import each device's files in order and in a command of their own.
+**What came of it.** The file before counts only if an earlier file had the host of this one's first line. Wherever neither a file's lines nor
+its last change show the hour, the import says so, and counts the file as `ambiguous`. Two cases of `theHourThatComesTwiceIsToldInFinishedFiles`,
+and `aFileWhoseHourIsGuessedIsReported`, fail without this. If the two devices have one name, their files are, byte for byte, one device's hourly
+files, which 04c164d5 silently misplaced. No rule can place both.
+
+**Still open.** A log in local time that begins in one of the two equal hours at the end of summer time, and ends there or pauses for an hour, can be dated
+an hour wrongly if it has lost its time of last change. Imported alone, it gets the first hour; after a file of that hour and that host, it gets the
+second. The import reports the guess. Keep the files' times when copying them, or import each device's files in order.
 
 `ImporterTest.aCopiedFileThatLiesWhollyInTheSecondHourIsPlacedThere` shows it.
 

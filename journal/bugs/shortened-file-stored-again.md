@@ -28,7 +28,7 @@ against a copy that no usual tool makes.
 **A fix that was undone.** An earlier rule left out a copied end of one second, of three lines or more, even if the old file was kept. The
 second, third and fourth of those open tests passed with it. But it [lost retried packets at ordinary
 rotations](retried-packets-taken-for-a-copy.md), often silently, which is worse than a reported copy. So it was undone, and these cases are
-open again.
+open again. They were exact at 04c164d5, but to restore that is to restore the loss, since the files of the two histories are the same.
 
 **Cost.** Reasoned. At a rotation, the first row of each unread file is read, and the whole file is hashed if that row is not later than all
 stored ones. Each shortening leaves one lasting line in the ledger.

@@ -93,21 +93,40 @@ They are the first two cases under "What cannot be told". The limits of time tha
 twice, and a shortfall that is reported was judged better than an excess that is not. Both demands are kept as expected failures:
 `twoUnnamedInterfacesThatReportTwoSecondsApartCountForEach` and `aFlowWhoseLastReportWasLostIsNotTakenOffTheNextAfterHoursOfSilence`.
 
-Two further leads have no test yet, and are said to overcount silently both at 04c164d5 and now: an imported version 9 capture across the wrap of
-the uptime, and a short quiet flow whose start moves.
+**The last mending**, after the attempt on 29cbc3e3 that is told below, restores most of what 04c164d5 had right.
+
+- The VLAN is treated like the input interface. Another input counts as the same flow after more than half a minute, even without a reason. A
+  quiet flow under another interface or ID, a report that a reroute has overtaken, and a flow without a start whose ID changes while it is
+  awaited, all count once and are `ambiguous`.
+- A short flow whose start may have moved, and an idle one that may have resumed on another route, still count in full, but are now `ambiguous`.
+- An import counts the rows that 04c164d5 kept in one log for the whole exporter. It calls such totals `ambiguous`, since that log does not say
+  which interface they were of.
+- An import is refused if a total may go on from one that another command stored for another input interface.
+
+In `NetflowDecoderTest`, `aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain`, `aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain`,
+`aQuietFlowWhoseLabelChangesIsNotCountedAgain`, `aReportOfTheOldRouteThatComesLateAddsNothing`, `aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain`,
+`aShortFlowWhoseStartMayHaveMovedCountsInFullAndIsAmbiguous` and `anIdleFlowThatMayHaveResumedOnAnotherRouteCountsInFullAndIsAmbiguous` fail without
+it. So do `ImportedFlowsTest.aFlowWhoseInputChangesBetweenTwoCommandsMustBeImportedInOne`, `aFlowWhoseInputChangesMayBeImportedNewestFirst` and
+`totalsThatAnEarlierBuildKeptInOneLogForTheExporterAreNotCountedAgain`. Its cost is reasoned. Two interfaces or VLANs whose first reports of a connection
+are over half a minute apart count once, and are reported. An import reads the matching rows of all logs of totals, and not only of its own. The
+collector's saved totals have changed their form again, so the upgrade counts as a crash. [A start by uptime that moves](moved-uptime-was-imported-again.md)
+was a bug of its own.
+
+An input that changes within half a minute of a flow's first report gives the very datagrams of a connection that comes in on two interfaces
+(`anotherInputAfterOneReportIsAnotherFlowUnlessItComesLate`). 04c164d5 had the first right, and silently halved the second, which is everyday traffic
+on a router. That was the worse bug, so its rule is not restored. A report here would be raised by every such router, all the time.
 
 **Still open.** An exporter that sends only running totals can be miscounted where one flow and two give the same records, mostly if it leaves
 out the start, the interfaces or the direction. Most such records are counted as `ambiguous`. These are not: a flow without a start that is
-reported again after an hour of silence (four if it said that it goes on and a message was lost), which counts anew; a flow that begins at
-exactly the uptime of an unfinished one of an earlier boot; two equal records in one second from an exporter that does not number its messages;
-and, in separate imported files, flows that differ only in output interface or flow ID. A flow is also silently counted again if it is quiet and an
-interface or its flow ID changes; if it has no start and its flow ID changes; if its input interface changes after its first report, and that gave
-no reason or came less than half a minute before; if its input interface changes between the files of two import commands, or of one that gives them newest first; or if its VLAN changes.
-Totals with interfaces that an unreleased build after f9e5d496 imported count again if they are imported once more. Deltas avoid all of this.
+reported again after an hour of silence (four if it said that it goes on and a message was lost), or that has only a duration and was idle in between,
+which counts anew; a flow that begins at exactly the uptime of an unfinished one of an earlier boot; two equal records in one second from an exporter
+that does not number its messages; and, in separate imported files, flows that differ only in output interface or flow ID. A flow is also silently
+counted again if its input interface or VLAN changes within half a minute of its first report; if its start by uptime moves while the exporter's clock is
+set, or is not known; or if it has no start, and either its input changes between two import commands, or its flow ID changes while it is quiet, gives no
+reason or loses a message. Deltas avoid all of this.
 
-`NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach` and `aQuietFlowThatHasOnlyADurationIsNotCountedAgain` show it, as do
-`aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain`, `aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain` and `aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain`.
-A flow whose interface or VLAN changes was exact at 04c164d5. Left to try: treat the VLAN like the input interface, and let an import also count the log that is named by the exporter alone.
+`NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach`, `aQuietFlowThatHasOnlyADurationIsNotCountedAgain` and
+`aFlowWhoseInputChangesSoonAfterItsFirstReportIsNotCountedAgain` show it.
 
 **Another attempt**, by an independent tester, on 29cbc3e3. Some thirty histories of rerouted and parallel flows went through the collector and imports, with
 restarts and upgrades, and plain changes of an interface were exact. A flow was silently counted again if its VLAN changed too, or if its input changed and the

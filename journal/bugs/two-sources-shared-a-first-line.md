@@ -13,7 +13,8 @@ one file, or if the log's last line is in its own file, and neither in that sour
 This holds for lines that two devices can write alike. Other lines [are one log's](one-hosts-two-files-counted-twice.md), whoever follows them.
 
 **Test.** `ChangedFilesTest.twoSourcesBeginWithTheSameLines`, and `twoSourcesWithTheSameLinesAreRotatedWhileThePeerIsDown`, which fail without
-the fix, and `aFilePassesFromOneSourceToAnother`. `twoDevicesWithOneNameBeginWithTheSameLine` shows what is open.
+the fix, and `aFilePassesFromOneSourceToAnother`. `twoDevicesWithOneNameBeginWithTheSameLine` shows what is open, in three of the four
+cases that the first test has for lines without a host. The fourth passes (`twoDevicesWithOneNameHavePartedBeforeTheirOneSharedLineIsRead`).
 
 **Cost.** Reasoned: each line of the ledger for a followed file has its path. If two sources follow a file and a running copy of it, and
 its lines name no host, they now count as two devices.

@@ -265,8 +265,8 @@ class OverlappingImportsTest {
   }
 
   @Test
-  void aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherAction() throws Exception {
-    importAgainWithOtherTimesAnd("action", ":reject");
+  void aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherProtocol() throws Exception {
+    importAgainWithOtherTimesAnd("proto", ":17");
   }
 
   @Test
