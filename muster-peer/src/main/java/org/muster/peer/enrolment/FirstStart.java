@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.muster.core.files.DurableFiles;
 import org.muster.peer.configuration.Ownership;
@@ -25,7 +27,35 @@ public final class FirstStart {
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
       Ownership.inherit(folder);
     }
-    DurableFiles.replace(folder.resolve(FILE), ByteString.EMPTY);
+    Path file = folder.resolve(FILE);
+    DurableFiles.replace(file, ByteString.EMPTY);
+    String birth = birthOf(file);
+    Files.writeString(file, birth);
+    if (!birth.equals(birthOf(file))) {
+      // This file system gives the time of modification instead, so it cannot tell a copy.
+      Files.writeString(file, "");
+    }
+    DurableFiles.sync(file);
+  }
+
+  /**
+   * Whether the folder has the very file that was made with the site. A copy of it may have been
+   * put back long after the first start. Moving the file, or changing its owner, makes no copy.
+   */
+  public static boolean hasOriginal(Path folder) {
+    Path file = folder.resolve(FILE);
+    try {
+      String recorded = Files.readString(file);
+      return recorded.isEmpty() || recorded.equals(birthOf(file));
+    } catch (IOException missingOrUnreadable) {
+      return isExpected(folder);
+    }
+  }
+
+  /** It leaves out whole seconds, which a library that shifts the process's clock may alter. */
+  private static String birthOf(Path file) throws IOException {
+    FileTime born = Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+    return Integer.toString(born.toInstant().getNano());
   }
 
   public static boolean isExpected(Path folder) {

@@ -65,11 +65,13 @@ import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.membership.Census;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
+import org.muster.runtime.files.Seal;
 import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.Credentials;
 import org.muster.runtime.transport.LinkReport;
 import org.muster.runtime.transport.LinkSettings;
 import org.muster.runtime.transport.NettyTransport;
+import org.muster.runtime.transport.OwnAddress;
 import org.muster.store.SiteStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,7 +148,7 @@ final class Peer implements Closeable {
           () -> ledger.latestIssueTime(configuration.site()));
       ledger.checkClockAgainst(monitor::agreedTime);
       reportRestore(stack);
-      loop.execute(() -> transport.yieldToTwin(twin::complete));
+      loop.execute(() -> watchForTwin(stack, transport));
       loop.execute(() -> stack.start(contacts, identity.expelledSites()));
       loop.execute(monitor::start);
       logs.keepTidy(monitor::pactTime);
@@ -180,6 +182,13 @@ final class Peer implements Closeable {
         configuration.site(),
         configuration.links().listen(),
         configuration.api().listen());
+  }
+
+  /** The roster must have caught up, or it may still list an address that the site has left. */
+  private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
+    OwnAddress own = transport.yieldToTwin(twin::complete);
+    stack.recovery().holdNotesWhile(() -> !stack.membership().isReady() || own.isBeingTried());
+    stack.recovery().expectTwinUnless(own::leadsHere);
   }
 
   private void reportRestore(ProtocolStack stack) {
@@ -227,12 +236,15 @@ final class Peer implements Closeable {
 
   private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, Engine guarded)
       throws IOException {
+    Path state = configuration.stateDir();
+    Path marks = marksFolder();
+    Seal seal = new Seal(marks);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
-            disk("roster"),
-            new FannedDisk(configuration.stateDir().resolve("answers")),
-            disk("recovery"),
-            marks(),
+            seal.cover(state.resolve("roster")),
+            new FannedDisk(state.resolve("answers")),
+            seal.cover(state.resolve("recovery")),
+            seal.cover(marks),
             new StoreHistory(store),
             answerLimits(),
             Limits.forHeap(Runtime.getRuntime().maxMemory() / resources.sites));
@@ -257,17 +269,18 @@ final class Peer implements Closeable {
     return new FileDisk(configuration.stateDir().resolve(name));
   }
 
-  /** Opens the folder beside the key. A site that may not write there runs without that guard. */
-  private Disk marks() throws IOException {
+  /** Makes the folder beside the key. A site that may not write there runs without that guard. */
+  private Path marksFolder() {
     Path folder = SiteConfiguration.Identity.marksBeside(configuration.identity().key());
     try {
-      return new FileDisk(folder);
+      var _ = new FileDisk(folder);
+      return folder;
     } catch (IOException readOnly) {
       LOG.warn(
           "Cannot make {}, so a founder would take a lost disk for its first start: {}",
           folder,
           readOnly.toString());
-      return disk("marks");
+      return configuration.stateDir().resolve("marks");
     }
   }
 

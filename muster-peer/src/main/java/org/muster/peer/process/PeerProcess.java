@@ -69,7 +69,7 @@ public final class PeerProcess implements Closeable {
     if (founding.isFounder(site.site())
         && (founding.isSoleFounder(site.site())
             || lacksContacts
-            || !FirstStart.isExpected(marksOf(site)))) {
+            || !FirstStart.hasOriginal(marksOf(site)))) {
       StoredRoster.markLostIfEmpty(new FileDisk(state.resolve("roster")), site.site());
     }
   }

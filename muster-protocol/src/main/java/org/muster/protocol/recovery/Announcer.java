@@ -1,5 +1,6 @@
 package org.muster.protocol.recovery;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,9 @@ final class Announcer {
   private final long sequenceAtStart;
   private final Supplier<Note.Builder> present;
   private final Consumer<NoteReply> replies;
+
+  /** The witnesses for which the note was repeated at once. None can have that done more often. */
+  private final Set<String> renewedSinceReview = new HashSet<>();
 
   /** The witnesses that a later start is sure to ask, or to be led to. */
   private Witnesses settled;
@@ -78,9 +82,18 @@ final class Announcer {
     loop.schedule(REVIEW_EVERY_MILLIS, this::reviewWitnesses);
   }
 
-  /** Has the note repeated soon if that site is a witness, since it may have lost its disk. */
-  void heardStartOf(String site) {
-    renewalIsDue |= named.sites().contains(site);
+  /**
+   * Has the note repeated soon if that site is a witness, since it may have lost its disk. If it
+   * knows that it has, it gets the note before it is ready, because this site may be stopped next.
+   */
+  void heardStartOf(String site, boolean wentBack) {
+    if (named.sites().contains(site)) {
+      if (wentBack && !hasNothingToProtect() && renewedSinceReview.add(site)) {
+        announce(note());
+      } else {
+        renewalIsDue = true;
+      }
+    }
   }
 
   /** Runs the task once a quorum has noted the batches up to this one, or never. */
@@ -121,6 +134,7 @@ final class Announcer {
 
   private void reviewWitnesses() {
     loop.schedule(REVIEW_EVERY_MILLIS, this::reviewWitnesses);
+    renewedSinceReview.clear();
     if ((chooseWitnesses() || renewalIsDue) && !hasNothingToProtect()) {
       renewalIsDue = false;
       announce(note());

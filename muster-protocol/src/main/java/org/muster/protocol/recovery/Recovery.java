@@ -46,10 +46,13 @@ public final class Recovery {
 
   private final Optional<Note> markedAtStart;
   private final long run;
+  private final long startedAt;
   private final Mark atStart;
   private final List<Runnable> afterCheck = new ArrayList<>();
 
   private LongSupplier copies = () -> 0;
+  private BooleanSupplier holdsNotes = () -> false;
+  private BooleanSupplier isAtItsAddress = () -> true;
   private Incarnation incarnation;
   private volatile Standing standing;
 
@@ -105,9 +108,10 @@ public final class Recovery {
     markedAtStart = markedNote.load(Note.parser());
     standing = incarnation.getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
     run = loop.random().nextLong();
+    startedAt = loop.now();
     atStart = history.newest();
     provisionalSequence = atStart.sequence();
-    inquiry = new WitnessInquiry(overlay, this::isCredible, this::compare);
+    inquiry = new WitnessInquiry(overlay, this::isCredible, this::compare, () -> wentBack);
   }
 
   /**
@@ -146,6 +150,23 @@ public final class Recovery {
   /** Has a change in the number of this peer's copies of answers raise its {@link Edition}. */
   public void countCopiesWith(LongSupplier copies) {
     this.copies = copies;
+  }
+
+  /**
+   * Has the check wait while this peer may be about to find that the site runs elsewhere. The real
+   * site would take a note of this peer's batches for a loss. Batches that a client waits for are
+   * noted all the same, and the others after the interval that they have in a running site.
+   */
+  public void holdNotesWhile(BooleanSupplier mayYield) {
+    holdsNotes = mayYield;
+  }
+
+  /**
+   * Has a peer that is not known to be the one at the site's address ask its witnesses before each
+   * contribution, since it may be a copy of a site that has got further.
+   */
+  public void expectTwinUnless(BooleanSupplier isAtItsAddress) {
+    this.isAtItsAddress = isAtItsAddress;
   }
 
   /** Returns what the site knows about its disk. It may be called from any thread. */
@@ -198,8 +219,8 @@ public final class Recovery {
     if (sequence > Math.max(markedSequence, atStart.sequence())) {
       mark();
     }
-    if (isRestored) {
-      // The peer whose backup this is may still run, and then only the witnesses know its batches.
+    if (isRestored || !isAtItsAddress.getAsBoolean()) {
+      // The peer whose copy this is may still run, and then only the witnesses know its batches.
       requireNonNull(announcer).whenQuorumHasRepliedAnew(once);
     } else {
       requireNonNull(announcer).whenQuorumHas(sequence, once);
@@ -270,9 +291,9 @@ public final class Recovery {
     }
   }
 
-  private void heardStartOf(String site) {
+  private void heardStartOf(String site, boolean wentBack) {
     if (announcer != null) {
-      announcer.heardStartOf(site);
+      announcer.heardStartOf(site, wentBack);
     }
   }
 
@@ -321,7 +342,8 @@ public final class Recovery {
       // A quorum cannot be awaited for this, since its members may be waiting for this witness.
       witness.ownDiskWasCompared();
     }
-    if (upToDate && inquiry.hasHeardEnough() && !awaitsEveryone()) {
+    boolean isHeld = holdsNotes.getAsBoolean();
+    if (upToDate && inquiry.hasHeardEnough() && !awaitsEveryone() && !isHeld) {
       if (mayHaveLostEveryTrace()) {
         LOG.warn(
             "{} or its witnesses have lost their disks, and no member remembers how far its logs had"
@@ -331,7 +353,9 @@ public final class Recovery {
       }
       endCheck();
     } else {
-      noteProvisionally();
+      if (!isHeld || loop.now() - startedAt >= Announcer.ANNOUNCE_EVERY_MILLIS) {
+        noteProvisionally();
+      }
       loop.schedule(CHECK_EVERY_MILLIS, this::check);
     }
   }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.roster.Member;
@@ -44,7 +45,7 @@ final class Witness {
 
   private final Overlay overlay;
   private final SavedFile file;
-  private final Consumer<String> starts;
+  private final BiConsumer<String, Boolean> starts;
   private final Map<String, Note> notes;
   private final Map<String, Note> provisional;
   private final Set<String> renewed;
@@ -72,9 +73,9 @@ final class Witness {
   private @Nullable Roster rosterAtStart;
 
   /**
-   * @param starts hears of each site that says that it has just started
+   * @param starts hears of each site that says that it has just started, and whether it went back
    */
-  Witness(Overlay overlay, Disk disk, Consumer<String> starts) throws IOException {
+  Witness(Overlay overlay, Disk disk, BiConsumer<String, Boolean> starts) throws IOException {
     this.overlay = overlay;
     this.starts = starts;
     file = new SavedFile(overlay.loop(), disk, "notebook");
@@ -179,7 +180,7 @@ final class Witness {
       changes++;
     }
     if (request.getStarting()) {
-      starts.accept(site);
+      starts.accept(site, request.getWentBack());
       passedTo.values().forEach(takers -> takers.remove(site));
     }
     if (request.getPassToCount() > 0) {

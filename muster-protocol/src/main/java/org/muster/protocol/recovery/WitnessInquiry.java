@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
@@ -26,6 +27,7 @@ final class WitnessInquiry {
   private final Overlay overlay;
   private final Predicate<Note> isCredible;
   private final Consumer<NoteReply> replies;
+  private final BooleanSupplier wentBack;
   private final Map<String, Cancellable> asked = new LinkedHashMap<>();
   private final Set<String> heard = new HashSet<>();
 
@@ -35,13 +37,24 @@ final class WitnessInquiry {
   /** Those in {@link #heard} that know that they may have lost one. */
   private final Set<String> forgetful = new HashSet<>();
 
+  /** The notes of those in {@link #forgetful} that doubt only the member that passed it to them. */
+  private final Map<String, Note> hearsay = new LinkedHashMap<>();
+
+  /** The notes that members have vouched for without any doubt. */
+  private final Set<Note> confirmed = new LinkedHashSet<>();
+
   private Note newest = Note.getDefaultInstance();
   private long lastAskedAt;
 
-  WitnessInquiry(Overlay overlay, Predicate<Note> isCredible, Consumer<NoteReply> replies) {
+  WitnessInquiry(
+      Overlay overlay,
+      Predicate<Note> isCredible,
+      Consumer<NoteReply> replies,
+      BooleanSupplier wentBack) {
     this.overlay = overlay;
     this.isCredible = isCredible;
     this.replies = replies;
+    this.wentBack = wentBack;
   }
 
   /**
@@ -52,7 +65,12 @@ final class WitnessInquiry {
     for (String site : everyone()) {
       if (!asked.containsKey(site)) {
         lastAskedAt = overlay.loop().now();
-        ask(site, NoteRequest.newBuilder().setStarting(true).build());
+        ask(
+            site,
+            NoteRequest.newBuilder()
+                .setStarting(true)
+                .setWentBack(wentBack.getAsBoolean())
+                .build());
       }
     }
   }
@@ -171,7 +189,29 @@ final class WitnessInquiry {
     if (reply.hasEarlier() && Notes.PROGRESS.compare(note, newest) > 0 && isCredible.test(note)) {
       newest = note;
     }
+    weighHearsay(site, reply);
     replies.accept(reply);
+  }
+
+  /**
+   * A witness drops its doubt when a sound member passes it the same note or a later one. The site
+   * may return before that has happened, so it draws the same conclusion from their replies.
+   */
+  private void weighHearsay(String site, NoteReply reply) {
+    hearsay.remove(site);
+    if (reply.hasEarlier() && !reply.getDoubtful()) {
+      if (reply.getForgetful()) {
+        hearsay.put(site, reply.getEarlier());
+      } else if (isCredible.test(reply.getEarlier())) {
+        confirmed.add(reply.getEarlier());
+      }
+    }
+    hearsay.forEach(
+        (witness, note) -> {
+          if (confirmed.stream().anyMatch(sound -> Notes.PROGRESS.compare(sound, note) >= 0)) {
+            forgetful.remove(witness);
+          }
+        });
   }
 
   /** A witness that has just started is doubtful only until it has checked its own disk. */

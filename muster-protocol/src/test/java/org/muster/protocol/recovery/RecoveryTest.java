@@ -874,6 +874,28 @@ class RecoveryTest {
     assertThat(newcomer.standing()).isEqualTo(INTACT);
   }
 
+  /** The one witness that had the last note reaches only a wiped one, which passes it on. */
+  @Test
+  void aDoubtThatWasPassedOnYieldsToASoundWitnessWithTheSameNote() {
+    roster = SeededPact.of(9).roster();
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    Site sound = witnesses.getFirst();
+    Site wiped = witnesses.getLast();
+    witnesses.subList(1, 7).forEach(other -> world.network().cutPair(sound.name, other.name));
+    Cancellable cut = world.network().partition(List.of(site.name, sound.name));
+    site.ingest();
+    site.host.crash();
+    wiped.wipe();
+    wiped.missesItsRoster = true;
+    mendOnceItsFramesAreLost(cut);
+    wiped.boot();
+    world.runFor(70_000);
+
+    site.missesItsRoster = true;
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   /** The others know that they have lost their disks. */
   private void wipeAllBut(Site site) {
     List<Site> others = sites.values().stream().filter(other -> !other.equals(site)).toList();
@@ -919,10 +941,9 @@ class RecoveryTest {
     assertThat(all).noneMatch(site -> site.standing() == INTACT);
   }
 
-  /** A tool that skips unchanged files leaves the anchor alone, just as an image does. */
   @Test
   @ExpectedFailure("sites-restored-together-were-counted")
-  void aPactThatIsPutBackAroundItsAnchorsIsNotCountedUnasked() {
+  void aPactThatIsSetBackToImagesIsNotCountedUnasked() {
     roster = SeededPact.of(3).roster();
     startPact();
     List<Site> all = List.copyOf(sites.values());
@@ -940,7 +961,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("sites-moved-in-quick-turns-report-a-loss")
   void sitesThatAreMovedOneRightAfterAnotherReportNoLoss() {
     roster = SeededPact.of(3).roster();
     startPact();
@@ -1216,9 +1236,45 @@ class RecoveryTest {
     assertThat(real.standing()).isEqualTo(INTACT);
   }
 
+  /** One host plays both machines in turn. The old one's batch comes from a source. */
+  @Test
+  void norDoesAnOldMachineThatStoresABatchBeforeItYields() {
+    Site site = startPact();
+    site.ingest();
+    world.runFor(1_000);
+    Backup moved = site.backUp();
+    site.mayYield = true;
+    site.boot();
+    site.batches.add(++contents);
+    world.runFor(8_000);
+
+    site.restore(moved);
+    site.mayYield = false;
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerThatMayYieldStillHasBatchesNotedThatAreAcknowledgedOrOld(boolean acknowledged) {
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.mayYield = true;
+    site.boot();
+    if (acknowledged) {
+      site.ingest();
+    } else {
+      site.batches.add(++contents);
+      world.runFor(Announcer.ANNOUNCE_EVERY_MILLIS + 1_000);
+    }
+
+    site.restore(old);
+    site.mayYield = false;
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
   @Test
   @ExpectedFailure("old-machine-discredits-the-moved-site")
-  void norDoesAnOldMachineThatStoresABatchBeforeItYields() {
+  void norDoesOneThatFailsToFindTheRealSite() {
     Site real = startPact();
     real.ingest();
     real.hasTwinWith(new Mark(2, ByteString.copyFromUtf8("a batch of the old machine")));
@@ -1235,6 +1291,14 @@ class RecoveryTest {
     copy.knowsOfItsRestore = true;
     assertThat(copy.restart()).isEqualTo(INTACT);
     assertThat(copy.knowsOfItsRestore).isFalse();
+    assertIsNotCountedBehindItsTwin(copy);
+  }
+
+  @Test
+  void norIsACopyThatHasNotReachedItselfAtTheSitesAddress() {
+    Site copy = startPact();
+    copy.ingest();
+    copy.recovery.expectTwinUnless(() -> false);
     assertIsNotCountedBehindItsTwin(copy);
   }
 
@@ -1440,6 +1504,7 @@ class RecoveryTest {
     Recovery recovery;
     boolean missesItsRoster;
     boolean knowsOfItsRestore;
+    boolean mayYield;
     int copies;
 
     Site(String name) {
@@ -1570,6 +1635,7 @@ class RecoveryTest {
       }
       overlay.start();
       recovery.countCopiesWith(() -> copies);
+      recovery.holdNotesWhile(() -> mayYield);
       if (knowsOfItsRestore) {
         recovery.wasRestored(() -> knowsOfItsRestore = false);
       }

@@ -24,13 +24,21 @@ import org.muster.core.runtime.Disk;
 public final class FileDisk implements Disk {
   private static final String UNFINISHED = ".unfinished-";
   private static final FileTime LONG_AGO = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
+  private static final FileTime STAMPS_ARE_OLDER =
+      FileTime.from(Instant.parse("2010-01-01T00:00:00Z"));
 
   private final Path folder;
+  private final Runnable afterWrite;
   private final AtomicLong writes = new AtomicLong();
 
   /** Makes the folder if need be, and removes what a crash left half written. */
   public FileDisk(Path folder) throws IOException {
+    this(folder, () -> {});
+  }
+
+  FileDisk(Path folder, Runnable afterWrite) throws IOException {
     this.folder = folder.toAbsolutePath();
+    this.afterWrite = afterWrite;
     DurableFiles.createFolders(this.folder);
     try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder, UNFINISHED + "*")) {
       for (Path file : unfinished) {
@@ -47,6 +55,7 @@ public final class FileDisk implements Disk {
   /** Writes a file atomically and durably. The target may be in a folder inside this one. */
   void write(Path target, ByteString content) throws IOException {
     DurableFiles.replace(target, folder.resolve(UNFINISHED + writes.incrementAndGet()), content);
+    afterWrite.run();
   }
 
   @Override
@@ -80,6 +89,19 @@ public final class FileDisk implements Disk {
   @Override
   public void writeStamp(String name) throws IOException {
     write(name, ByteString.EMPTY);
+    backdate(name);
+  }
+
+  /** Gives a new stamp to each file that {@link #writeStamp} has made. */
+  void changeStamps() throws IOException {
+    for (String name : names()) {
+      if (Files.getLastModifiedTime(file(name)).compareTo(STAMPS_ARE_OLDER) < 0) {
+        backdate(name);
+      }
+    }
+  }
+
+  private void backdate(String name) throws IOException {
     Files.setLastModifiedTime(file(name), LONG_AGO);
     DurableFiles.sync(file(name));
   }

@@ -79,7 +79,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
    *
    * @param yielded is then given the address of that process
    */
-  public void yieldToTwin(Consumer<String> yielded) {
+  public OwnAddress yieldToTwin(Consumer<String> yielded) {
     OwnAddress watch =
         new OwnAddress(
             loop,
@@ -92,6 +92,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             });
     ownAddress = watch;
     watch.start();
+    return watch;
   }
 
   @Override

@@ -11,9 +11,9 @@ import org.muster.runtime.loop.NettyLoop;
  * roster. That one is the site, and this one is a copy or has been left behind by a move.
  *
  * <p>The peer dials that address until it reaches itself there, and again when the address changes.
- * One that cannot reach itself, as behind NAT, goes on dialling.
+ * One that cannot reach itself, as behind NAT, goes on dialling. Use it on the loop.
  */
-final class OwnAddress implements Cancellable {
+public final class OwnAddress implements Cancellable {
   private static final long DIAL_EVERY_MILLIS = 5_000;
 
   private final NettyLoop loop;
@@ -23,6 +23,8 @@ final class OwnAddress implements Cancellable {
   private final Consumer<String> taken;
   private Cancellable next = Cancellable.NOTHING;
   private Optional<String> address = Optional.empty();
+  private long triedUntil;
+  private boolean hasReachedItself;
   private boolean isOver;
 
   /**
@@ -46,11 +48,27 @@ final class OwnAddress implements Cancellable {
     followRoster();
   }
 
-  private void followRoster() {
+  /** Whether the first dial of the address that is listed now has neither ended nor hung. */
+  public boolean isBeingTried() {
+    return !listed().equals(address) || loop.now() < triedUntil;
+  }
+
+  /** Whether this process has reached itself at the address that is listed now. */
+  public boolean leadsHere() {
+    return hasReachedItself && listed().equals(address);
+  }
+
+  private Optional<String> listed() {
     Credentials credentials = handshaker.credentials();
-    Optional<String> listed = credentials.roster().find(credentials.site()).map(Member::address);
+    return credentials.roster().find(credentials.site()).map(Member::address);
+  }
+
+  private void followRoster() {
+    Optional<String> listed = listed();
     if (!isOver && !listed.equals(address)) {
       address = listed;
+      hasReachedItself = false;
+      triedUntil = loop.now() + (listed.isPresent() ? DIAL_EVERY_MILLIS : 0);
       next.cancel();
       listed.ifPresent(this::dial);
     }
@@ -64,9 +82,12 @@ final class OwnAddress implements Cancellable {
   }
 
   private void ended(String listed, Optional<AuthenticatedSocket> result) {
+    triedUntil = loop.now();
     if (result.isEmpty()) {
       next = loop.schedule(DIAL_EVERY_MILLIS, () -> dial(listed));
-    } else if (!result.get().certificate().equals(handshaker.certificate())) {
+    } else if (result.get().certificate().equals(handshaker.certificate())) {
+      hasReachedItself = true;
+    } else {
       taken.accept(listed);
     }
   }

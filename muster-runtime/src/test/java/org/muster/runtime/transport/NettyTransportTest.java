@@ -23,6 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Records;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
@@ -71,6 +73,25 @@ class NettyTransportTest {
     real.reach(other);
     assertThat(yielded).isEmpty();
     assertThat(real.ask(real.transport::dialsAccepted)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerFindsOutWhetherItsAddressLeadsToIt(boolean listensThere) throws Exception {
+    Endpoint peer =
+        network.start(
+            0, usual -> listensThere ? usual : LinkSettings.listeningOn(network.address(9)));
+    OwnAddress own =
+        peer.ask(
+            () -> {
+              OwnAddress begun = peer.transport.yieldToTwin(_ -> {});
+              assertThat(begun.isBeingTried()).isTrue();
+              assertThat(begun.leadsHere()).isFalse();
+              return begun;
+            });
+
+    peer.await(() -> !own.isBeingTried());
+    assertThat(peer.ask(own::leadsHere)).isEqualTo(listensThere);
   }
 
   @Test

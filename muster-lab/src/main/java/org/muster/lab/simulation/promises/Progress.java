@@ -45,17 +45,22 @@ public final class Progress {
   public void awaitReady() {
     long limit = world.now() + READY_WITHIN_MILLIS;
     for (Site site : pact.sites()) {
-      while (!site.running().isGood() && !site.isExpelled() && !site.isDestroyed()) {
+      while (isAwaited(site)) {
         BrokenPromise.unless(world.now() < limit, NAME, "%s is not ready after a minute", site);
         if (world.now() >= limit - OPERATOR_STEPS_IN_MILLIS) {
-          if (cannotEverTell(site)) {
-            site.acceptLoss();
-          }
+          // Each site has an operator of its own, and this site may be waiting for any of them.
+          pact.sites().stream()
+              .filter(other -> isAwaited(other) && cannotEverTell(other))
+              .forEach(Site::acceptLoss);
           pact.sites().stream().filter(Site::awaitsUselessContacts).forEach(Site::acceptLoss);
         }
         world.runFor(STEP_MILLIS);
       }
     }
+  }
+
+  private static boolean isAwaited(Site site) {
+    return !site.running().isGood() && !site.isExpelled() && !site.isDestroyed();
   }
 
   /**

@@ -12,6 +12,8 @@ import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.pact.Faults.Outage;
+import org.muster.lab.simulation.promises.Progress;
+import org.muster.protocol.Readiness;
 import org.muster.testkit.world.SimulatedDisk;
 
 /** A site that has lost its disk is ready only once it has its answers again. */
@@ -121,6 +123,32 @@ class CatchingUpOnAnswersTest {
     }
     assertThat(trial.world.runUntil(60_000, wiped.stack()::isReady)).isTrue();
     assertThat(trial.holdersOf(id)).contains(wiped);
+  }
+
+  /** The wiped site's quorum needs a later site, which rightly waits for destroyed witnesses. */
+  @Test
+  void theCheckOfProgressLetsEachOperatorActWithoutWaitingForAnother() {
+    AnswerPact trial = new AnswerPact(31);
+    trial.world.runFor(20_000);
+    Site last = trial.pact.sites().getLast();
+    List<Site> destroyed = last.possibleWitnesses().subList(0, 10);
+    Site wiped =
+        trial.pact.sites().stream()
+            .filter(
+                site -> site.possibleWitnesses().stream().limit(8).noneMatch(destroyed::contains))
+            .filter(site -> !destroyed.contains(site))
+            .findFirst()
+            .orElseThrow();
+    Cancellable outage = trial.faults.strike(last, Outage.CRASH);
+    destroyed.forEach(trial.faults::destroy);
+    outage.cancel();
+    wipe(trial, wiped);
+    trial.world.runFor(60_000);
+    assertThat(last.stack().readiness()).isEqualTo(Readiness.AWAITING_WITNESSES);
+    assertThat(wiped.stack().readiness()).isEqualTo(Readiness.AWAITING_ANSWERS);
+
+    new Progress(trial.pact, trial.clients).awaitReady();
+    assertThat(wiped.stack().isReady()).isTrue();
   }
 
   @Test

@@ -1,0 +1,63 @@
+package org.muster.runtime.files;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows that a folder has been put back by a tool that skips unchanged files, such as {@code rsync
+ * -a}. Such a tool leaves the folder's {@linkplain FileDisk#stamp stamps} alone, but it must
+ * replace the seal, a file that changes after every write. The peer changes that file in place,
+ * which gives it equal times of modification and of change, whenever the peer is killed. A copy has
+ * the first time of its original, and a later second one. Thread-safe.
+ */
+public final class Seal {
+  private static final Logger LOG = LoggerFactory.getLogger(Seal.class);
+  private static final String FILE = "seal";
+
+  /** A file system may read the clock once for each of the two times. */
+  private static final long LEEWAY_MICROS = 20_000;
+
+  /** Such tools compare whole seconds, so the length changes too. The file stays one hole. */
+  private static final int LENGTHS = 4_096;
+
+  private final Path file;
+
+  /** A broken seal is the only evidence until the stamps have changed. */
+  private final boolean mustStayBroken;
+
+  /** Gives the folder new stamps if its seal is a copy, and then renews the seal. */
+  public Seal(Path folder) throws IOException {
+    FileDisk disk = new FileDisk(folder);
+    file = disk.file(FILE);
+    mustStayBroken = Math.abs(disk.stamp(FILE)) > LEEWAY_MICROS && !changeStamps(disk);
+    renew();
+  }
+
+  private static boolean changeStamps(FileDisk disk) {
+    try {
+      disk.changeStamps();
+      return true;
+    } catch (IOException readOnly) {
+      LOG.warn("Cannot record that the site's marks are copies: {}", readOnly.toString());
+      return false;
+    }
+  }
+
+  /** Opens a disk each of whose writes renews the seal. It may be in any folder. */
+  public FileDisk cover(Path folder) throws IOException {
+    return new FileDisk(folder, this::renew);
+  }
+
+  private synchronized void renew() {
+    if (!mustStayBroken) {
+      try (RandomAccessFile seal = new RandomAccessFile(file.toFile(), "rw")) {
+        seal.setLength((seal.length() + 1) % LENGTHS);
+      } catch (IOException unwritable) {
+        LOG.debug("Cannot renew {}", file, unwritable);
+      }
+    }
+  }
+}

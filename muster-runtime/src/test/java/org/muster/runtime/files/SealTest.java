@@ -1,0 +1,82 @@
+package org.muster.runtime.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SealTest {
+  @TempDir Path marks;
+  @TempDir Path state;
+  @TempDir Path backup;
+
+  private Seal seal;
+  private long stamp;
+
+  @BeforeEach
+  void startForTheFirstTime() throws IOException {
+    seal = new Seal(marks);
+    seal.cover(marks).writeStamp("anchor");
+    stamp = new FileDisk(marks).stamp("anchor");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a mark", "a write to the state", "a start"})
+  void aRestoreThatSkipsUnchangedFilesChangesTheStampOnce(String lost) throws Exception {
+    copyChangedFiles(marks, backup);
+    switch (lost) {
+      case "a mark" -> seal.cover(marks).write("note", ByteString.EMPTY);
+      case "a write to the state" -> seal.cover(state).write("notebook", ByteString.EMPTY);
+      default -> stampAtNextStart();
+    }
+    copyChangedFiles(backup, marks);
+    assertThat(new FileDisk(marks).stamp("anchor")).isEqualTo(stamp);
+
+    long changed = stampAtNextStart();
+    assertThat(changed).isNotEqualTo(stamp);
+    assertThat(stampAtNextStart()).isEqualTo(changed);
+  }
+
+  @Test
+  void writesRestartsAndBackupsLeaveTheStampAlone() throws Exception {
+    for (int run = 0; run < 3; run++) {
+      seal.cover(marks).write("note", ByteString.EMPTY);
+      copyChangedFiles(marks, backup);
+      assertThat(stampAtNextStart()).isEqualTo(stamp);
+    }
+  }
+
+  private long stampAtNextStart() throws Exception {
+    Thread.sleep(50);
+    return new Seal(marks).cover(marks).stamp("anchor");
+  }
+
+  /** Does what {@code rsync -a} does. */
+  private static void copyChangedFiles(Path from, Path to) throws Exception {
+    Thread.sleep(50);
+    for (String name : new FileDisk(from).names()) {
+      Path source = from.resolve(name);
+      Path target = to.resolve(name);
+      if (Files.notExists(target) || !looks(source).equals(looks(target))) {
+        Files.copy(
+            source,
+            target,
+            StandardCopyOption.REPLACE_EXISTING,
+            StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  private static List<Long> looks(Path file) throws IOException {
+    return List.of(Files.size(file), Files.getLastModifiedTime(file).toInstant().getEpochSecond());
+  }
+}
