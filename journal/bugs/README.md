@@ -240,16 +240,16 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 ## Answers that were owed
 
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
-- **Open:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
-- **Open:** [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
 - **Open:** [While questions overlap without a pause, the limit on size is not applied again](size-limit-waits-for-overlapping-questions.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- **Partly fixed:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
 - [A CSV file with a byte order mark and a quoted header was refused](byte-order-mark-before-a-quote.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
+- [One wiped witness made three sound ones doubt their note, and a site that had lost nothing was left out](doubt-spread-to-sound-witnesses.md)
 - [The scenario `fan-in-collapse` gave up on a third of its seeds, with no promise broken](fan-in-scenario-gave-up.md)
 - [FILTER did not protect an aggregate's argument from overflow](filter-did-not-protect-from-overflow.md)
 - [A question was refused at once, just after a long partition had healed](healed-partition-was-refused-early.md)
@@ -266,6 +266,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [For 20 s after a pause or a restart, a site had 0.6 s to reply](returning-site-left-out.md)
 - [A cell's rows no longer set out while it waited for a paused site](rows-wait-for-a-paused-site.md)
 - [Scores, sums of products and averages of nothing failed](scores-of-quotients-were-too-complex.md)
+- [The simulator's operators acted only in the order of their sites](simulated-operators-waited-in-line.md)
+- [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)

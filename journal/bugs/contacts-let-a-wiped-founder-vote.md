@@ -12,17 +12,18 @@ A founder that had lost its marks too became ready as soon as a contact without 
 At first that held for every founder. Then the independent check of the promises could not start its pact, with seeds 3307 and 6628: it mounts each site's disk after `muster site init`, as an operator
 may, and all its sites waited for an operator. So that was undone for one of several founders that has contacts (`JoiningIT.severalFoundersStartUnaidedOnDisksThatWereMountedAfterTheirSitesWereMade`).
 Now `site init` leaves a second such file among the marks beside the key. One of several founders takes an empty folder for its first start only if it finds one of the two.
+The file among the marks records its own time of birth, which no copy has, so a copy that is put back does not count. Moving it, or changing its owner or mode, does no harm.
 
 **Test.** `MembershipTest.aWipedFounderThatGoesOnWithoutItsContactHasNoVoteBeforeItHasCaughtUp` and `JoiningIT.aWipedFounderNeitherAmendsThePactNorTakesAContactWithoutARosterForIt`, which fail without the fix.
 `MembershipTest.foundersThatAreEachOthersContactsStartAgainAtOneWordOnceAllHaveLostTheirRosters` holds that one command still restarts a pact.
-`JoiningIT.foundersThatAllLoseTheirMachinesWaitForThoseWhoHadJoined` fails without the second file, and `andSoTheyDoWithKeyFoldersFromBeforeTheirFirstStart` shows what is open.
+`JoiningIT.foundersThatAllLoseTheirMachinesWaitForThoseWhoHadJoined` fails without the second file, and `FirstStartTest` without its time of birth. `andSoTheyDoWithKeyFoldersFromBeforeTheirFirstStart` shows what is open, with a file that passes for the original.
 
-**Cost.** If a sole founder's state folder is mounted after `muster site init`, it needs `muster site accept-loss` even if it has contacts. So do several founders that have neither file, as when their keys were moved too, or were made by f9e5d496 and never used (reasoned).
+**Cost.** If a sole founder's state folder is mounted after `muster site init`, it needs `muster site accept-loss` even if it has contacts. So do several founders that have neither file, as when their keys were copied to the machine without the state folder, or were made by f9e5d496 and never used (reasoned).
 
-**Still open.** If most of several founders lose their disks, get their keys' folders back from copies that were made before their first start, marks included, and reach no member that still has its roster, they take that for the pact's first start. They then answer without their earlier logs and without naming those who had joined, until one of those reaches them.
+**Still open.** If most of several founders go back to before their first start, and reach no member that still has its roster, they take that for the pact's first start. That takes images of their file systems, copies that include the state folder as `site init` left it, or copies of the marks on a file system that keeps no times of birth. They then answer without their earlier logs and without naming those who had joined, until one of those reaches them.
 
 **Attempt to break it**, by an independent tester, on a7edb4e0. Two founders that were each other's contacts started unaided the first time. After both had lost
 their state and their marks they refused questions while the third member was paused, and once it was back one `muster site accept-loss` made both ready.
 That was before the part for several founders was undone.
 
-**Left to try.** The files then have the very content of a first start. But a copied file has another time of change, so the method of the [anchor](older-disk-counted-without-its-batches.md) could tell, except for an image of the file system.
+**Why the rest stays.** An image from before the first start is, in every byte, a machine that starts for the first time. A copy of the whole folder cannot be told from a site that was made on one machine and copied to its own, which must start unaided.

@@ -8,7 +8,7 @@
 
 **Fix.** One was tried in 3f1473b5, and undone. It let the 4 s count only the time in which the peer runs. In simulation no question was then lost, and on real peers with one stalling site 94 of 94 were answered, where 8 of 62 had been refused.
 But the attempt below found healthy sites left out when two of six peers stalled, which a build without the change did not show in 41 questions. And with this change and [another](stuck-roles-got-no-backup.md), [two seeds of the simulator failed](../two-seeds-that-failed.md).
-Neither is shown to be its fault, so it is worth trying again once those are understood.
+Neither of those two was its fault.
 
 **Test.** `OwedAnswersTest.aFewPeersThatKeepStallingForSecondsCostNoHealthySiteAndNoAnswer` and `StarvationTest.longStallsWithLittleRunningBetweenThemAreStarvation` are expected to fail.
 

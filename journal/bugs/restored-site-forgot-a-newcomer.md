@@ -18,7 +18,7 @@ It now takes it ten seconds later, and covers five sizes. It demanded a join thr
 That narrows the promise that a site can join while more than half are up. An independent reader accepted the changed test as that cost, and not because its demand was wrong.
 
 **Still open.** In a pact of three, if a site joins while one member is cut off, and another member's whole machine is then set back to an image of its file system from before that, and reaches only the first, those two can answer without naming the newcomer.
-So can a larger pact, if a bare majority expelled a silent site before the join, and the machine goes back to before both. It does not happen if the marks beside the site's key survive, are lost, or are all copied back as files. A tool that skips unchanged files, such as `rsync -a`, counts as an image.
+So can a larger pact, if a bare majority expelled a silent site before the join, and the machine goes back to before both. It does not happen if the marks beside the site's key survive, are lost, or are copied back by a tool such as `cp` or `rsync -a`.
 
 **Why the rest stays.** In the larger pact, both records are on only three of the five members that the older machine knows, so it and the other two are a tie that knows neither. Their disks are exactly those of three of five that restart after a loss of power, which must become ready.
 `Membership.mayPublish` could let a bare majority expel only both silent sites at once. But the older machine would then answer together with those two, who have not heard of their expulsion, so that would cost something and close nothing.
@@ -28,4 +28,4 @@ silent member of five was expelled first, a whole machine that went back still f
 
 **Another attempt**, by an independent tester, on 57565583. In a pact of three, a site whose files were all copied back to before a join did not answer with the
 member that had missed it, even after both operators had accepted a loss. When its files were put back with rsync, which skips the unchanged anchor, it answered
-without naming the newcomer.
+without naming the newcomer. The [tripwire](sites-restored-together-were-counted.md) mends that.
