@@ -58,6 +58,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Rotated files were not read while the live file was empty](quiet-log-held-back-its-rotations.md)
 - [A quote at the start of a tab-separated value swallowed the lines up to the next](quote-in-tsv-swallowed-lines.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
+- [A site that was restored with an earlier key, and admitted again with it, was counted without its later batches](restored-earlier-key-hid-later-batches.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)

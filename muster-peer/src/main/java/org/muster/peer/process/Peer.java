@@ -65,7 +65,7 @@ import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.membership.Census;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
-import org.muster.runtime.files.Seal;
+import org.muster.runtime.files.Tripwire;
 import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.Credentials;
 import org.muster.runtime.transport.LinkReport;
@@ -238,13 +238,13 @@ final class Peer implements Closeable {
       throws IOException {
     Path state = configuration.stateDir();
     Path marks = marksFolder();
-    Seal seal = new Seal(marks);
+    Tripwire tripwire = new Tripwire(marks);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(
-            seal.cover(state.resolve("roster")),
+            tripwire.cover(state.resolve("roster")),
             new FannedDisk(state.resolve("answers")),
-            seal.cover(state.resolve("recovery")),
-            seal.cover(marks),
+            tripwire.cover(state.resolve("recovery")),
+            tripwire.cover(marks),
             new StoreHistory(store),
             answerLimits(),
             Limits.forHeap(Runtime.getRuntime().maxMemory() / resources.sites));

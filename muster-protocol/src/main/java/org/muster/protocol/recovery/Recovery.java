@@ -451,19 +451,19 @@ public final class Recovery {
   private void endInquiry() {
     inquiry.awaitLatecomers();
     if (hasNewKey()) {
-      update(incarnation.toBuilder().setCheckedKey(overlay.keyOf(overlay.self())));
+      update(incarnation.toBuilder().setCheckedGeneration(generation()));
     }
   }
 
   /**
-   * Returns whether the site's key has changed since its last check. The roster forgets a replaced
-   * key, so the notes that it signed cannot be verified. They must still be believed, or a site
-   * that lost its key with its disk would not notice the loss. So the site takes its witnesses'
-   * word until one inquiry under the new key is over. A witness that lies then costs the operator
-   * one acceptance.
+   * Returns whether the site has been admitted again since its last check. Even if it has the key
+   * that it had then, it may have had another in between. The roster forgets a replaced key, so the
+   * notes that it signed cannot be verified. They must still be believed, or a site that lost its
+   * key with its disk would not notice the loss. So the site takes its witnesses' word until one
+   * inquiry under the new key is over. A witness that lies then costs the operator one acceptance.
    */
   private boolean hasNewKey() {
-    return !incarnation.getCheckedKey().equals(overlay.keyOf(overlay.self()))
+    return incarnation.getCheckedGeneration() != generation()
         && overlay.roster().wasReadmitted(overlay.self());
   }
 

@@ -354,6 +354,30 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(INTACT);
   }
 
+  /** A witness that was away still has a note that the earlier key has signed. */
+  @Test
+  void soDoesOneThatIsRestoredAndAdmittedAgainWithAnEarlierKey() {
+    roster = SeededPact.of(5).roster();
+    Site site = startPact();
+    admitFirstSiteWith("the earlier key", 1);
+    site.restart();
+    site.ingest();
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS);
+    Backup old = site.backUp();
+    Site absent = site.witnesses().getFirst();
+    absent.host.crash();
+    admitFirstSiteWith("the later key", 2);
+    site.restart();
+    site.ingest();
+
+    site.restoreOnANewMachine(old);
+    admitFirstSiteWith("the earlier key", 3);
+    absent.boot();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   /** The notes of that release, like a twin's here, name no generation. */
   @Test
   void batchesAreNotedAfterAnUpgradeFromF9e5d496HasBeenUndone() {
@@ -874,26 +898,30 @@ class RecoveryTest {
     assertThat(newcomer.standing()).isEqualTo(INTACT);
   }
 
-  /** The one witness that had the last note reaches only a wiped one, which passes it on. */
+  /** Two witnesses have the last note, and only the one that doubts it can pass it on. */
   @Test
   void aDoubtThatWasPassedOnYieldsToASoundWitnessWithTheSameNote() {
     roster = SeededPact.of(9).roster();
     Site site = startPact();
     List<Site> witnesses = site.witnesses();
     Site sound = witnesses.getFirst();
-    Site wiped = witnesses.getLast();
-    witnesses.subList(1, 7).forEach(other -> world.network().cutPair(sound.name, other.name));
-    Cancellable cut = world.network().partition(List.of(site.name, sound.name));
+    Site restored = witnesses.getLast();
+    List<Site> others = witnesses.subList(1, Witnesses.COUNT - 1);
+    others.forEach(other -> other.host.crash());
     site.ingest();
     site.host.crash();
-    wiped.wipe();
-    wiped.missesItsRoster = true;
-    mendOnceItsFramesAreLost(cut);
-    wiped.boot();
-    world.runFor(70_000);
+    Cancellable cut = world.network().partition(List.of(site.name, sound.name));
+    world.runFor(30_000);
+    restored.missesItsRoster = true;
+    restored.boot();
+    others.forEach(Site::boot);
+    world.runFor(30_000);
 
     site.missesItsRoster = true;
-    assertThat(site.restart()).isEqualTo(INTACT);
+    site.boot();
+    mendOnceItsFramesAreLost(cut);
+    assertThat(world.runUntil(30_000, () -> site.standing() != CHECKING)).isTrue();
+    assertThat(site.standing()).isEqualTo(INTACT);
   }
 
   /** The others know that they have lost their disks. */
@@ -1476,13 +1504,19 @@ class RecoveryTest {
   }
 
   private void replaceFirstSitesKey() {
+    admitFirstSiteWith("a new key", 1);
+  }
+
+  private void admitFirstSiteWith(String keyName, int generation) {
     SeededPact stewards = SeededPact.of(sites.size());
-    SigningKey key = stewards.key("a new key");
+    SigningKey key = stewards.key(keyName);
     SiteDetails details =
         SeededPact.plainDetails(0).toBuilder().setPublicKey(key.publicKey()).build();
     roster =
         roster.with(
-            List.of(stewards.approve(new Records(stewards.charter()).request(details, 1, key))));
+            List.of(
+                stewards.approve(
+                    new Records(stewards.charter()).request(details, generation, key))));
   }
 
   private Site join() {

@@ -9,13 +9,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Shows that a folder has been put back by a tool that skips unchanged files, such as {@code rsync
  * -a}. Such a tool leaves the folder's {@linkplain FileDisk#stamp stamps} alone, but it must
- * replace the seal, a file that changes after every write. The peer changes that file in place,
+ * replace the tripwire, a file that changes after every write. The peer changes that file in place,
  * which gives it equal times of modification and of change, whenever the peer is killed. A copy has
  * the first time of its original, and a later second one. Thread-safe.
  */
-public final class Seal {
-  private static final Logger LOG = LoggerFactory.getLogger(Seal.class);
-  private static final String FILE = "seal";
+public final class Tripwire {
+  private static final Logger LOG = LoggerFactory.getLogger(Tripwire.class);
+  private static final String FILE = "tripwire";
 
   /** A file system may read the clock once for each of the two times. */
   private static final long LEEWAY_MICROS = 20_000;
@@ -25,14 +25,14 @@ public final class Seal {
 
   private final Path file;
 
-  /** A broken seal is the only evidence until the stamps have changed. */
-  private final boolean mustStayBroken;
+  /** A tripwire that was copied is the only evidence until the stamps have changed. */
+  private final boolean mustStayTripped;
 
-  /** Gives the folder new stamps if its seal is a copy, and then renews the seal. */
-  public Seal(Path folder) throws IOException {
+  /** Gives the folder new stamps if its tripwire is a copy, and then renews the tripwire. */
+  public Tripwire(Path folder) throws IOException {
     FileDisk disk = new FileDisk(folder);
     file = disk.file(FILE);
-    mustStayBroken = Math.abs(disk.stamp(FILE)) > LEEWAY_MICROS && !changeStamps(disk);
+    mustStayTripped = Math.abs(disk.stamp(FILE)) > LEEWAY_MICROS && !changeStamps(disk);
     renew();
   }
 
@@ -46,15 +46,15 @@ public final class Seal {
     }
   }
 
-  /** Opens a disk each of whose writes renews the seal. It may be in any folder. */
+  /** Opens a disk each of whose writes renews the tripwire. It may be in any folder. */
   public FileDisk cover(Path folder) throws IOException {
     return new FileDisk(folder, this::renew);
   }
 
   private synchronized void renew() {
-    if (!mustStayBroken) {
-      try (RandomAccessFile seal = new RandomAccessFile(file.toFile(), "rw")) {
-        seal.setLength((seal.length() + 1) % LENGTHS);
+    if (!mustStayTripped) {
+      try (RandomAccessFile tripwire = new RandomAccessFile(file.toFile(), "rw")) {
+        tripwire.setLength((tripwire.length() + 1) % LENGTHS);
       } catch (IOException unwritable) {
         LOG.debug("Cannot renew {}", file, unwritable);
       }

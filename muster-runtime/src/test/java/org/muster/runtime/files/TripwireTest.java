@@ -14,18 +14,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SealTest {
+class TripwireTest {
   @TempDir Path marks;
   @TempDir Path state;
   @TempDir Path backup;
 
-  private Seal seal;
+  private Tripwire tripwire;
   private long stamp;
 
   @BeforeEach
   void startForTheFirstTime() throws IOException {
-    seal = new Seal(marks);
-    seal.cover(marks).writeStamp("anchor");
+    tripwire = new Tripwire(marks);
+    tripwire.cover(marks).writeStamp("anchor");
     stamp = new FileDisk(marks).stamp("anchor");
   }
 
@@ -34,8 +34,8 @@ class SealTest {
   void aRestoreThatSkipsUnchangedFilesChangesTheStampOnce(String lost) throws Exception {
     copyChangedFiles(marks, backup);
     switch (lost) {
-      case "a mark" -> seal.cover(marks).write("note", ByteString.EMPTY);
-      case "a write to the state" -> seal.cover(state).write("notebook", ByteString.EMPTY);
+      case "a mark" -> tripwire.cover(marks).write("note", ByteString.EMPTY);
+      case "a write to the state" -> tripwire.cover(state).write("notebook", ByteString.EMPTY);
       default -> stampAtNextStart();
     }
     copyChangedFiles(backup, marks);
@@ -49,7 +49,7 @@ class SealTest {
   @Test
   void writesRestartsAndBackupsLeaveTheStampAlone() throws Exception {
     for (int run = 0; run < 3; run++) {
-      seal.cover(marks).write("note", ByteString.EMPTY);
+      tripwire.cover(marks).write("note", ByteString.EMPTY);
       copyChangedFiles(marks, backup);
       assertThat(stampAtNextStart()).isEqualTo(stamp);
     }
@@ -57,7 +57,7 @@ class SealTest {
 
   private long stampAtNextStart() throws Exception {
     Thread.sleep(50);
-    return new Seal(marks).cover(marks).stamp("anchor");
+    return new Tripwire(marks).cover(marks).stamp("anchor");
   }
 
   /** Does what {@code rsync -a} does. */
