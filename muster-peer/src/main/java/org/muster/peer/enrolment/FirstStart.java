@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.temporal.ChronoField;
 import org.muster.core.files.DurableFiles;
 import org.muster.peer.configuration.Ownership;
 
@@ -55,7 +56,7 @@ public final class FirstStart {
   /** It leaves out whole seconds, which a library that shifts the process's clock may alter. */
   private static String birthOf(Path file) throws IOException {
     FileTime born = Files.readAttributes(file, BasicFileAttributes.class).creationTime();
-    return Integer.toString(born.toInstant().getNano());
+    return Integer.toString(born.toInstant().get(ChronoField.NANO_OF_SECOND));
   }
 
   public static boolean isExpected(Path folder) {
