@@ -354,6 +354,30 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(INTACT);
   }
 
+  /** A witness that was away still has a note that the earlier key has signed. */
+  @Test
+  void soDoesOneThatIsRestoredAndAdmittedAgainWithAnEarlierKey() {
+    roster = SeededPact.of(5).roster();
+    Site site = startPact();
+    admitFirstSiteWith("the earlier key", 1);
+    site.restart();
+    site.ingest();
+    world.runFor(Announcer.REPEAT_EVERY_MILLIS);
+    Backup old = site.backUp();
+    Site absent = site.witnesses().getFirst();
+    absent.host.crash();
+    admitFirstSiteWith("the later key", 2);
+    site.restart();
+    site.ingest();
+
+    site.restoreOnANewMachine(old);
+    admitFirstSiteWith("the earlier key", 3);
+    absent.boot();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   /** The notes of that release, like a twin's here, name no generation. */
   @Test
   void batchesAreNotedAfterAnUpgradeFromF9e5d496HasBeenUndone() {
@@ -874,6 +898,32 @@ class RecoveryTest {
     assertThat(newcomer.standing()).isEqualTo(INTACT);
   }
 
+  /** Two witnesses have the last note, and only the one that doubts it can pass it on. */
+  @Test
+  void aDoubtThatWasPassedOnYieldsToASoundWitnessWithTheSameNote() {
+    roster = SeededPact.of(9).roster();
+    Site site = startPact();
+    List<Site> witnesses = site.witnesses();
+    Site sound = witnesses.getFirst();
+    Site restored = witnesses.getLast();
+    List<Site> others = witnesses.subList(1, Witnesses.COUNT - 1);
+    others.forEach(other -> other.host.crash());
+    site.ingest();
+    site.host.crash();
+    Cancellable cut = world.network().partition(List.of(site.name, sound.name));
+    world.runFor(30_000);
+    restored.missesItsRoster = true;
+    restored.boot();
+    others.forEach(Site::boot);
+    world.runFor(30_000);
+
+    site.missesItsRoster = true;
+    site.boot();
+    mendOnceItsFramesAreLost(cut);
+    assertThat(world.runUntil(30_000, () -> site.standing() != CHECKING)).isTrue();
+    assertThat(site.standing()).isEqualTo(INTACT);
+  }
+
   /** The others know that they have lost their disks. */
   private void wipeAllBut(Site site) {
     List<Site> others = sites.values().stream().filter(other -> !other.equals(site)).toList();
@@ -919,10 +969,9 @@ class RecoveryTest {
     assertThat(all).noneMatch(site -> site.standing() == INTACT);
   }
 
-  /** A tool that skips unchanged files leaves the anchor alone, just as an image does. */
   @Test
   @ExpectedFailure("sites-restored-together-were-counted")
-  void aPactThatIsPutBackAroundItsAnchorsIsNotCountedUnasked() {
+  void aPactThatIsSetBackToImagesIsNotCountedUnasked() {
     roster = SeededPact.of(3).roster();
     startPact();
     List<Site> all = List.copyOf(sites.values());
@@ -940,7 +989,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("sites-moved-in-quick-turns-report-a-loss")
   void sitesThatAreMovedOneRightAfterAnotherReportNoLoss() {
     roster = SeededPact.of(3).roster();
     startPact();
@@ -1216,9 +1264,45 @@ class RecoveryTest {
     assertThat(real.standing()).isEqualTo(INTACT);
   }
 
+  /** One host plays both machines in turn. The old one's batch comes from a source. */
+  @Test
+  void norDoesAnOldMachineThatStoresABatchBeforeItYields() {
+    Site site = startPact();
+    site.ingest();
+    world.runFor(1_000);
+    Backup moved = site.backUp();
+    site.mayYield = true;
+    site.boot();
+    site.batches.add(++contents);
+    world.runFor(8_000);
+
+    site.restore(moved);
+    site.mayYield = false;
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerThatMayYieldStillHasBatchesNotedThatAreAcknowledgedOrOld(boolean acknowledged) {
+    Site site = startPact();
+    Backup old = site.backUp();
+    site.mayYield = true;
+    site.boot();
+    if (acknowledged) {
+      site.ingest();
+    } else {
+      site.batches.add(++contents);
+      world.runFor(Announcer.ANNOUNCE_EVERY_MILLIS + 1_000);
+    }
+
+    site.restore(old);
+    site.mayYield = false;
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
   @Test
   @ExpectedFailure("old-machine-discredits-the-moved-site")
-  void norDoesAnOldMachineThatStoresABatchBeforeItYields() {
+  void norDoesOneThatFailsToFindTheRealSite() {
     Site real = startPact();
     real.ingest();
     real.hasTwinWith(new Mark(2, ByteString.copyFromUtf8("a batch of the old machine")));
@@ -1235,6 +1319,14 @@ class RecoveryTest {
     copy.knowsOfItsRestore = true;
     assertThat(copy.restart()).isEqualTo(INTACT);
     assertThat(copy.knowsOfItsRestore).isFalse();
+    assertIsNotCountedBehindItsTwin(copy);
+  }
+
+  @Test
+  void norIsACopyThatHasNotReachedItselfAtTheSitesAddress() {
+    Site copy = startPact();
+    copy.ingest();
+    copy.recovery.expectTwinUnless(() -> false);
     assertIsNotCountedBehindItsTwin(copy);
   }
 
@@ -1412,13 +1504,19 @@ class RecoveryTest {
   }
 
   private void replaceFirstSitesKey() {
+    admitFirstSiteWith("a new key", 1);
+  }
+
+  private void admitFirstSiteWith(String keyName, int generation) {
     SeededPact stewards = SeededPact.of(sites.size());
-    SigningKey key = stewards.key("a new key");
+    SigningKey key = stewards.key(keyName);
     SiteDetails details =
         SeededPact.plainDetails(0).toBuilder().setPublicKey(key.publicKey()).build();
     roster =
         roster.with(
-            List.of(stewards.approve(new Records(stewards.charter()).request(details, 1, key))));
+            List.of(
+                stewards.approve(
+                    new Records(stewards.charter()).request(details, generation, key))));
   }
 
   private Site join() {
@@ -1440,6 +1538,7 @@ class RecoveryTest {
     Recovery recovery;
     boolean missesItsRoster;
     boolean knowsOfItsRestore;
+    boolean mayYield;
     int copies;
 
     Site(String name) {
@@ -1570,6 +1669,7 @@ class RecoveryTest {
       }
       overlay.start();
       recovery.countCopiesWith(() -> copies);
+      recovery.holdNotesWhile(() -> mayYield);
       if (knowsOfItsRestore) {
         recovery.wasRestored(() -> knowsOfItsRestore = false);
       }
