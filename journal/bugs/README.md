@@ -24,6 +24,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
 - [After a restore or an upgrade, one record that a wrong clock had dated cost all the others](backup-forgot-the-time-of-retention.md)
+- [A backup replaced the only copy of a lost audit log](backup-replaced-the-only-audit-log.md)
 - [A backup without the site's key, or of an empty state, replaced the good archive](backup-without-key-replaced-a-good-one.md)
 - [A batch was committed without its rows while questions filled the store's memory](batch-committed-without-rows.md)
 - [Replaced blocklists counted towards the limit on size, and logs were dropped for them](blocklists-pushed-out-logs.md)
@@ -233,6 +234,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Restoring a tampered backup created any file that the archive named](restore-wrote-anywhere.md)
 - [A revoked token could still run the questions that it had bound](revoked-token-ran-bound-questions.md)
 - [Rows left a site before they were logged, and went on leaving while the log could not be written](rows-left-before-they-were-logged.md)
+- [A second amendment of one number undid the first, or was dropped](second-amendment-undid-the-first.md)
 - [One member could stop the whole pact from storing answers, by offering copies that it never sent](slow-sender-held-the-room-for-answers.md)
 - [Outside the Debian service, every user of the machine could read the unmasked logs](state-readable-by-every-user.md)
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)

@@ -134,6 +134,23 @@ public final class Roster {
         && with(List.of(records)).find(records.getSite()).isPresent();
   }
 
+  /**
+   * Whether the records hold an amendment that is not in force, and whose number has been taken. It
+   * would either be ignored or undo another, as the order of their bytes happens to fall.
+   */
+  public boolean hasTakenNumberOf(SiteRecords records) {
+    List<SignedRecord> inForce = stewards().amendments();
+    return records.getRecordsList().stream()
+        .filter(record -> Records.statementOf(record).hasAmendment())
+        .filter(record -> record.getAmendmentsCount() < inForce.size())
+        .anyMatch(
+            record ->
+                !inForce
+                    .get(record.getAmendmentsCount())
+                    .getStatement()
+                    .equals(record.getStatement()));
+  }
+
   /** Whether an amendment among these records would void any record that this roster holds. */
   public boolean wouldLoseRecordsTo(List<SiteRecords> records) {
     Roster after = with(records);

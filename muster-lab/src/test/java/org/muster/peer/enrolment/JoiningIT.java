@@ -210,6 +210,44 @@ class JoiningIT {
   }
 
   @Test
+  void aSecondAmendmentOfOneNumberIsRefusedAndAnExportGivesTheNext() throws Exception {
+    Charter charter = charterOf(create(0, address(7400), List.of()));
+    enrol(0, charter);
+    MusterClient founder = start(0);
+    List<SiteRecords> rivals = new ArrayList<>();
+    for (String name : List.of("ben", "cho", "dan")) {
+      List<Steward> successors = new ArrayList<>(charter.getStewardsList());
+      successors.add(
+          Steward.newBuilder()
+              .setName(name)
+              .setPublicKey(SigningKey.generate().publicKey())
+              .build());
+      rivals.add(
+          Records.alone(
+              Records.sign(Stewards.of(charter).amendment(successors, 1, List.of()), steward)));
+    }
+
+    publish(founder, rivals.get(1));
+    assertThatThrownBy(() -> publish(founder, rivals.get(0))).hasMessageContaining("number");
+    assertThatThrownBy(() -> publish(founder, rivals.get(2))).hasMessageContaining("number");
+    assertThat(publish(founder, rivals.get(1))).contains("cho");
+
+    Path desk = folder(0);
+    steward.write(desk.resolve("ada.key"));
+    Files.write(
+        desk.resolve(Stewardship.EXPORT),
+        founder.get("/v1/roster/records").path("records").binaryValue());
+    Stewardship ada = Stewardship.open(desk.resolve("charter"), desk.resolve("ada.key"));
+    SignedRecord next = ada.amend(List.of(), List.of("cho"), 1, desk.resolve("next")).getFirst();
+    assertThat(publish(founder, Records.alone(next))).doesNotContain("cho");
+  }
+
+  private static String publish(MusterClient peer, SiteRecords records) throws IOException {
+    return peer.call("POST", "/v1/roster", BodyPublishers.ofByteArray(records.toByteArray()))
+        .toString();
+  }
+
+  @Test
   void severalFoundersStartUnaidedOnDisksThatWereMountedAfterTheirSitesWereMade() throws Exception {
     foundWithTwo();
     MoreFiles.deleteRecursively(folder(0).resolve("state"));

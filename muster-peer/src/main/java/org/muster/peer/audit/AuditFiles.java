@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -102,6 +103,11 @@ public final class AuditFiles {
 
   public Path folder() {
     return folder;
+  }
+
+  /** The hour for which a file or folder of the log is named, if it holds entries. */
+  public static Optional<String> hourIn(String name) {
+    return HOUR.matcher(name).lookingAt() ? Optional.of(hourOf(name)) : Optional.empty();
   }
 
   /** One line, as it is stored. */
@@ -341,7 +347,7 @@ public final class AuditFiles {
   /** The open files and the folders of closed ones, oldest first. */
   private List<Path> hours() throws IOException {
     return list(folder).stream()
-        .filter(path -> HOUR.matcher(path.getFileName().toString()).lookingAt())
+        .filter(path -> hourIn(path.getFileName().toString()).isPresent())
         .toList();
   }
 

@@ -62,6 +62,7 @@ public final class Backup {
         Inspection.checkIdentity(site, configurationFile, archive);
         Path logs = site.stateDir().resolve(Layout.LOGS);
         zip.setComment(new Inspection(site.site(), draft).check(logs, archive).text());
+        Inspection.checkAuditLog(site, archive);
       }
       new Backup(zip).addSite(configurationFile, site);
       zip.finish();

@@ -2,20 +2,25 @@ package org.muster.peer.backup;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.roster.Roster;
+import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.enrolment.PublicFiles;
 import org.muster.store.HotCopy;
@@ -59,6 +64,54 @@ record Inspection(String site, Draft draft) {
     } catch (ZipException noArchive) {
       // Replacing it loses nothing.
     }
+  }
+
+  /** Throws if the site has lost the audit log that the archive has. */
+  static void checkAuditLog(SiteConfiguration site, Path archive) throws IOException {
+    if (Files.notExists(archive)) {
+      return;
+    }
+    try (ZipFile zip = new ZipFile(archive.toFile())) {
+      Path audit = AuditFiles.under(site.stateDir()).folder();
+      if (hasLostAuditLog(audit, zip)) {
+        throw new IOException(
+            "%s lacks the audit log that %s has.%s".formatted(audit, archive, ADVICE));
+      }
+    } catch (ZipException noArchive) {
+      // Replacing it loses nothing.
+    }
+  }
+
+  /**
+   * The audit log drops hours only when it is full. So one that has none of the archive's hours,
+   * and is much smaller, has been lost.
+   */
+  private static boolean hasLostAuditLog(Path audit, ZipFile zip) throws IOException {
+    String prefix = Layout.STATE + audit.getFileName() + "/";
+    Set<String> archivedHours = new HashSet<>();
+    long archivedBytes = 0;
+    for (ZipEntry entry : Collections.list(zip.entries())) {
+      if (entry.getName().startsWith(prefix)) {
+        Optional<String> hour = AuditFiles.hourIn(entry.getName().substring(prefix.length()));
+        hour.ifPresent(archivedHours::add);
+        archivedBytes += hour.isPresent() ? entry.getSize() : 0;
+      }
+    }
+    long bytes = 0;
+    for (Path path : Files.isDirectory(audit) ? Backup.list(audit) : List.<Path>of()) {
+      Optional<String> hour = AuditFiles.hourIn(path.getFileName().toString());
+      if (hour.filter(archivedHours::contains).isPresent()) {
+        return false;
+      }
+      bytes += hour.isPresent() ? bytesIn(path.toFile()) : 0;
+    }
+    return 2 * bytes < archivedBytes;
+  }
+
+  /** A file that the peer deletes meanwhile counts as empty. */
+  private static long bytesIn(File fileOrFolder) {
+    File[] files = fileOrFolder.listFiles();
+    return files == null ? fileOrFolder.length() : Stream.of(files).mapToLong(File::length).sum();
   }
 
   /** Any 32 bytes are a key, so only the charter and the admission show that one is damaged. */

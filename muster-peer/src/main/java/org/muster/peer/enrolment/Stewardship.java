@@ -60,18 +60,24 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
   }
 
   /**
-   * The roster that the charter founds, with every amendment beside it that has enough signatures.
+   * The roster that the charter founds, with every amendment beside it that has enough signatures,
+   * in the export or in a file of its own.
    */
   public static Roster amended(Path charterFile) throws IOException {
     Roster roster = PublicFiles.charter(charterFile);
     Path folder = folderOf(charterFile);
+    List<SiteRecords> amendments = new ArrayList<>(exportIn(folder));
+    amendments.removeIf(site -> !site.getSite().equals(Stewards.ROSTER_NAME));
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + AMENDMENT)) {
       for (Path file : files) {
-        try {
-          roster = roster.with(List.of(PublicFiles.records(file)));
-        } catch (InvalidRecordException stillBeingSigned) {
-          // It changes nothing until enough stewards have signed it.
-        }
+        amendments.add(PublicFiles.records(file));
+      }
+    }
+    for (SiteRecords amendment : amendments) {
+      try {
+        roster = roster.with(List.of(amendment));
+      } catch (InvalidRecordException stillBeingSigned) {
+        // It changes nothing until enough stewards have signed it.
       }
     }
     return roster;
@@ -179,11 +185,15 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
         found.addAll(PublicFiles.allRecords(file));
       }
     }
-    Path export = folder.resolve(EXPORT);
-    if (Files.exists(export) && Files.size(export) > 0) {
-      found.addAll(PublicFiles.allRecords(export));
-    }
+    found.addAll(exportIn(folder));
     return found.stream().flatMap(Records::parts).flatMap(site -> site.getRecordsList().stream());
+  }
+
+  private static List<SiteRecords> exportIn(Path folder) throws IOException {
+    Path export = folder.resolve(EXPORT);
+    return Files.exists(export) && Files.size(export) > 0
+        ? PublicFiles.allRecords(export)
+        : List.of();
   }
 
   private boolean isValid(SignedRecord record) {

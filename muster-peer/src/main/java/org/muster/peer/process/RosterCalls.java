@@ -209,11 +209,14 @@ final class RosterCalls {
                 + " record that is in force. Publish it at a peer that is ready, and can reach more"
                 + " than half of the members.",
         () -> {
-          if (overlay.roster().wouldLoseRecordsTo(records)) {
+          String advice =
+              ". Delete its file, put what `muster pact export` writes beside the charter, and write it again";
+          if (records.stream().anyMatch(overlay.roster()::hasTakenNumberOf)) {
+            call.exchange().reply(refusal("another amendment of its number is in force" + advice));
+          } else if (overlay.roster().wouldLoseRecordsTo(records)) {
             call.exchange()
                 .reply(
-                    refusal(
-                        "it would void admissions or expulsions that are in force. Delete its file, put what `muster pact export` writes beside the charter, and write it again"));
+                    refusal("it would void admissions or expulsions that are in force" + advice));
           } else {
             publication.run();
           }

@@ -180,6 +180,32 @@ class BackupTest {
   }
 
   @Test
+  void norOneThatHasLostItsAuditLog() throws IOException {
+    byte[] good = Files.readAllBytes(archive);
+    Path audit = root.resolve("old/state/audit");
+    MoreFiles.deleteRecursively(audit);
+    assertThatThrownBy(() -> backUpAgain(false)).hasMessageContainingAll("audit", "--force");
+
+    Files.createDirectory(audit);
+    Files.writeString(audit.resolve("2027-01-05T09.jsonl"), "new");
+    assertThatThrownBy(() -> backUpAgain(false)).hasMessageContainingAll("audit", "--force");
+    assertThat(archive).hasBinaryContent(good);
+  }
+
+  @Test
+  void anAuditLogThatWasCompressedOrHasMovedOnIsNotLost() throws IOException {
+    Path audit = root.resolve("old/state/audit");
+    Files.delete(audit.resolve("2027-01-04T13.jsonl"));
+    Path closed = Files.createDirectory(audit.resolve("2027-01-04T13"));
+    Files.writeString(closed.resolve("college.jsonl.gz"), "short");
+    backUpAgain(false);
+
+    MoreFiles.deleteRecursively(closed);
+    Files.writeString(audit.resolve("2027-02-01T00.jsonl"), "later");
+    backUpAgain(false);
+  }
+
+  @Test
   void aSiteWithoutLogsKeepsItsArchiveAfterALostDiskToo() throws IOException {
     Path logs = root.resolve("old/state/logs");
     MoreFiles.deleteRecursively(logs);

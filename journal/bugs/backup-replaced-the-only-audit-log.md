@@ -1,0 +1,14 @@
+# A backup replaced the only copy of a lost audit log
+
+**Fixed.** Lost data. It was found by an independent tester of the operator's commands.
+
+**How it showed.** A site lost the folders of its audit log and its saved questions, but kept its logs. The next `muster backup` replaced the archive that had them, although the guide said that it would not.
+
+**Cause.** The command compared only the batches and the files of the site's identity with the archive.
+
+**Fix.** It also refuses if the audit log has none of the archive's hours, and less than half of its size there. A log drops hours only when it is full, so a sound one is not refused unless its limit has been lowered too.
+Saved and standing questions that were lost look just like those that their owners deleted, so the guide now says that they are not compared. Nor is a loss of only a part of the audit log noticed, since the log trims itself.
+
+**Test.** `BackupTest.norOneThatHasLostItsAuditLog`, which fails without the fix, and `anAuditLogThatWasCompressedOrHasMovedOnIsNotLost`.
+
+**Cost.** Reasoned: an operator who deletes the audit log must give the next backup `--force`.
