@@ -23,6 +23,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
+- [A backup could replace the site's key](backup-could-replace-the-sites-key.md)
 - [After a restore or an upgrade, one record that a wrong clock had dated cost all the others](backup-forgot-the-time-of-retention.md)
 - [A backup replaced the only copy of a lost audit log](backup-replaced-the-only-audit-log.md)
 - [A backup without the site's key, or of an empty state, replaced the good archive](backup-without-key-replaced-a-good-one.md)
@@ -159,6 +160,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
 - [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
+- [An audit log that could not be read looked empty](unreadable-audit-log-looked-empty.md)
 - [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)
 - [A sound answer failed `muster verify` once one of its signers had left or changed its key](verify-failed-after-a-signer-left.md)
 - [`width_bucket` of a double could give the bucket below](width-bucket-below-its-boundary.md)

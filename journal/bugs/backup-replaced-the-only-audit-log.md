@@ -9,6 +9,6 @@
 **Fix.** It also refuses if the audit log has none of the archive's hours, and less than half of its size there. A log drops hours only when it is full, so a sound one is not refused unless its limit has been lowered too.
 Saved and standing questions that were lost look just like those that their owners deleted, so the guide now says that they are not compared. Nor is a loss of only a part of the audit log noticed, since the log trims itself.
 
-**Test.** `BackupTest.norOneThatHasLostItsAuditLog`, which fails without the fix, and `anAuditLogThatWasCompressedOrHasMovedOnIsNotLost`.
+**Test.** `BackupTest.aSiteThatHasLostItsAuditLogKeepsItsArchive`, which fails without the fix, and `anAuditLogThatWasCompressedOrHasMovedOnIsNotLost`.
 
 **Cost.** Reasoned: an operator who deletes the audit log must give the next backup `--force`.

@@ -352,7 +352,7 @@ public final class AuditFiles {
   }
 
   private static List<Path> list(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
+    if (Files.notExists(folder)) {
       return List.of();
     }
     try (Stream<Path> paths = Files.list(folder)) {

@@ -54,6 +54,11 @@ public final class Backup {
     if (folder.startsWith(site.stateDir().toRealPath())) {
       throw new IOException("Write the backup outside the state folder.");
     }
+    for (Path file : Layout.siteFiles(configurationFile, site).values()) {
+      if (Files.exists(file) && Files.exists(archive) && Files.isSameFile(file, archive)) {
+        throw new IOException(archive + " is one of the site's own files. Choose another name.");
+      }
+    }
     try (Draft draft = Draft.begin(folder, archive.getFileName().toString());
         ZipOutputStream zip =
             new ZipOutputStream(

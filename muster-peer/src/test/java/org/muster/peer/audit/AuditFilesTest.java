@@ -3,6 +3,7 @@ package org.muster.peer.audit;
 import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +42,15 @@ class AuditFilesTest {
               }
               return OpenFiles.REAL_DISK.open(file);
             });
+  }
+
+  /** A loop of links stands for a lack of rights, which does not stop root. */
+  @Test
+  void aLogThatCannotBeLookedAtIsNotReadAsAnEmptyOne() throws IOException {
+    assertThat(texts()).isEmpty();
+    Files.createSymbolicLink(files.folder(), files.folder());
+
+    assertThatThrownBy(this::texts).isInstanceOf(IOException.class);
   }
 
   @Test

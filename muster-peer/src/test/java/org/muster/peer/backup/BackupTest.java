@@ -179,8 +179,23 @@ class BackupTest {
     assertThat(archive).hasBinaryContent(good);
   }
 
+  @ParameterizedTest
+  @CsvSource({"site.key", "muster.toml", "charter"})
+  void anArchiveNeverReplacesOneOfTheSitesOwnFiles(String name) throws IOException {
+    Path file = root.resolve("old").resolve(name);
+    byte[] content = Files.readAllBytes(file);
+    Path link = Files.createSymbolicLink(root.resolve("link"), root.resolve("old"));
+
+    for (boolean force : List.of(false, true)) {
+      assertThatThrownBy(
+              () -> Backup.write(root.resolve("old/muster.toml"), link.resolve(name), force))
+          .hasMessageContaining("own files");
+    }
+    assertThat(file).hasBinaryContent(content);
+  }
+
   @Test
-  void norOneThatHasLostItsAuditLog() throws IOException {
+  void aSiteThatHasLostItsAuditLogKeepsItsArchive() throws IOException {
     byte[] good = Files.readAllBytes(archive);
     Path audit = root.resolve("old/state/audit");
     MoreFiles.deleteRecursively(audit);

@@ -1,0 +1,13 @@
+# An audit log that could not be read looked empty
+
+**Fixed.** Wrong answer. It was found by an independent tester of the operator's commands.
+
+**How it showed.** For a user without the right to enter the state folder, `muster audit` printed nothing and ended with 0, as if nothing had left the site.
+
+**Cause.** `AuditFiles` took every folder that it could not look at for one that does not exist.
+
+**Fix.** Only a folder that is known not to exist counts as empty. Any other failure ends the command with its reason.
+
+**Test.** `AuditFilesTest.aLogThatCannotBeLookedAtIsNotReadAsAnEmptyOne`, which fails without the fix.
+
+**Cost.** None.
