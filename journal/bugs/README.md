@@ -95,6 +95,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A file passed for a new log when its first rows had changed](archive-passed-for-a-new-log.md)
 - [Without a UTF-8 locale, `muster query` asked another question than it was given](argument-misread-without-a-locale.md)
 - [A blocklist's line with several networks kept only the first](blocklist-line-kept-one-network.md)
+- [A blocklist that was replaced by a file of the same size and time was never reloaded](blocklist-of-equal-size-and-time-was-not-reloaded.md)
 - [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
@@ -105,6 +106,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
 - [A peer of an earlier build took part in plans that it computes wrongly](earlier-build-computed-a-new-plan-wrongly.md)
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
+- [After a tarball of logs was imported, importing its first file stored it again](first-file-of-a-tarball-stored-twice.md)
 - [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
 - [A follower stored its lines again if they had been imported together with other devices'](follower-doubled-a-joined-import.md)
 - [After an upgrade, a follower stored lines that the earlier build had stored already](follower-repeated-an-old-import.md)

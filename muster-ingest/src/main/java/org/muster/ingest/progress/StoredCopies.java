@@ -224,7 +224,7 @@ public final class StoredCopies {
       return run.rows().size() >= Trail.LAST_ROWS ? Verdict.COPY : Verdict.LIKELY_COPY;
     }
     int sameRecords = 0;
-    boolean otherRecords = false;
+    int otherRecords = 0;
     for (int i = 0; i < keys.size(); i++) {
       long key = keys.get(i);
       int stored = log.keys.count(key);
@@ -233,11 +233,14 @@ public final class StoredCopies {
         sameRecords++;
       } else if (stored > 0) {
         // Were these rows all that log's, one of them would have to be a landmark.
-        otherRecords |= Math.min(stored, offered.count(key)) + known.size() > stored;
+        otherRecords += Math.min(stored, offered.count(key)) + known.size() > stored ? 1 : 0;
       }
     }
+    // One line may have had a piece before it, such as a tarball's header.
+    long leading = keys.stream().takeWhile(log.keys::contains).count();
+    int excused = leading >= Math.clamp(keys.size(), 2, Trail.LAST_ROWS) ? 1 : 0;
     // A device writes a line once. A table may be exported again in other words.
-    if (sameRecords == 0 && otherRecords && Opening.isOfLines(name)) {
+    if (sameRecords == 0 && otherRecords > excused && Opening.isOfLines(name)) {
       return Verdict.NEW;
     }
     if (between == Between.OWN_OF_BOTH) {

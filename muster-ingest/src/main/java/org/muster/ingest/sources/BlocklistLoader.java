@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.muster.core.plan.Table;
 import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;
@@ -84,8 +85,10 @@ final class BlocklistLoader {
   private String version() throws IOException {
     StringBuilder version = new StringBuilder();
     for (Path file : files) {
-      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      version.append(file + " " + attributes.size() + " " + attributes.lastModifiedTime() + "\n");
+      // Some tools give every file one time of last change, but none can set the ctime.
+      Map<String, Object> attributes =
+          Files.readAttributes(file, "unix:size,lastModifiedTime,ino,ctime");
+      version.append(file + " " + new TreeMap<>(attributes).values() + "\n");
     }
     return version.toString();
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
@@ -297,6 +298,14 @@ class OverlappingImportsTest {
     loadAsFormat2Did(export(0, 100));
     options = options.withColumns(ColumnMapping.of(Map.of("src_ip", "dst_ip", "dst_ip", "src_ip")));
     assertThatThrownBy(() -> load(export(0, 100))).hasMessageContaining("--map");
+  }
+
+  /** A tarball has a header, which ends in zeros, before each file's first line. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 500})
+  void aFileIsNotStoredAgainAfterAJoinedOneThatHadAPieceBeforeIt(int length) throws Exception {
+    load("ufw.log\0\0\0" + lines(0, 900));
+    assertThatThrownBy(() -> load(lines(0, length))).hasMessageContaining("--equal-rows skip");
   }
 
   private static String lines(int from, int to) {

@@ -17,6 +17,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -266,6 +268,21 @@ class SourcesTest {
     Files.writeString(feed, start + "\0".repeat(4096));
     loader.step();
     assertThatThrownBy(loader::step).hasMessageContaining("zero bytes");
+    assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
+  }
+
+  @Test
+  void aBlocklistIsReplacedByOneOfTheSameSizeAndTime() throws Exception {
+    Path feed = folder.resolve("drop.txt");
+    BlocklistLoader loader =
+        new BlocklistLoader(List.of(feed), OPTIONS, store, new SourceStatus("lists"));
+    for (String list : List.of("192.0.2.1\n#92.0.2.2\n", "192.0.2.1\n192.0.2.2\n")) {
+      Path next = Files.writeString(folder.resolve("next"), list);
+      Files.setLastModifiedTime(next, FileTime.fromMillis(1_000));
+      Files.move(next, feed, StandardCopyOption.ATOMIC_MOVE);
+      loader.step();
+      loader.step();
+    }
     assertThat(count(store, Table.BLOCKLIST)).isEqualTo(2);
   }
 

@@ -1,0 +1,13 @@
+# A blocklist that was replaced by a file of the same size and time was never reloaded
+
+**Fixed.** Wrong answer. It was found by an independent tester of the clients.
+
+**How it showed.** One address of a list was changed, by a tool that gives all its files one time. Answers kept the old address, also after a restart.
+
+**Cause.** A list's version was only its files' paths, sizes and times of last change.
+
+**Fix.** It has their inode numbers and ctimes too.
+
+**Test.** `SourcesTest.aBlocklistIsReplacedByOneOfTheSameSizeAndTime`, which fails without the fix.
+
+**Cost.** Reasoned: the list is loaded once more after the upgrade, and when a file's owner or mode changes.
