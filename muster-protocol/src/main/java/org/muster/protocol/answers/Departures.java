@@ -90,7 +90,7 @@ final class Departures {
               cleanup.mayBeLeaving(responder.caller());
               if (isLeaving()) {
                 responder.reply(OfferReply.newBuilder().setLeaving(true).build());
-              } else if (!readBack.isDone(responder.caller(), offer.getRangesToReadList())) {
+              } else if (!readBack.isDone(responder.caller(), offer)) {
                 responder.putOff();
               } else {
                 fetcher.pull(

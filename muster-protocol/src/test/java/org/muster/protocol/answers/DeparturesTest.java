@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.SiteRecords;
-import org.muster.core.testing.ExpectedFailure;
 
 /** Every holder of an answer leaves the pact, faster than repair can follow. */
 class DeparturesTest {
@@ -224,7 +223,6 @@ class DeparturesTest {
   }
 
   @Test
-  @ExpectedFailure("successor-vouched-for-vanished-files")
   void threeSuccessorsDoNotVouchForFilesThatHaveVanished() {
     ReplicaPact small = new ReplicaPact(4);
     String only = small.store(THIN);
