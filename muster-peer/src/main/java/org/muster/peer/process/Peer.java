@@ -280,7 +280,12 @@ final class Peer implements Closeable {
             callers::named, Objects.requireNonNullElse(configuration.api().webhooks(), List.of()));
     StandingQuestions standing =
         closer.register(
-            new StandingQuestions(disk("standing-questions"), pact, saved, permissions));
+            new StandingQuestions(
+                disk("standing-questions"),
+                configuration.stateDir().resolve("standing-reserves"),
+                pact,
+                saved,
+                permissions));
     SavedQuestionCalls.addTo(routes, saved, standing::delete, resources.recordsThread);
     StandingCalls.addTo(routes, standing, saved, resources.recordsThread);
     return standing;

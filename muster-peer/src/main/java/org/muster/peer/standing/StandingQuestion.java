@@ -48,6 +48,8 @@ final class StandingQuestion {
   private static final Logger LOG = LoggerFactory.getLogger(StandingQuestion.class);
   private static final String UNSAVED =
       "The peer cannot write to its disk, so a restart would lose the events that are waiting.";
+  private static final String IN_RESERVE =
+      "The peer cannot write to its disk, so the events that are waiting are in a small reserve.";
   private static final int DELIVERED_KEPT = 20;
   private static final int OVERLOADS_BEFORE_REPORT = 3;
   private static final long OVERLOAD_RETRY_MILLIS = 10_000;
@@ -66,13 +68,17 @@ final class StandingQuestion {
       SavedQuestions saved,
       Permissions permissions,
       JsonFiles<Stored> records,
+      Reserves reserves,
       InstantSource clock) {}
 
   private final Services services;
   private final State state;
   private Settings settings;
   private boolean isDeleted;
-  private boolean isUnsaved;
+
+  /** What the last write's failure means for the events, or null if it did not fail. */
+  private @Nullable String diskProblem;
+
   private long failedSaveMillis;
   private @Nullable String webhookProblem;
   private long retryGapMillis;
@@ -82,9 +88,22 @@ final class StandingQuestion {
     this.services = services;
     this.settings = stored.settings();
     this.state = stored.state();
+  }
+
+  /** Takes up a question that was on the disk when the peer started. */
+  static StandingQuestion resume(Services services, Stored stored) {
+    State state = stored.state();
+    try {
+      services.reserves().read(stored.settings().name()).ifPresent(state::add);
+    } catch (IOException trouble) {
+      LOG.warn("Cannot read a standing question's reserve: {}", trouble.toString());
+    }
     if (state.unreportedAsOfMillis != 0) {
       state.tickedAtMillis = 0;
     }
+    StandingQuestion question = new StandingQuestion(services, stored);
+    question.setReserveAside();
+    return question;
   }
 
   synchronized Settings settings() {
@@ -96,7 +115,7 @@ final class StandingQuestion {
     State renewed = JSON.convertValue(JSON.valueToTree(state), State.class);
     extend(renewed, chosen);
     // A failed write must change nothing, so a copy is written first.
-    services.records().write(chosen.name(), new Stored(chosen, renewed));
+    write(new Stored(chosen, renewed));
     extend(state, chosen);
     settings = chosen;
     retryGapMillis = 0;
@@ -110,6 +129,7 @@ final class StandingQuestion {
   synchronized void delete() throws IOException {
     services.records().delete(settings.name());
     isDeleted = true;
+    services.reserves().delete(settings.name());
   }
 
   /** Ends the question if its lifetime is over. */
@@ -123,8 +143,8 @@ final class StandingQuestion {
 
   /** Repeats a write that failed, so that events are safe as soon as the disk has room. */
   synchronized void saveIfDue() {
-    if (isUnsaved && hasElapsed(SAVE_RETRY_MILLIS, failedSaveMillis)) {
-      save();
+    if (diskProblem != null && hasElapsed(SAVE_RETRY_MILLIS, failedSaveMillis)) {
+      save(!diskProblem.equals(IN_RESERVE));
     }
   }
 
@@ -368,7 +388,7 @@ final class StandingQuestion {
             .put("name", settings.name())
             .put("analyst", settings.analyst())
             .put("state", stateName(pause.isPresent()))
-            .put("problem", isUnsaved ? UNSAVED : pause.orElse(state.problem))
+            .put("problem", diskProblem != null ? diskProblem : pause.orElse(state.problem))
             .put("every_ms", settings.everyMillis())
             .put("paced_every_ms", intervalMillis(mostLoad))
             .put("expires_at", Timestamps.format(state.expiresAtMillis))
@@ -402,17 +422,50 @@ final class StandingQuestion {
 
   /** A full disk does not stop the reports. After a restart, some may then be made again. */
   private synchronized void save() {
+    save(true);
+  }
+
+  private void save(boolean isReserveBehind) {
     try {
       if (!isDeleted) {
-        services.records().write(settings.name(), new Stored(settings, state));
+        write(new Stored(settings, state));
       }
-      isUnsaved = false;
+      diskProblem = null;
     } catch (IOException trouble) {
-      if (!isUnsaved) {
+      if (diskProblem == null) {
         LOG.warn("Cannot save a standing question: {}", trouble.toString());
       }
-      isUnsaved = true;
+      if (isReserveBehind) {
+        diskProblem = saveInReserve() ? IN_RESERVE : UNSAVED;
+      }
       failedSaveMillis = now();
+    }
+  }
+
+  private void write(Stored stored) throws IOException {
+    services.records().write(settings.name(), stored);
+    services.reserves().empty(settings.name());
+    setReserveAside();
+  }
+
+  private boolean saveInReserve() {
+    try {
+      services
+          .reserves()
+          .write(settings.name(), new Reserves.Unsaved(state.outbox, state.unreportedAsOfMillis));
+      return true;
+    } catch (IOException trouble) {
+      LOG.debug("Nor can its reserve be written", trouble);
+      return false;
+    }
+  }
+
+  /** If this fails, it is tried again with the next write. */
+  private void setReserveAside() {
+    try {
+      services.reserves().setAside(settings.name());
+    } catch (IOException trouble) {
+      LOG.warn("Cannot set room aside for a standing question: {}", trouble.toString());
     }
   }
 

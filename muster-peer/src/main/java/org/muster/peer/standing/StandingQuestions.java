@@ -3,6 +3,7 @@ package org.muster.peer.standing;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -50,15 +51,22 @@ public final class StandingQuestions implements Closeable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final long startedAt = System.currentTimeMillis();
 
-  /** Reads the questions from the disk. Nothing is asked until {@link #start}. */
-  public StandingQuestions(Disk disk, Pact pact, SavedQuestions saved, Permissions permissions)
+  /**
+   * Reads the questions from the disk. Nothing is asked until {@link #start}.
+   *
+   * @param reserves the folder in which room is set aside for their events
+   */
+  public StandingQuestions(
+      Disk disk, Path reserves, Pact pact, SavedQuestions saved, Permissions permissions)
       throws IOException {
     JsonFiles<StandingQuestion.Stored> records =
         new JsonFiles<>(disk, StandingQuestion.Stored.class);
     services =
-        new StandingQuestion.Services(pact, saved, permissions, records, InstantSource.system());
+        new StandingQuestion.Services(
+            pact, saved, permissions, records, new Reserves(reserves), InstantSource.system());
     records.forEach(
-        stored -> questions.put(stored.settings().name(), new StandingQuestion(services, stored)));
+        stored ->
+            questions.put(stored.settings().name(), StandingQuestion.resume(services, stored)));
   }
 
   public void start() {

@@ -1,9 +1,14 @@
 package org.muster.peer.standing;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that changes in a standing question, and that a restart must not lose. */
@@ -50,4 +55,16 @@ final class State {
 
   /** The latest of the other events, oldest first. */
   List<ObjectNode> delivered = new ArrayList<>();
+
+  /** It takes nothing away, since a crash can leave a reserve that is older than this state. */
+  void add(Reserves.Unsaved unsaved) {
+    Set<JsonNode> known =
+        Stream.concat(outbox.stream(), delivered.stream()).map(State::idOf).collect(toSet());
+    unsaved.outbox().stream().filter(event -> !known.contains(idOf(event))).forEach(outbox::add);
+    unreportedAsOfMillis = Math.max(unreportedAsOfMillis, unsaved.unreportedAsOfMillis());
+  }
+
+  private static JsonNode idOf(ObjectNode event) {
+    return event.path("event");
+  }
 }

@@ -125,6 +125,7 @@ class StandingQuestionTest {
             new Permissions(name -> Optional.ofNullable(analysts.get(name)), List.of(url)),
             new JsonFiles<>(
                 new FileDisk(folder.resolve("standing")), StandingQuestion.Stored.class),
+            new Reserves(folder.resolve("reserves")),
             () -> Instant.ofEpochMilli(now));
     Webhook hook = new Webhook(URI.create(url), "key");
     Settings settings =
@@ -270,9 +271,60 @@ class StandingQuestionTest {
   }
 
   @Test
-  @ExpectedFailure("standing-event-lost-on-a-full-disk")
   void norIsItLostIfThePeerIsKilledBeforeThat() throws Exception {
     tickWhileTheDiskRefusesWrites();
+    restart();
+    pass(1);
+
+    assertThat(posted).hasSize(1);
+  }
+
+  @Test
+  void anEventThatWasInTheReserveIsPostedOnlyOnce() throws Exception {
+    tickWhileTheDiskRefusesWrites();
+    for (int run = 0; run < 3; run++) {
+      restart();
+      pass(1);
+    }
+
+    assertThat(values("answer")).containsExactly("answer-1");
+  }
+
+  @Test
+  void aReserveThatACrashLeftUnemptiedHidesNoLaterEvent() throws Exception {
+    tickWhileTheDiskRefusesWrites();
+    Reserves.Unsaved earlier = services.reserves().read("scans").orElseThrow();
+    pact.rows = "['192.0.2.2', 5, 1]";
+    question.tick();
+    services.reserves().write("scans", earlier);
+    restart();
+    pass(1);
+
+    assertThat(values("answer")).containsExactly("answer-1", "answer-2");
+  }
+
+  @Test
+  void aTornWriteOfTheReserveLeavesTheOneBeforeIt() throws Exception {
+    Reserves reserves = services.reserves();
+    List<ObjectNode> outbox = List.of(JSON.createObjectNode().put("event", "first"));
+    reserves.write("scans", new Reserves.Unsaved(outbox, 1));
+    reserves.write("scans", new Reserves.Unsaved(outbox, 2));
+    assertThat(reserves.read("scans")).contains(new Reserves.Unsaved(outbox, 2));
+    FileDisk disk = new FileDisk(folder.resolve("reserves"));
+    String file = disk.names().getFirst();
+    byte[] torn = disk.read(file).orElseThrow().toByteArray();
+    torn[30] ^= 1;
+    disk.write(file, ByteString.copyFrom(torn));
+
+    assertThat(reserves.read("scans")).contains(new Reserves.Unsaved(outbox, 1));
+  }
+
+  @Test
+  @ExpectedFailure("standing-event-lost-on-a-full-disk")
+  void norIfTheDiskRefusesToOverwriteTheReserveToo() throws Exception {
+    Path away = Files.move(folder.resolve("reserves"), folder.resolve("reserves-away"));
+    tickWhileTheDiskRefusesWrites();
+    Files.move(away, folder.resolve("reserves"));
     restart();
     pass(1);
 
@@ -304,7 +356,7 @@ class StandingQuestionTest {
   }
 
   private void restart() throws IOException {
-    services.records().forEach(stored -> question = new StandingQuestion(services, stored));
+    services.records().forEach(stored -> question = StandingQuestion.resume(services, stored));
   }
 
   private JsonNode status() {
