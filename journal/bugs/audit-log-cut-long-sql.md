@@ -1,16 +1,19 @@
 # The audit log kept only the first 2,000 characters of a question's SQL
 
-**Open.** Security. It was found by an independent tester of the operator's commands.
+**Partly fixed.** Security. It was found by an independent tester of the operator's commands.
 
 **How it showed.** An analyst put a comment of 2,000 spaces before a question. The entry named the columns that left, but not the filter, and so not whom the question was about. A long `IN` list lost its end in the same way.
 
-**Cause.** `PolicyLedger` cuts all SQL, so that large statements do not use up their site's `audit_bytes`.
+**Cause.** `PolicyLedger` cut all SQL, so that large statements would not use up their site's `audit_bytes`.
 
-**Fix.** One was tried, and undone. It logged SQL whole while that left its site three quarters of the hour's budget. That [kept a peer from starting](long-sql-kept-the-peer-down.md), and broke `GreedyAskerIT`:
-a site that sent long statements was then declined by every other, sooner than that test allows. Left to try: log the SQL without its comments and spare spaces, together with a hash of the whole.
+**Fix.** SQL is logged whole up to 11,000 bytes, which is about what 2,000 characters outside ASCII took before. Longer SQL loses its comments and spare spaces, and gains a note with the original's length and SHA-256. If it is still too long, its middle is cut, and the entry says so.
+The hash lets a site check the SQL that the asker, or the answer, shows it later.
 
-**Test.** `GuardedEngineTest.longSqlIsLoggedWhole` is expected to fail.
+Logging all SQL whole was tried, while that left its site three quarters of the hour's budget, and was undone. It [kept a peer from starting](long-sql-kept-the-peer-down.md), and broke `GreedyAskerIT`: a site that sent long statements was then declined by every other.
+A statement may have a million characters and a site's budget is 4 MB an hour, so a log that holds them all whole must decline the fifth. And the SQL is only the asking site's word. The columns in an entry come from the plan that ran.
 
-**Cost.** None, since nothing has changed.
+**Test.** `GuardedEngineTest.longSqlIsLoggedWhole`, which fails without the fix, and `LoggedSqlTest`, whose `andSoIsItsMiddle` shows what is open.
 
-**Still open.** A site's audit log has only the first 2,000 characters of a question's SQL, so an analyst can hide its filter behind a comment. The entry still names the columns that left.
+**Cost.** Reasoned: long SQL takes more of its site's `audit_bytes`. By default a site can ask about 360 questions of 11,000 characters or more in an hour, and it was 1,670. A statement of a million characters of short comments holds up the peer's loop while it is shortened.
+
+**Still open.** If a question's SQL has more than 11,000 bytes without its comments and spare spaces, as a list of over 600 addresses may, a site's audit log has only its start, its end and its hash. An analyst can hide a filter in the middle. The entry says that it was cut, and still names the columns that left.

@@ -63,6 +63,12 @@ public final class AuditFiles {
   /** While an hour is closed, at most about this many characters of it are held in memory. */
   private static final int BUFFERED_CHARACTERS = 4 << 20;
 
+  /** SQL of more characters than this is long. */
+  private static final int SHORT_SQL_CHARACTERS = 2_000;
+
+  /** While an hour is read, at most about this many characters of long SQL are held in memory. */
+  private static final int HELD_LONG_SQL_CHARACTERS = 16 << 20;
+
   /** The reserve for a full disk is this part of the log's size, which is 4 MiB by default. */
   private static final int RESERVE_DIVISOR = 512;
 
@@ -123,6 +129,9 @@ public final class AuditFiles {
   /**
    * Reads the entries, oldest first. The start of a question is left out if its end follows in the
    * same hour. A line that a crash cut short is reported and skipped.
+   *
+   * <p>An hour with very much long SQL is read in parts, each as if it were an hour. The order then
+   * holds only for each asking site.
    */
   public void read(Instant since, Consumer<AuditEntry> reader) throws IOException {
     String firstHour = hourOf(since.toString());
@@ -132,15 +141,36 @@ public final class AuditFiles {
     }
     for (Map.Entry<String, Set<Path>> hour : hours.entrySet()) {
       if (hour.getKey().compareTo(firstHour) >= 0) {
-        List<AuditEntry> entries = new ArrayList<>();
-        for (Path closed : hour.getValue()) {
-          readOpenOrClosed(closed, (entry, _) -> entries.add(entry));
-        }
-        entries.removeIf(entry -> entry.time().isBefore(since));
-        entries.sort(Comparator.comparing(AuditEntry::time));
-        withoutEndedStarts(entries).forEach(reader);
+        readHour(hour.getValue(), since, reader);
       }
     }
+  }
+
+  private static void readHour(Set<Path> folders, Instant since, Consumer<AuditEntry> reader)
+      throws IOException {
+    List<AuditEntry> entries = new ArrayList<>();
+    AtomicInteger longSql = new AtomicInteger();
+    for (Path closed : folders) {
+      readOpenOrClosed(
+          closed,
+          (entry, _) -> {
+            entries.add(entry);
+            int length = entry.asked().sql().length();
+            if (length > SHORT_SQL_CHARACTERS
+                && longSql.addAndGet(length) > HELD_LONG_SQL_CHARACTERS) {
+              drain(entries, since, reader);
+              longSql.set(0);
+            }
+          });
+    }
+    drain(entries, since, reader);
+  }
+
+  private static void drain(List<AuditEntry> entries, Instant since, Consumer<AuditEntry> reader) {
+    entries.removeIf(entry -> entry.time().isBefore(since));
+    entries.sort(Comparator.comparing(AuditEntry::time));
+    withoutEndedStarts(entries).forEach(reader);
+    entries.clear();
   }
 
   /** Appends entries and syncs them. */

@@ -50,7 +50,6 @@ public final class PolicyLedger implements AutoCloseable {
   /** Older charges than these are dated by this site's clock alone, to bound the memory. */
   private static final int MOST_RECALLED = 50_000;
 
-  private static final int MAX_SQL_CHARACTERS = 2_000;
   private static final int MAX_TEXT_CHARACTERS = 200;
 
   /** What an entry is charged for all but its texts. */
@@ -199,11 +198,10 @@ public final class PolicyLedger implements AutoCloseable {
    */
   Map<Resource, Long> admit(Query query) throws Declined {
     String asker = query.getAskingSite();
-    Asked asked = asked(query);
     Map<Resource, Long> entry =
         Map.of(
             Resource.AUDIT_BYTES,
-            ENTRY_BYTES + AuditFiles.bytesOf(asked.analyst()) + AuditFiles.bytesOf(asked.sql()));
+            ENTRY_BYTES + AuditFiles.bytesOf(analystOf(query)) + LoggedSql.bytesOf(query.getSql()));
     try {
       Declined.unless(
           !exceedsShare(asker),
@@ -383,10 +381,7 @@ public final class PolicyLedger implements AutoCloseable {
   }
 
   private static Asked asked(Query query) {
-    return asked(
-        query,
-        shorten(query.getAnalyst(), MAX_TEXT_CHARACTERS),
-        shorten(query.getSql(), MAX_SQL_CHARACTERS));
+    return asked(query, analystOf(query), LoggedSql.of(query.getSql()));
   }
 
   private static Asked asked(Query query, String analyst, String sql) {
@@ -402,6 +397,10 @@ public final class PolicyLedger implements AutoCloseable {
   /** Without the texts, which the asker chooses. */
   private static Asked briefly(Query query) {
     return asked(query, "", "");
+  }
+
+  private static String analystOf(Query query) {
+    return shorten(query.getAnalyst(), MAX_TEXT_CHARACTERS);
   }
 
   private static String shorten(String text, int characters) {

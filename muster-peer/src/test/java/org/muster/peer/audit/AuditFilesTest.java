@@ -3,6 +3,7 @@ package org.muster.peer.audit;
 import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,6 +107,28 @@ class AuditFilesTest {
     }
     assertThat(texts()).isEqualTo(written);
     assertThat(bytesOnDisk()).isLessThan(30L * written.size());
+  }
+
+  @Test
+  void anHourOfLongStatementsIsNotHeldInMemoryAtOnce() throws IOException {
+    List<String> written = new ArrayList<>();
+    for (int number = 0; number < 20; number++) {
+      written.add(number + "x".repeat(1_000_000));
+      appendOnly("isp", written.getLast());
+    }
+    written.add("appended when the first entry is read");
+
+    List<String> read = new ArrayList<>();
+    files.read(
+        Instant.EPOCH,
+        entry -> {
+          if (read.isEmpty()) {
+            assertThatNoException().isThrownBy(() -> appendOnly("isp", written.getLast()));
+          }
+          read.add(entry.asked().sql());
+        });
+    assertThat(read.stream().map(String::hashCode))
+        .containsExactlyElementsOf(written.stream().map(String::hashCode).toList());
   }
 
   @Test

@@ -34,7 +34,6 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Receipt;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.peer.audit.AuditEntry;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditFiles;
@@ -165,7 +164,6 @@ class GuardedEngineTest {
   }
 
   @Test
-  @ExpectedFailure("audit-log-cut-long-sql")
   void longSqlIsLoggedWhole() throws IOException {
     policy = policy.with(Resource.AUDIT_BYTES, new Allowance(Long.MAX_VALUE, 100_000));
     start();

@@ -1,11 +1,14 @@
 package org.muster.sql.syntax;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of SQL text, cut as PostgreSQL would cut it. Whatever looks at a query before the
@@ -73,12 +76,26 @@ public record Lexeme(Kind kind, int start, int end) {
   /** The pieces cover the whole text, in order. */
   public static List<Lexeme> split(String text) {
     List<Lexeme> lexemes = new ArrayList<>();
-    Matcher next = NEXT.matcher(text);
-    for (int start = 0; start < text.length(); start = lexemes.getLast().end) {
-      next.region(start, text.length()).lookingAt();
-      lexemes.add(read(text, next));
-    }
+    iterate(text).forEachRemaining(lexemes::add);
     return lexemes;
+  }
+
+  /** The same pieces, each cut only when it is asked for. */
+  public static Iterator<Lexeme> iterate(String text) {
+    Matcher found = NEXT.matcher(text);
+    return new AbstractIterator<>() {
+      private int start;
+
+      @Override
+      protected @Nullable Lexeme computeNext() {
+        if (!found.region(start, text.length()).lookingAt()) {
+          return endOfData();
+        }
+        Lexeme lexeme = read(text, found);
+        start = lexeme.end;
+        return lexeme;
+      }
+    };
   }
 
   public String in(String text) {

@@ -1,0 +1,81 @@
+package org.muster.peer.policy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.util.Iterator;
+import org.muster.peer.audit.AuditFiles;
+import org.muster.sql.syntax.Lexeme;
+
+/**
+ * Fits a question's SQL into an audit entry. SQL that is too long first loses its comments and
+ * spare spaces, and only then its middle. A comment before it then gives the original's length and
+ * hash.
+ */
+final class LoggedSql {
+  /** It bounds what one question takes of the log, and of memory when an hour of that is read. */
+  static final int MOST_BYTES = 11_000;
+
+  private static final int END_BYTES = 2_000;
+  private static final String GAP = " /* ... cut ... */ ";
+
+  private LoggedSql() {}
+
+  /** The most bytes that {@link #of} gives. It is quick, however long the SQL. */
+  static long bytesOf(String sql) {
+    return sql.length() > MOST_BYTES ? MOST_BYTES : Math.min(MOST_BYTES, AuditFiles.bytesOf(sql));
+  }
+
+  static String of(String sql) {
+    if (fits(sql)) {
+      return sql;
+    }
+    String note =
+        "/* shortened from %d characters with SHA-256 %s */ "
+            .formatted(sql.length(), Hashing.sha256().hashString(sql, UTF_8));
+    String condensed = note + condensedStart(sql);
+    if (fits(condensed)) {
+      return condensed;
+    }
+    String end = reversed(start(reversed(sql), END_BYTES));
+    return start(condensed, MOST_BYTES - GAP.length() - END_BYTES) + GAP + end;
+  }
+
+  /** It stops once it has more than an entry can take, since this runs on the peer's loop. */
+  private static String condensedStart(String sql) {
+    StringBuilder kept = new StringBuilder();
+    boolean isAfterBlank = true;
+    for (Iterator<Lexeme> pieces = Lexeme.iterate(sql);
+        pieces.hasNext() && kept.length() <= MOST_BYTES; ) {
+      Lexeme piece = pieces.next();
+      boolean isBlank = piece.kind() == Lexeme.Kind.BLANK;
+      if (!isBlank || !isAfterBlank) {
+        kept.append(isBlank ? " " : piece.in(sql));
+      }
+      isAfterBlank = isBlank;
+    }
+    return kept.toString();
+  }
+
+  private static boolean fits(String text) {
+    return text.length() <= MOST_BYTES && AuditFiles.bytesOf(text) <= MOST_BYTES;
+  }
+
+  /** The longest run of whole characters at the start that takes no more than so many bytes. */
+  private static String start(String text, long bytes) {
+    int end = 0;
+    for (long left = bytes; end < text.length(); ) {
+      int next = text.offsetByCodePoints(end, 1);
+      left -= AuditFiles.bytesOf(text.substring(end, next));
+      if (left < 0) {
+        break;
+      }
+      end = next;
+    }
+    return text.substring(0, end);
+  }
+
+  private static String reversed(String text) {
+    return new StringBuilder(text).reverse().toString();
+  }
+}
