@@ -1,20 +1,21 @@
-# While questions overlap without a pause, the limit on size is not applied again
+# While questions overlapped without a pause, the limit on size was not applied again
 
-**Open.** Owed answer. It was found by an independent tester of the operator's commands.
+**Fixed.** Owed answer. It was found by an independent tester of the operator's commands.
 
 **How it showed.** With a limit of 100 MB, three analysts asked one long question after another. The retention mark moved once, and after five minutes the file had 451 MB. Without questions it stayed under 170 MB.
 
-**Cause.** The room of deleted rows is freed by a checkpoint, which needs a moment at which no statement reads the store. That is tried once a minute, and the limit waits for it.
+**Cause.** The room of deleted rows is freed by a checkpoint, which needs a moment at which no statement reads the store. That was tried once a minute, and the limit waited for it. The room of records that were dropped by age was held in the same way.
 
-**Fix.** One was tried, in 77d03965, and undone. It made new readings wait until the running ones had ended, so that a checkpoint could succeed. The retention mark then moved each minute, but the file still reached 440 MB on a real peer,
-for a reason that was not found. So it dropped records and could hold up a site's questions for ten minutes, and freed no room. Applying the limit without the checkpoint would free none either.
+**Fix.** The store tries each second. If the logs are a tenth over their limit, or it has tried for an hour, it makes such a moment: new readings wait until the running ones have ended. It first lets the questions that still see the dropped records finish, without holding up others.
 
-**Test.** `RetentionTest.theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning` is expected to fail.
+The first attempt, in 77d03965, had such a pause, freed no room on a real peer, and was undone. The reason was in DuckDB. A large commit beside a reading sets off a checkpoint that empties the write-ahead log but keeps the deleted rows, and the one in the pause was then skipped, since the log was empty.
+So a checkpoint that has been put off now begins with a small write. With that, the case above stayed under 180 MB on a real peer, and every question was answered.
 
-**Cost.** None, since nothing has changed.
+**Test.** In `RetentionTest`: `theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning`, `withoutALimitTheRoomOfOldRecordsIsFreedWithinAnHour`, `aQuestionThatStillSeesTheDroppedRecordsHoldsUpNoOthers`, and `theRoomIsFreedThoughDuckDbHasJustMadeACheckpointBesideAQuestion`, which fails without that write.
 
-**Still open.** While long questions overlap at a site without a pause, its logs can grow past `retention.gigabytes`, and a disk that fills refuses batches. The limit is applied again at the first check that finds no question running.
+**Cost.** During a pause, the site's questions wait for its longest running statement, and it is named as missing from those whose deadlines pass. Batches go on, unless they must be compared with stored rows.
+A pause took 2.5 to 4.2 s beside questions of 12 to 25 s (measured), and can take ten minutes at worst (reasoned). While questions overlap, the logs can pass their limit by a tenth, and by what comes in until the room is free.
 
-**Attempt to break it**, by an independent tester, on 57565583. One analyst asked questions of two minutes at a site with a limit of 100 MB, while batches came
+**Attempt to break it**, by an independent tester, on 57565583, which had the first attempt. One analyst asked questions of two minutes at a site with a limit of 100 MB, while batches came
 in and cheap questions were checked against them. Every count was exact, batches went on and the limit was applied, though the file reached 272 MB. The pause
 kept the site out of all other questions for about 75 seconds.

@@ -10,6 +10,8 @@ Once the clock was put right, all current rows were acknowledged as `expired_row
 **Fix.** It goes by a time that more than half of the clocks have reached, among the site's own and those of its linked members. A site that hears none counts on from the last such time, or from the time that retention believed at its start.
 The only member of a pact has no such help. A slow clock beside right records looks to it just like a right clock beside a flood from a device whose date is ahead, and dropping by the records' dates would then [hide every current record](acknowledged-below-the-retention-mark.md).
 Likewise, a clock and records that are both ahead look just like a stop of that length, after which the limit [must not wait](size-limit-waited-after-a-stop.md).
+Counting the last minute back from the newest record was tried. The open test then passed, and `itGoesByTheGivenPresentAndNotByTheMachinesClock` failed, since the mark went past the present and hid every current record. With one mark in time, the store must choose, and it takes the side that refuses batches openly.
+A mark that hid records only in earlier batches would escape that choice. It has not been built, since a manifest's `retained_from` could then no longer say which records an answer covers.
 
 **Test.** `RetentionTest.itGoesByTheGivenPresentAndNotByTheMachinesClock`, `RetentionClockTest.theLimitOnSizeGoesByTheMembersTimeEvenAfterTheyFallSilent` and `HealthReportTest.theLimitOnSizeGoesByATimeThatMostClocksHaveReached`.
 `RetentionTest.norDoesItWaitForALoneMachineWhoseClockIsSlow` is expected to fail.

@@ -12,7 +12,6 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Properties;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -21,6 +20,7 @@ import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.plan.Table;
+import org.muster.core.runtime.Interruption;
 import org.muster.store.ConnectionPool.SqlWork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +31,7 @@ final class Database {
   private static final int FORMAT_VERSION = 4;
   private static final long CACHED_BYTES_KEPT = 16 << 20;
   private static final Duration LONGEST_CLOSING = Duration.ofSeconds(5);
+  private static final Duration CHECK_PAUSE_EVERY = Duration.ofMillis(50);
   private static final Duration CANCEL_EVERY = Duration.ofMillis(2);
 
   /** With less room than this beyond the reserve, the write-ahead log is kept short. */
@@ -50,9 +51,12 @@ final class Database {
    */
   private final ReadWriteLock gate = new ReentrantReadWriteLock();
 
-  private final AtomicInteger readings = new AtomicInteger();
+  /** Each {@link #read} holds the read lock until its transaction is over. */
+  private final ReentrantReadWriteLock readings = new ReentrantReadWriteLock(true);
+
   private long createdAtMillis;
-  private boolean checkpointsAllowed = true;
+  private volatile boolean checkpointsAllowed = true;
+  private boolean isCheckpointOverdue;
   private String checkpointThreshold = "";
   private volatile boolean failed;
   private boolean equipped;
@@ -307,9 +311,36 @@ final class Database {
     equipped = true;
   }
 
+  /** Runs statements that only read, in one transaction on a borrowed connection. */
+  void read(Connection connection, SqlWork statements) throws SQLException {
+    while (!Uninterruptibles.tryLockUninterruptibly(readings.readLock(), CHECK_PAUSE_EVERY)) {
+      Interruption.check();
+    }
+    try {
+      beginAndRun(connection, statements);
+      rollBack(connection);
+    } finally {
+      readings.readLock().unlock();
+    }
+    confirmReading();
+  }
+
+  /**
+   * Makes new readings wait, and waits for the running ones, so that a {@link #checkpoint} can
+   * succeed. After true, the same thread must call {@link #resumeReadings}.
+   */
+  boolean tryToPauseReadings(Duration patience) {
+    return checkpointsAllowed
+        && Uninterruptibles.tryLockUninterruptibly(readings.writeLock(), patience);
+  }
+
+  void resumeReadings() {
+    readings.writeLock().unlock();
+  }
+
   /**
    * Begins a transaction on a borrowed connection, and runs statements in it. After a failure the
-   * transaction is over, and otherwise the caller must commit it or call {@link #rollBack}.
+   * transaction is over, and otherwise the caller must end it.
    */
   void beginAndRun(Connection connection, SqlWork statements) throws SQLException {
     begin(connection);
@@ -327,8 +358,6 @@ final class Database {
         throw second;
       }
       throw e;
-    } finally {
-      readings.decrementAndGet();
     }
   }
 
@@ -336,14 +365,13 @@ final class Database {
     gate.readLock().lock();
     try {
       executeOrDiscard(connection, "BEGIN");
-      readings.incrementAndGet();
     } finally {
       gate.readLock().unlock();
     }
   }
 
   /** Throws if the database has failed meanwhile, so that nobody uses what was read from it. */
-  void rollBack(Connection connection) throws SQLException {
+  private void rollBack(Connection connection) throws SQLException {
     executeOrDiscard(connection, "ROLLBACK");
   }
 
@@ -431,10 +459,18 @@ final class Database {
   boolean checkpoint() throws SQLException {
     gate.writeLock().lock();
     try {
-      if (!checkpointsAllowed || readings.get() > 0) {
+      if (!checkpointsAllowed || readings.getReadLockCount() > 0) {
+        isCheckpointOverdue = true;
         return false;
       }
       checkSound();
+      if (isCheckpointOverdue) {
+        // DuckDB skips a checkpoint if the log is empty. One of its own may have emptied it while
+        // readings ran, and such a checkpoint frees no room. Nor does it log an idle update.
+        change(
+            "UPDATE owner SET created_at = -created_at; UPDATE owner SET created_at = -created_at");
+        isCheckpointOverdue = false;
+      }
       execute("CHECKPOINT");
       confirmWrite();
       return true;

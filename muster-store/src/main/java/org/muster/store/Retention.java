@@ -29,11 +29,18 @@ public final class Retention {
 
   private static final double FILL_AFTER_DROPPING = 0.8;
 
+  /** Questions are paused to free room once the logs take this share of their limit. */
+  private static final double FILL_WORTH_A_PAUSE = 1.1;
+
+  /** They are also paused once so many checks in a row could not free it. */
+  private static final int CHECKS_WORTH_A_PAUSE = 60;
+
   private final SiteStore store;
   private final Duration maxAge;
   private final OptionalLong maxBytes;
   private long checkedCutoff = Head.NEVER;
   private long forgottenBefore;
+  private int checksInVain;
   private volatile double shareOfLimit;
 
   public Retention(SiteStore store, Duration maxAge, OptionalLong maxBytes) {
@@ -78,12 +85,31 @@ public final class Retention {
   /** The part that needs no confirmed time. It spares the records of the last minute and later. */
   public void applySizeLimit(long nowMillis) throws StoreException {
     try {
-      if (store.deleteHiddenRecords() && maxBytes.isPresent()) {
+      checksInVain++;
+      if (freeRoom() && maxBytes.isPresent()) {
         fit(maxBytes.getAsLong(), nowMillis);
       }
     } catch (SQLException e) {
       throw failure(e);
     }
+  }
+
+  /**
+   * Frees the room of dropped records, and returns false if questions are in the way. Then call it
+   * again in a second or so, on the thread that applies retention. If the room is badly needed, it
+   * waits for the running questions, and makes new ones wait.
+   */
+  public boolean freeRoom() throws StoreException {
+    boolean isFreed = store.deleteHiddenRecords();
+    // While a snapshot still shows those records, a pause would free nothing.
+    if (!isFreed && !store.isReadingHiddenRecords() && isWorthAPause()) {
+      checksInVain = 0;
+      isFreed = store.deleteHiddenRecordsInAPause();
+    }
+    if (isFreed) {
+      checksInVain = 0;
+    }
+    return isFreed;
   }
 
   /**
@@ -95,6 +121,12 @@ public final class Retention {
 
   private static StoreException failure(SQLException cause) {
     return new StoreException("Cannot apply retention: " + cause.getMessage(), cause);
+  }
+
+  private boolean isWorthAPause() throws StoreException {
+    return checksInVain >= CHECKS_WORTH_A_PAUSE
+        || (maxBytes.isPresent()
+            && store.onWriter(Retention::bytesOfLogs) > FILL_WORTH_A_PAUSE * maxBytes.getAsLong());
   }
 
   private void fit(long limit, long nowMillis) throws SQLException, StoreException {

@@ -34,6 +34,9 @@ public final class SiteStore implements Closeable {
   /** In bytes, for the sort's temporary files and for the new copy. */
   private static final long ROOM_TO_MOVE_A_ROW = 200;
 
+  /** No question may last longer. */
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(10);
+
   private final StoreFolder folder;
   private final String site;
   private final StoreLimits limits;
@@ -303,6 +306,27 @@ public final class SiteStore implements Closeable {
           roomIsFreed = roomIsFreed || open.database().checkpoint();
           return roomIsFreed && mark == head().retainedFromMillis();
         });
+  }
+
+  /** Whether an open snapshot is older than the retention mark. Returns at once. */
+  boolean isReadingHiddenRecords() {
+    return pins.least(Head::retainedFromMillis) < head().retainedFromMillis();
+  }
+
+  /**
+   * As {@link #deleteHiddenRecords}, for when readings overlap and leave no moment for that. New
+   * ones wait until the running ones have ended. Batches go on.
+   */
+  synchronized boolean deleteHiddenRecordsInAPause() throws StoreException {
+    Database database = storage.current().database();
+    if (roomIsFreed || !database.tryToPauseReadings(LONGEST_PAUSE)) {
+      return false;
+    }
+    try {
+      return deleteHiddenRecords();
+    } finally {
+      database.resumeReadings();
+    }
   }
 
   /** Statements that move rows without changing any snapshot. */

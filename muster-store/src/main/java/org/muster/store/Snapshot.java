@@ -79,9 +79,7 @@ public final class Snapshot implements AutoCloseable {
    * the rows lie.
    */
   public void read(Reading reading) throws SQLException {
-    database.beginAndRun(connection, () -> reading.run(new TableReader(connection, head)));
-    database.rollBack(connection);
-    database.confirmReading();
+    database.read(connection, () -> reading.run(new TableReader(connection, head)));
   }
 
   /**

@@ -7,14 +7,23 @@ import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -218,17 +227,123 @@ class RetentionTest {
   }
 
   @Test
-  @ExpectedFailure("size-limit-waits-for-overlapping-questions")
   void theLimitOnSizeIsAppliedWhileAQuestionIsAlwaysRunning() throws Exception {
+    long limit = 4 << 20;
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.append(flows(0, 250_000));
+      store.append(flows(0, 1_000_000));
+      assertThat(store.onWriter(Retention::usedBytes)).isGreaterThan(limit * 3 / 2);
       store.retainFrom(1);
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(limit));
+      whileQuestionsOverlap(store, () -> retention.apply(DAY, DAY));
+      long left = count(store, Table.FLOWS);
+      assertThat(left).isBetween(100_000L, 900_000L);
+
+      whileQuestionsOverlap(store, () -> retention.apply(DAY, DAY));
+      assertThat(store.onWriter(Retention::usedBytes))
+          .as("the logs may take a tenth more, and the ledger takes a little")
+          .isLessThan(limit * 115 / 100);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(left);
+    }
+  }
+
+  @Test
+  void withoutALimitTheRoomOfOldRecordsIsFreedWithinAnHour() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 1_000_000));
+      long before = store.onWriter(Retention::usedBytes);
+      store.retainFrom(900_000);
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty());
+      whileQuestionsOverlap(
+          store,
+          () -> {
+            for (int minute = 0; minute < 60; minute++) {
+              retention.applySizeLimit(DAY);
+            }
+          });
+      assertThat(store.onWriter(Retention::usedBytes)).isLessThan(before / 2);
+    }
+  }
+
+  @Test
+  void theRoomIsFreedThoughDuckDbHasJustMadeACheckpointBesideAQuestion() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 1_000_000));
+      long before = store.onWriter(Retention::usedBytes);
+      store.retainFrom(900_000);
+      Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.empty());
+      whileAQuestionRuns(
+          store,
+          () -> {
+            assertThat(retention.freeRoom()).isFalse();
+            while (folder.resolve("logs.duckdb.wal").toFile().length() > 0) {
+              store.append(flows(1_000_000, 50_000));
+            }
+          });
+
+      assertThat(retention.freeRoom()).isTrue();
+      assertThat(store.onWriter(Retention::usedBytes)).isLessThan(before * 3 / 4);
+    }
+  }
+
+  @Test
+  void aQuestionThatStillSeesTheDroppedRecordsHoldsUpNoOthers() throws Exception {
+    try (SiteStore store = SiteStore.open(folder, "site")) {
+      store.append(flows(0, 500_000));
       Retention retention = new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(1 << 20));
-      try (Snapshot running = store.pin()) {
-        running.read(
-            _ -> assertThatCode(() -> retention.apply(DAY, DAY)).doesNotThrowAnyException());
+      whileAQuestionRuns(
+          store,
+          () -> {
+            retention.applySizeLimit(DAY);
+            assertThat(retention.freeRoom()).isFalse();
+          });
+
+      assertThat(retention.freeRoom()).isTrue();
+    }
+  }
+
+  private static void whileAQuestionRuns(SiteStore store, Tidying tidying) throws Exception {
+    try (Snapshot running = store.pin()) {
+      running.read(_ -> assertThatCode(tidying::run).doesNotThrowAnyException());
+    }
+  }
+
+  private interface Tidying {
+    void run() throws StoreException;
+  }
+
+  /** Each question runs until the next has begun, or until that has been held back for a while. */
+  private static void whileQuestionsOverlap(SiteStore store, Tidying tidying) throws Exception {
+    AtomicBoolean over = new AtomicBoolean();
+    AtomicInteger begun = new AtomicInteger();
+    CountDownLatch running = new CountDownLatch(1);
+    Snapshot.Reading question =
+        _ -> {
+          int own = begun.incrementAndGet();
+          running.countDown();
+          for (int wait = 0; wait < 100 && begun.get() == own && !over.get(); wait++) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+          }
+        };
+    Callable<Integer> analyst =
+        () -> {
+          while (!over.get()) {
+            try (Snapshot snapshot = store.pin()) {
+              snapshot.read(question);
+            }
+          }
+          return begun.get();
+        };
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      List<Future<Integer>> analysts = List.of(threads.submit(analyst), threads.submit(analyst));
+      try {
+        running.await();
+        tidying.run();
+      } finally {
+        over.set(true);
       }
-      assertThat(count(store, Table.FLOWS)).isLessThan(249_999);
+      for (Future<Integer> each : analysts) {
+        each.get();
+      }
     }
   }
 

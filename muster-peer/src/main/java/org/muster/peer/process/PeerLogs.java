@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class PeerLogs implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLogs.class);
   private static final int TIDY_EVERY_SECONDS = 60;
+  private static final int FREE_AGAIN_SECONDS = 1;
 
   private final Closer closer = Closer.create();
   private final SiteStore store;
@@ -54,6 +55,9 @@ final class PeerLogs implements Closeable {
 
   /** Whether a step of compaction is waiting for the thread. Only that thread touches it. */
   private boolean compacting;
+
+  /** The same, for an attempt to free the room of dropped records. */
+  private boolean freeing;
 
   PeerLogs(SiteConfiguration configuration, SiteStore store, SharedResources resources)
       throws IOException {
@@ -155,12 +159,30 @@ final class PeerLogs implements Closeable {
       } else {
         retention.applySizeLimit(present);
       }
+      if (!freeing) {
+        freeRoom();
+      }
       store.releaseMemory();
     } catch (StoreException e) {
       LOG.warn("The logs could not be tidied: {}", e.getMessage());
     }
     if (!compacting) {
       compact();
+    }
+  }
+
+  /**
+   * Records that were just dropped keep their room until the questions that see them have ended.
+   */
+  private void freeRoom() {
+    freeing = false;
+    try {
+      if (!retention.freeRoom()) {
+        var _ = logKeeping.schedule(this::freeRoom, FREE_AGAIN_SECONDS, TimeUnit.SECONDS);
+        freeing = true;
+      }
+    } catch (StoreException e) {
+      LOG.warn("The room of old logs could not be freed: {}", e.getMessage());
     }
   }
 
