@@ -17,7 +17,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
 - **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
 - **Partly fixed:** [A standing question's event that the disk had refused was lost in a restart](standing-event-lost-on-a-full-disk.md)
-- **Partly fixed:** [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - **Partly fixed:** [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
@@ -63,6 +62,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
 - [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)
+- [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
 - [Two accepted drills hid the later batches of a site that had accepted a loss too](two-drills-hid-a-later-incarnation.md)
@@ -213,7 +213,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Security
 
-- **Open:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
+- **Partly fixed:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
 - **Partly fixed:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
 - **Partly fixed:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
 - **Partly fixed:** [One member could make a peer ready too soon](one-member-makes-a-peer-ready.md)
@@ -242,10 +242,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - **Open:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Open:** [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
-- **Open:** [While questions overlap without a pause, the limit on size is not applied again](size-limit-waits-for-overlapping-questions.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
+- [A refused expulsion advised expelling the last living site](advice-was-to-expel-a-living-site.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
 - [A CSV file with a byte order mark and a quoted header was refused](byte-order-mark-before-a-quote.md)
@@ -266,6 +266,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [For 20 s after a pause or a restart, a site had 0.6 s to reply](returning-site-left-out.md)
 - [A cell's rows no longer set out while it waited for a paused site](rows-wait-for-a-paused-site.md)
 - [Scores, sums of products and averages of nothing failed](scores-of-quotients-were-too-complex.md)
+- [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)

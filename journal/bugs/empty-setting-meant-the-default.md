@@ -6,11 +6,11 @@
 
 **Cause.** The parser read an empty or blank text as a missing number or switch.
 
-**Fix.** It is an error that names the setting. `unlimited = 1` is still read as true, and `0` as false, which is what their writer means.
+**Fix.** It is an error that names the setting. So is any other text that the parser reads as no value, such as `days = "null"`, or `""` for a list, a table or a section. `unlimited = 1` is still read as true, and `0` as false, which is what their writer means.
 
-**Test.** `ConfigurationFileTest.anEmptyValueIsNotTakenForTheDefault`, which fails without the fix.
+**Test.** `ConfigurationFileTest.anEmptyValueIsNotTakenForTheDefault` and `norIsAnyOtherTextThatTheParserReadsAsNoValue`, which fail without the fix.
 
 **Cost.** A peer with such a value does not start until the line is mended or removed.
 
 **Attempt to break it**, by an independent tester, on 57565583. Empty or blank values for days, gigabytes, mask and one hourly limit were each refused by name.
-The texts `days = "null"` and `per_hour = ""` are still accepted without a word.
+The texts `days = "null"` and `per_hour = ""` were still accepted without a word. They are now refused too.

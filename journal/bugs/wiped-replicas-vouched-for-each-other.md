@@ -10,6 +10,9 @@
 Replicas that were full or cut off never took the answer, so such a peer needs its quorum among the 32 members nearest to each range: 21 of the other 31. A disk that lost copies but no batch is now noticed too, by its [edition](older-disk-counted-without-its-batches.md).
 When over 20 of those 32 cannot take an answer, it is stored on any members that can. Only a quorum of all but eleven members of the pact would overlap those, and a pact of up to 64 members now demands that. A large pact under churn never has it, and refusing such answers would break the promise to answer.
 
+No rule for the wiped site can close the rest. Take two histories in which it has lost its disk and the same eleven distant members are away. In one, an answer was stored on just those twelve while everybody else was cut off from them. In the other, no such question was asked.
+Every member that the site can hear is in the same state in both. The first needs it to wait, and the second needs it to be ready, since among 3,000 sites some eleven are always away. It takes the side that loses nothing: it is ready, gives a 503 for that ID and never other bytes, and repair brings the copy.
+
 **Test.** `CatchingUpOnAnswersTest.wipedReplicasDoNotVouchForEachOther` and `replicasThatNeverTookAnAnswerDoNotVouchForIt`, and `RecoveryTest.aDiskThatLostCopiesButNoBatchKnowsThatItMayLackThem`. `holdersFarDownTheRankingAreWaitedFor` fails without the larger quorum, and `andSoTheyAreInALargePact` shows what is still open.
 
 **Cost.** A site whose disk went back is not ready while 11 of the other 31 members nearest to one of its ranges are away or wiped, or any 11 others in a pact of up to 64 (reasoned). If they are gone for good, they must be expelled, or it needs `muster site accept-loss` once more. Every start asks about twice as many members for offers. An offer gained a field.

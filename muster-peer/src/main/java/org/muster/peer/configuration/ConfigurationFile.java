@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
@@ -72,6 +73,7 @@ public final class ConfigurationFile {
           TOML.readerFor(SiteConfiguration.class)
               .withAttribute(FOLDER, file.toAbsolutePath().getParent())
               .readValue(text);
+      checkUnderstood(configuration, TOML.readTree(text), file + ": ");
       checkComplete(configuration, file + ": set ");
       return configuration;
     } catch (JacksonException mistake) {
@@ -104,6 +106,30 @@ public final class ConfigurationFile {
     return Throwables.getRootCause(misfit) instanceof IllegalArgumentException reason
         ? setting + ": " + reason.getMessage()
         : setting + " has a value of the wrong kind";
+  }
+
+  /**
+   * The parser reads some texts, such as {@code days = "null"}, as no value at all, which would
+   * silently mean the default.
+   */
+  private static void checkUnderstood(Record section, JsonNode written, String place)
+      throws IOException {
+    for (RecordComponent setting : section.getClass().getRecordComponents()) {
+      Object value = valueOf(setting, section);
+      String name = nameOf(setting);
+      if (value instanceof Record inner) {
+        checkUnderstood(inner, written.path(name), place + name + ".");
+      } else if (isRepeatedSection(setting) && value instanceof List<?> sections) {
+        for (int index = 0; index < sections.size(); index++) {
+          checkUnderstood(
+              (Record) sections.get(index), written.path(name).path(index), place + name + ".");
+        }
+      } else if (value == null
+          ? written.has(name)
+          : value instanceof Map<?, ?> map && map.containsValue(null)) {
+        throw new IOException(place + name + " has a value of the wrong kind.");
+      }
+    }
   }
 
   private static void checkComplete(Record section, String complaint) throws IOException {

@@ -1,5 +1,7 @@
 package org.muster.peer.process;
 
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.identity.Signatures;
 import org.muster.core.roster.Bucket;
@@ -240,15 +243,26 @@ final class RosterCalls {
         () ->
             "Nothing was published, because this peer reaches neither most of the members nor all"
                 + " of those that would stay. "
-                + adviceOnSilence(membership.unheardOf(records)),
+                + adviceOnSilence(
+                    membership.unheardOf(records), site -> overlay.roster().find(site).isPresent()),
         () -> spread(call, records));
   }
 
-  private static String adviceOnSilence(List<String> unheardOf) {
-    return unheardOf.isEmpty()
-        ? "If the silent sites are gone for good, expel them all in one file."
-        : "The stewards have admitted %s, which may have joined while this peer was cut off. If the silent sites are gone for good, expel those with them in one file."
-            .formatted(String.join(", ", unheardOf));
+  /** An unknown admission of a member is its new key, and that member may well be alive. */
+  static String adviceOnSilence(List<String> unheardOf, Predicate<String> isMember) {
+    Map<Boolean, String> names =
+        unheardOf.stream().collect(partitioningBy(isMember, joining(", ")));
+    String rekeyed = names.getOrDefault(true, "");
+    String newcomers = names.getOrDefault(false, "");
+    String expulsion =
+        newcomers.isEmpty()
+            ? "If the silent sites are gone for good, expel them all in one file."
+            : "The stewards have admitted %s, which may have joined while this peer was cut off. If the silent sites are gone for good, expel those with them in one file."
+                .formatted(newcomers);
+    return rekeyed.isEmpty()
+        ? expulsion
+        : "The stewards have signed a new admission for %s, which this peer has not seen in use. A site that is to stay must first run `muster site join` with its signed request, and restart. %s"
+            .formatted(rekeyed, expulsion);
   }
 
   private void spread(Call call, List<SiteRecords> records) {

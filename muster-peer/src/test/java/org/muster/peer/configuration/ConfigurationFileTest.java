@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigurationFileTest {
   private static final String SMALLEST =
@@ -72,6 +73,26 @@ class ConfigurationFileTest {
     assertThatIOException()
         .isThrownBy(() -> read(SMALLEST + "[%s]\n%s = \"%s\"".formatted(section, setting, value)))
         .withMessageContaining(section + "." + setting + " has a value of the wrong kind");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "retention.days = 'null'",
+        "retention.gigabytes = ' null '",
+        "policy.mask = 'null'",
+        "policy.per_hour = ''",
+        "policy.columns = ''",
+        "policy.per_query = { disclosed_rows = 'null' }",
+        "retention = ''",
+        "context.databases = ''",
+        "sources = ''",
+        "sources = [{ format = 'zeek', listen = '127.0.0.1:514', allow = '' }]"
+      })
+  void norIsAnyOtherTextThatTheParserReadsAsNoValue(String line) {
+    assertThatIOException()
+        .isThrownBy(() -> read(line + "\n" + SMALLEST))
+        .withMessageContaining("has a value of the wrong kind");
   }
 
   private SiteConfiguration read(String text) throws IOException {
