@@ -23,6 +23,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
 - [After a restore or an upgrade, one record that a wrong clock had dated cost all the others](backup-forgot-the-time-of-retention.md)
+- [A backup replaced the only copy of a lost audit log](backup-replaced-the-only-audit-log.md)
 - [A backup without the site's key, or of an empty state, replaced the good archive](backup-without-key-replaced-a-good-one.md)
 - [A batch was committed without its rows while questions filled the store's memory](batch-committed-without-rows.md)
 - [Replaced blocklists counted towards the limit on size, and logs were dropped for them](blocklists-pushed-out-logs.md)
@@ -57,6 +58,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Rotated files were not read while the live file was empty](quiet-log-held-back-its-rotations.md)
 - [A quote at the start of a tab-separated value swallowed the lines up to the next](quote-in-tsv-swallowed-lines.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
+- [A site that was restored with an earlier key, and admitted again with it, was counted without its later batches](restored-earlier-key-hid-later-batches.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
@@ -120,6 +122,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A followed log that was named after an address took its neighbours' rotations](log-named-by-an-address-took-other-files.md)
 - [Five kinds of input became wrong rows without a complaint](logs-misread-without-complaint.md)
 - [Questions about the manifest were answered in DuckDB's dialect](manifest-queried-in-another-dialect.md)
+- [An imported NetFlow version 9 flow counted again if its start by uptime moved](moved-uptime-was-imported-again.md)
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
@@ -167,6 +170,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
+- [Binding a statement's parameters had no deadline](binding-parameters-had-no-deadline.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
 - [A query of the PostgreSQL catalogue could take any time and memory](catalogue-query-harmed-the-peer.md)
 - [The cursors of one PostgreSQL connection could fill the heap](cursors-of-one-connection-filled-the-heap.md)
@@ -232,6 +236,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Restoring a tampered backup created any file that the archive named](restore-wrote-anywhere.md)
 - [A revoked token could still run the questions that it had bound](revoked-token-ran-bound-questions.md)
 - [Rows left a site before they were logged, and went on leaving while the log could not be written](rows-left-before-they-were-logged.md)
+- [A second amendment of one number undid the first, or was dropped](second-amendment-undid-the-first.md)
 - [One member could stop the whole pact from storing answers, by offering copies that it never sent](slow-sender-held-the-room-for-answers.md)
 - [Outside the Debian service, every user of the machine could read the unmasked logs](state-readable-by-every-user.md)
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
@@ -241,16 +246,16 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 ## Answers that were owed
 
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
-- **Open:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
-- **Open:** [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- **Partly fixed:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [A refused expulsion advised expelling the last living site](advice-was-to-expel-a-living-site.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
 - [A CSV file with a byte order mark and a quoted header was refused](byte-order-mark-before-a-quote.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
+- [One wiped witness made three sound ones doubt their note, and a site that had lost nothing was left out](doubt-spread-to-sound-witnesses.md)
 - [The scenario `fan-in-collapse` gave up on a third of its seeds, with no promise broken](fan-in-scenario-gave-up.md)
 - [FILTER did not protect an aggregate's argument from overflow](filter-did-not-protect-from-overflow.md)
 - [A question was refused at once, just after a long partition had healed](healed-partition-was-refused-early.md)
@@ -260,6 +265,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)
 - [Blocks found no relay round a partial cut, and the question was refused](no-relay-was-found-round-a-partial-cut.md)
+- [One old row made questions look too expensive](one-old-row-made-questions-too-expensive.md)
 - [After a site's clock was set back by over an hour, every member declined its questions as replays](questions-declined-after-clock-went-back.md)
 - [A healthy reducer got a backup as soon as a new round began](reducer-was-blamed-for-an-earlier-round.md)
 - [A root that was partly cut off kept thinking that the cut had healed, and refused the question](relay-was-taken-for-a-healed-cut.md)
@@ -267,6 +273,8 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [For 20 s after a pause or a restart, a site had 0.6 s to reply](returning-site-left-out.md)
 - [A cell's rows no longer set out while it waited for a paused site](rows-wait-for-a-paused-site.md)
 - [Scores, sums of products and averages of nothing failed](scores-of-quotients-were-too-complex.md)
+- [The simulator's operators acted only in the order of their sites](simulated-operators-waited-in-line.md)
+- [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
 - [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
