@@ -82,6 +82,18 @@ After [roots and logarithms got PostgreSQL's digits](bugs/numeric-roots-had-too-
 None gave other rows. The four that were too complex are seeds 9007117 and 9100695, each with and without a window. Both take the `least` of three values that come from `hostmask`, whose SQL repeats its operand
 many times, and so pass [the limit on a statement](../docs/limits.md#the-size-of-a-statement). That is not mended. f9e5d496 answered the first, in 41 s. Seed 8102452 agreed when it was run again at cb597307.
 
+At 3c3d73b1 both checks were made again. `-Dtest=DifferentialTest -Dfuzz.first=12000000 -Dfuzz.count=13000 -Dfuzz.threads=3` asked 52,000 questions, in 47 minutes on three busy cores.
+**51,998 agreed, two had no answer from PostgreSQL, and none was rejected or gave other rows.** About 10,000 of them repeat another's text, in another spelling or without DuckDB's optimizers.
+With each fix taken out by an edit of that commit, the fuzzers gave wrong rows on their usual seeds:
+
+| taken out | wrong rows in |
+| --- | --- |
+| the three protections from the `EXISTS` with `<>` | 2 of 200 |
+| `PlainSpelling`, and the two checks that would notice its absence | 7 of 200, and 110 rejected |
+| `ComputeOnce` | 9 of 200. Seed 159 is a correlated subquery on a sum, and four others read a `WITH` query's groups twice |
+| only its part for windows | 4 of 200 |
+| counts in 64 bits | 3 of 3 floods. A first edit, which left the test for empty groups as it is, made the question fail instead |
+
 Seed 1004389 once gave an internal error of DuckDB's, "Attempted to access index 2 within vector of size 2", with all optimizers off. Its series has computed bounds, and so is a join
 on an inequality with a long `CASE`. The error comes while DuckDB runs that inequality as a join's condition, unoptimized and on some layouts only: it returns with the earlier `Joins`,
 and not with the optimizers on. DuckDB is no longer shown such conditions. We did not trace it further within DuckDB.
