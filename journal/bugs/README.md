@@ -246,6 +246,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Open:** [While questions overlap without a pause, the limit on size is not applied again](size-limit-waits-for-overlapping-questions.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- **Partly fixed:** [Sites that joined together vouched for each other, and were ready without their answers](newcomers-vouched-for-each-other.md)
 - **Partly fixed:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
@@ -258,6 +259,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A question was refused at once, just after a long partition had healed](healed-partition-was-refused-early.md)
 - [One huge frame made a relay drop the frames of every site](huge-frame-stopped-a-relay.md)
 - [The ID of a large answer could not be fetched over a thin link, though every replica was up](large-answer-could-not-be-fetched.md)
+- [The last member of a pact was `recovering` if it started together with a newcomer](last-member-was-told-it-lost-logs.md)
 - [A hung aggregator whose backup crashed cost its whole cell](lost-backup-was-not-replaced.md)
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)

@@ -123,7 +123,8 @@ public final class ProtocolStack {
         new ContactAddresses(contacts, transport::identify).without(expelled), recovery::check);
     portCheck.start();
     answers.start();
-    membership.whenReady(() -> answers.catchUp(recovery::mayLackCopies, recovery::refilled));
+    membership.whenReady(
+        () -> answers.catchUp(recovery.isFirstRun(), recovery::mayLackCopies, recovery::refilled));
   }
 
   /**

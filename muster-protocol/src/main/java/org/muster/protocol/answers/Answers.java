@@ -118,11 +118,12 @@ public final class Answers implements Archive {
    * Fetches the answers that this peer should hold, and begins to delete those that it should not.
    * Call it once the roster has been learned.
    *
+   * @param isNew whether no peer has run on this disk before
    * @param mayLackCopies whether the disk may be empty or older
    * @param refilled runs when the answers have been fetched
    */
-  public void catchUp(BooleanSupplier mayLackCopies, Runnable refilled) {
-    catchUp.start(mayLackCopies, refilled);
+  public void catchUp(boolean isNew, BooleanSupplier mayLackCopies, Runnable refilled) {
+    catchUp.start(isNew, mayLackCopies, refilled);
     handoffCleanup.start();
   }
 

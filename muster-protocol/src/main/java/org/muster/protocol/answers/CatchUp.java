@@ -66,6 +66,7 @@ final class CatchUp {
   private long quorumAt = NOT_YET;
   private BooleanSupplier mayLackCopies = () -> true;
   private Runnable refilled = () -> {};
+  private boolean isNew;
   private boolean lossAccepted;
   private boolean done;
 
@@ -79,7 +80,8 @@ final class CatchUp {
    * Starts catching up. Call it once the roster has been learned, because the charter's roster
    * names only the founders.
    */
-  void start(BooleanSupplier mayLackCopies, Runnable refilled) {
+  void start(boolean isNew, BooleanSupplier mayLackCopies, Runnable refilled) {
+    this.isNew = isNew;
     this.mayLackCopies = mayLackCopies;
     this.refilled = refilled;
     begin();
@@ -180,11 +182,21 @@ final class CatchUp {
     long now = overlay.loop().now();
     if (ranges.stream().map(this::electorate).allMatch(this::hasQuorum)) {
       quorumAt = Math.min(quorumAt, now);
-      done |= awaited.isEmpty() || now - quorumAt >= GRACE_MILLIS;
+      done |= awaited.isEmpty() || (now - quorumAt >= GRACE_MILLIS && !isStillFilling(now));
     } else if (isOutOfPatience() && (lossAccepted || !mayLackCopies.getAsBoolean())) {
       // This peer's own disk counts as one of the quorum.
       done |= awaited.isEmpty() && synced.size() + 1 >= placement.readQuorum(Placement.COPIES);
     }
+  }
+
+  /**
+   * Sites that join together can be a quorum that holds nothing. So a peer that has its share still
+   * to fetch does not give up on a holder from which copies keep coming.
+   */
+  private boolean isStillFilling(long now) {
+    return (isNew || mayLackCopies.getAsBoolean())
+        && !lossAccepted
+        && awaited.stream().anyMatch(site -> fetcher.hasStoredFrom(site, now - GRACE_MILLIS));
   }
 
   /** Returns the members among which the range's read quorum must be found. */

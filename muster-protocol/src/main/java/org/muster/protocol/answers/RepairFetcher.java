@@ -98,6 +98,12 @@ final class RepairFetcher {
     return pullByHolder.containsKey(holder);
   }
 
+  /** Whether a pull from this holder is under way, and has stored a copy since that time. */
+  boolean hasStoredFrom(String holder, long since) {
+    Pull pull = pullByHolder.get(holder);
+    return pull != null && pull.lastStoredAt >= since;
+  }
+
   /** Whether the last pull from this holder left copies behind. */
   boolean isDeclining(String holder) {
     return resultByHolder.get(holder) instanceof Result.Declined;
@@ -129,6 +135,7 @@ final class RepairFetcher {
     private boolean listing;
     private int running;
     private int declined;
+    private long lastStoredAt = Long.MIN_VALUE;
 
     /** Whether the holder could not list all its copies. */
     private boolean isPartial;
@@ -303,6 +310,9 @@ final class RepairFetcher {
     }
 
     private void fetched(String locator, boolean stored) {
+      if (stored) {
+        lastStoredAt = loop.now();
+      }
       fetching.remove(locator);
       running--;
       wanted.remove(locator);

@@ -180,6 +180,11 @@ public final class Recovery {
     return incarnation.getRefilling() || standing == Standing.CHECKING || witness.isUnchecked();
   }
 
+  /** Whether no earlier run has left its state on this disk. */
+  public boolean isFirstRun() {
+    return witness.beganWithoutNotebook();
+  }
+
   /** Records that the peer has fetched again what it had stored for others. */
   public void refilled() {
     // Until the check is over, that record is also what shows the disk to be lost.
@@ -405,7 +410,9 @@ public final class Recovery {
     if (announcer != null) {
       return;
     }
-    announcer = new Announcer(overlay, inquiry, atStart.sequence(), this::present, this::noted);
+    announcer =
+        new Announcer(
+            overlay, inquiry, atStart.sequence(), this::present, this::noted, this::leftAlone);
     layAnchorOnceCaughtUp();
     witness.ownDiskWasCompared();
     if (hasRefilled) {
@@ -509,6 +516,13 @@ public final class Recovery {
       update(incarnation.toBuilder().setWitnessed(true).clearUnheardRise());
     }
     compare(reply);
+  }
+
+  /** The site has seen its notes depart, so it will prove nothing that newcomers have none. */
+  private void leftAlone() {
+    if (standing == Standing.INTACT) {
+      update(incarnation.toBuilder().setWitnessed(false));
+    }
   }
 
   private void compare(NoteReply reply) {

@@ -1388,6 +1388,19 @@ class RecoveryTest {
   }
 
   @Test
+  void theLastMemberIsNotBlamedForStartingTogetherWithANewcomer() {
+    SeededPact pact = SeededPact.of(2);
+    roster = pact.roster();
+    Site last = startPact();
+    last.ingest();
+    expelOneByOne(last.witnesses());
+    last.host.crash();
+    roster = roster.with(List.of(pact.admit(SeededPact.plainDetails(2))));
+    sites.computeIfAbsent(SeededPact.siteName(2), Site::new);
+    assertThat(last.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
   void theOnlyMemberNeedsNoWitness() {
     roster = SeededPact.of(1).roster();
     assertThat(startPact().ingest()).isZero();

@@ -34,6 +34,47 @@ class CatchingUpOnAnswersTest {
     }
   }
 
+  /** The newcomers are a quorum among themselves long before any of them has the answers. */
+  @Test
+  void sitesThatJoinTogetherAreNotReadyWhileTheirAnswersAreStillComing() {
+    AnswerPact trial = new AnswerPact(3);
+    Site founder = trial.pact.sites().getFirst();
+    trial.store(founder, 800);
+    trial.world.network().setRoundTrips(800, 800);
+    for (int joiner = 0; joiner < 5; joiner++) {
+      trial.pact.admit();
+    }
+    trial.world.runFor(5_000);
+
+    List<Site> newcomers = trial.pact.sites().subList(3, 8);
+    assertThat(
+            trial.world.runUntil(
+                300_000, () -> newcomers.stream().anyMatch(site -> site.stack().isReady())))
+        .isTrue();
+    assertThat(newcomers)
+        .filteredOn(site -> site.stack().isReady())
+        .allSatisfy(site -> assertThat(site.counters().get("answer_copies")).isEqualTo(800));
+  }
+
+  @Test
+  @ExpectedFailure("newcomers-vouched-for-each-other")
+  void norWhileThoseWhoHoldTheirAnswersAreAway() {
+    AnswerPact trial = new AnswerPact(3);
+    List<Site> founders = List.copyOf(trial.pact.sites());
+    trial.store(founders.getFirst(), 1);
+    for (int joiner = 0; joiner < 5; joiner++) {
+      trial.pact.admit().answersDisk().setFull(true);
+    }
+    trial.world.runFor(30_000);
+    founders.forEach(founder -> trial.faults.strike(founder, Outage.CRASH));
+    Site newcomer = trial.pact.sites().getLast();
+    Cancellable outage = trial.faults.strike(newcomer, Outage.CRASH);
+    newcomer.answersDisk().setFull(false);
+    outage.cancel();
+
+    assertThat(trial.world.runUntil(25_000, newcomer.stack()::isReady)).isFalse();
+  }
+
   @Test
   void silentReplicasAreWaitedFor() {
     AnswerPact trial = new AnswerPact(48);
