@@ -182,7 +182,7 @@ final class CatchUp {
     long now = overlay.loop().now();
     if (ranges.stream().map(this::electorate).allMatch(this::hasQuorum)) {
       quorumAt = Math.min(quorumAt, now);
-      done |= awaited.isEmpty() || (now - quorumAt >= GRACE_MILLIS && !isStillFilling(now));
+      done |= awaited.isEmpty() || (now - quorumAt >= GRACE_MILLIS && !isStillFilling());
     } else if (isOutOfPatience() && (lossAccepted || !mayLackCopies.getAsBoolean())) {
       // This peer's own disk counts as one of the quorum.
       done |= awaited.isEmpty() && synced.size() + 1 >= placement.readQuorum(Placement.COPIES);
@@ -191,12 +191,12 @@ final class CatchUp {
 
   /**
    * Sites that join together can be a quorum that holds nothing. So a peer that has its share still
-   * to fetch does not give up on a holder from which copies keep coming.
+   * to fetch does not give up on a holder that is sending it copies, however slowly.
    */
-  private boolean isStillFilling(long now) {
+  private boolean isStillFilling() {
     return (isNew || mayLackCopies.getAsBoolean())
         && !lossAccepted
-        && awaited.stream().anyMatch(site -> fetcher.hasStoredFrom(site, now - GRACE_MILLIS));
+        && awaited.stream().anyMatch(site -> fetcher.isFetchingFrom(site));
   }
 
   /** Returns the members among which the range's read quorum must be found. */

@@ -98,10 +98,10 @@ final class RepairFetcher {
     return pullByHolder.containsKey(holder);
   }
 
-  /** Whether a pull from this holder is under way, and has stored a copy since that time. */
-  boolean hasStoredFrom(String holder, long since) {
+  /** Whether a pull from this holder is under way, and has found copies to fetch. */
+  boolean isFetchingFrom(String holder) {
     Pull pull = pullByHolder.get(holder);
-    return pull != null && pull.lastStoredAt >= since;
+    return pull != null && pull.hasFoundCopies;
   }
 
   /** Whether the last pull from this holder left copies behind. */
@@ -135,7 +135,7 @@ final class RepairFetcher {
     private boolean listing;
     private int running;
     private int declined;
-    private long lastStoredAt = Long.MIN_VALUE;
+    private boolean hasFoundCopies;
 
     /** Whether the holder could not list all its copies. */
     private boolean isPartial;
@@ -192,6 +192,7 @@ final class RepairFetcher {
             List<String> shuffled = new ArrayList<>(lacking);
             Collections.shuffle(shuffled, loop.random());
             wanted.addAll(shuffled);
+            hasFoundCopies |= !wanted.isEmpty();
             advance();
           });
     }
@@ -310,9 +311,6 @@ final class RepairFetcher {
     }
 
     private void fetched(String locator, boolean stored) {
-      if (stored) {
-        lastStoredAt = loop.now();
-      }
       fetching.remove(locator);
       running--;
       wanted.remove(locator);
