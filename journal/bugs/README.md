@@ -23,7 +23,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
+- [A backup could replace the site's key](backup-could-replace-the-sites-key.md)
 - [After a restore or an upgrade, one record that a wrong clock had dated cost all the others](backup-forgot-the-time-of-retention.md)
+- [A backup replaced the only copy of a lost audit log](backup-replaced-the-only-audit-log.md)
 - [A backup without the site's key, or of an empty state, replaced the good archive](backup-without-key-replaced-a-good-one.md)
 - [A batch was committed without its rows while questions filled the store's memory](batch-committed-without-rows.md)
 - [Replaced blocklists counted towards the limit on size, and logs were dropped for them](blocklists-pushed-out-logs.md)
@@ -96,6 +98,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A file passed for a new log when its first rows had changed](archive-passed-for-a-new-log.md)
 - [Without a UTF-8 locale, `muster query` asked another question than it was given](argument-misread-without-a-locale.md)
 - [A blocklist's line with several networks kept only the first](blocklist-line-kept-one-network.md)
+- [A blocklist that was replaced by a file of the same size and time was never reloaded](blocklist-of-equal-size-and-time-was-not-reloaded.md)
 - [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
@@ -106,6 +109,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
 - [A peer of an earlier build took part in plans that it computes wrongly](earlier-build-computed-a-new-plan-wrongly.md)
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
+- [After a tarball of logs was imported, importing its first file stored it again](first-file-of-a-tarball-stored-twice.md)
 - [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
 - [A follower stored its lines again if they had been imported together with other devices'](follower-doubled-a-joined-import.md)
 - [After an upgrade, a follower stored lines that the earlier build had stored already](follower-repeated-an-old-import.md)
@@ -158,6 +162,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
 - [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
+- [An audit log that could not be read looked empty](unreadable-audit-log-looked-empty.md)
 - [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)
 - [A sound answer failed `muster verify` once one of its signers had left or changed its key](verify-failed-after-a-signer-left.md)
 - [`width_bucket` of a double could give the bucket below](width-bucket-below-its-boundary.md)
@@ -169,6 +174,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
+- [Binding a statement's parameters had no deadline](binding-parameters-had-no-deadline.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
 - [A query of the PostgreSQL catalogue could take any time and memory](catalogue-query-harmed-the-peer.md)
 - [The cursors of one PostgreSQL connection could fill the heap](cursors-of-one-connection-filled-the-heap.md)
@@ -234,6 +240,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Restoring a tampered backup created any file that the archive named](restore-wrote-anywhere.md)
 - [A revoked token could still run the questions that it had bound](revoked-token-ran-bound-questions.md)
 - [Rows left a site before they were logged, and went on leaving while the log could not be written](rows-left-before-they-were-logged.md)
+- [A second amendment of one number undid the first, or was dropped](second-amendment-undid-the-first.md)
 - [One member could stop the whole pact from storing answers, by offering copies that it never sent](slow-sender-held-the-room-for-answers.md)
 - [Outside the Debian service, every user of the machine could read the unmasked logs](state-readable-by-every-user.md)
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
@@ -264,6 +271,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)
 - [Blocks found no relay round a partial cut, and the question was refused](no-relay-was-found-round-a-partial-cut.md)
+- [One old row made questions look too expensive](one-old-row-made-questions-too-expensive.md)
 - [After a site's clock was set back by over an hour, every member declined its questions as replays](questions-declined-after-clock-went-back.md)
 - [A healthy reducer got a backup as soon as a new round began](reducer-was-blamed-for-an-earlier-round.md)
 - [A root that was partly cut off kept thinking that the cut had healed, and refused the question](relay-was-taken-for-a-healed-cut.md)
