@@ -98,6 +98,12 @@ final class RepairFetcher {
     return pullByHolder.containsKey(holder);
   }
 
+  /** Whether a pull from this holder is under way, and has found copies to fetch. */
+  boolean isFetchingFrom(String holder) {
+    Pull pull = pullByHolder.get(holder);
+    return pull != null && pull.hasFoundCopies;
+  }
+
   /** Whether the last pull from this holder left copies behind. */
   boolean isDeclining(String holder) {
     return resultByHolder.get(holder) instanceof Result.Declined;
@@ -129,6 +135,7 @@ final class RepairFetcher {
     private boolean listing;
     private int running;
     private int declined;
+    private boolean hasFoundCopies;
 
     /** Whether the holder could not list all its copies. */
     private boolean isPartial;
@@ -185,6 +192,7 @@ final class RepairFetcher {
             List<String> shuffled = new ArrayList<>(lacking);
             Collections.shuffle(shuffled, loop.random());
             wanted.addAll(shuffled);
+            hasFoundCopies |= !wanted.isEmpty();
             advance();
           });
     }
