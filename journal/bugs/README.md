@@ -233,6 +233,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The simulator noticed a missing check of seals only by luck](forged-seal-was-tried-only-by-luck.md)
 - [A site could inflate its own records, so that no peer could read the roster after its expulsion](inflated-records-spoilt-the-roster.md)
 - [One lying reducer got an honest site left out, or the question refused](lying-reducer-cost-an-honest-site.md)
+- [The expulsion of a mistyped name looked like a success](mistyped-expulsion-looked-like-a-success.md)
 - [One note from a stolen key blinded a site's witnesses for good](old-key-blinded-the-witnesses.md)
 - [One asker could count as ten sites, and list rare addresses at the price of statistics](one-asker-counted-as-ten-sites.md)
 - [One member filled the room for answers, and then nobody could ask](one-member-filled-the-room-for-answers.md)

@@ -113,9 +113,13 @@ public final class PactCommand {
     JsonNode reply = peer.client().call("POST", path, BodyPublishers.ofByteArray(records));
     List<String> effects = new ArrayList<>();
     for (JsonNode site : reply.path("sites")) {
+      String absence =
+          site.path("unknown").asBoolean()
+              ? " is barred, but no site of that name is known"
+              : " is no longer a member";
       effects.add(
           site.path("site").asText()
-              + (site.path("member").asBoolean() ? " is a member" : " is no longer a member"));
+              + (site.path("member").asBoolean() ? " is a member" : absence));
     }
     if (effects.isEmpty()) {
       effects.add(

@@ -37,7 +37,10 @@ class VanishedSitesIT {
           until [ "$("$1" members --silent-for 1s --names | wc -l)" = 3 ]; do sleep 0.5; done
           "$1" steward expel --key first.key --reason Vanished $("$1" members --silent-for 1s --names)
           "$1" steward sign --key second.key *.expulsion
-          "$1" pact publish *.expulsion""";
+          "$1" pact publish *.expulsion
+          "$1" steward expel --key first.key --reason Mistyped site-001
+          "$1" steward sign --key second.key site-001.expulsion
+          "$1" pact publish site-001.expulsion""";
       PactSite asked = pact.site(0);
 
       Launcher.Result run =
@@ -47,7 +50,8 @@ class VanishedSitesIT {
 
       assertThat(run.out())
           .as(run.err())
-          .contains("Expel site-0003 for good", "site-0004 is no longer a member; members: 2.");
+          .contains("Expel site-0003 for good", "site-0004 is no longer a member; members: 2.")
+          .contains("site-001 is barred, but no site of that name is known; members: 2.");
       assertThat(
               pact.site(1)
                   .client()

@@ -183,7 +183,8 @@ final class RosterCalls {
         sites
             .addObject()
             .put("site", one.getSite())
-            .put("member", overlay.roster().find(one.getSite()).isPresent());
+            .put("member", overlay.roster().find(one.getSite()).isPresent())
+            .put("unknown", overlay.roster().lastKeyOf(one.getSite()).isEmpty());
       }
     }
     return reply;
