@@ -7,10 +7,10 @@
 **Cause.** The tarball's header comes before the first line, and is part of that record's hash. That was the only landmark among the 500 rows,
 and since it differed, they were all taken for another device's.
 
-**Fix.** One differing landmark is no proof if the batch begins with sixteen equal rows, or has two or more and no others. The import is then
-refused until the operator decides, as it is where there is no landmark.
+**Fix.** For a landmark whose line had a piece before it, a log's progress also keeps the hash of the line alone. The first line of the file then matches,
+and the import is refused until the operator decides. A first fix excused any one differing landmark, which [lost a second firewall's lines](second-firewall-lost-lines-to-an-excused-landmark.md).
 
 **Test.** `OverlappingImportsTest.aFileIsNotStoredAgainAfterAJoinedOneThatHadAPieceBeforeIt`, which fails without the fix.
+`aFileWithAPieceBeforeItIsNotStoredAgainAfterAJoinedOne` has the other order.
 
-**Cost.** Reasoned: a second device's file that begins with such a run of another's rows needs `--equal-rows store`, or has them left out and
-reported if it is followed. A file of just one row is still taken for another device's.
+**Cost.** A log's progress has one more field, `without_pieces`, of 20 bytes for each such landmark. The hashes that were stored before keep their meaning.

@@ -9,6 +9,9 @@ public interface RecordSink {
   /** Gives the text of the record that the next rows come from, which no option changes. */
   default void begin(Supplier<String> record) {}
 
+  /** Says that the record began with a piece of another, and gives the line that follows it. */
+  default void afterPiece(String line) {}
+
   /** Says that the next record is a last line without its newline. */
   default void unterminated() {}
 

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.RecordTally;
@@ -30,10 +31,18 @@ final class ImportedLog {
   private static final String CHANGED =
       "other records give rows now, so the file or the options have changed";
 
-  /** The record that a row came from. */
-  record Origin(String text, long hash, boolean unterminated) {
+  /**
+   * The record that a row came from.
+   *
+   * @param afterPiece if it began with a piece of another, the line that follows that
+   */
+  record Origin(String text, long hash, boolean unterminated, @Nullable String afterPiece) {
     static Origin of(String text, boolean unterminated) {
-      return new Origin(text, Trail.hash(text), unterminated);
+      return new Origin(text, Trail.hash(text), unterminated, null);
+    }
+
+    Origin withLineAfterPiece(String line) {
+      return new Origin(text, hash, unterminated, line);
     }
   }
 
@@ -129,6 +138,9 @@ final class ImportedLog {
   private void take(Origin origin, Row row) throws IOException {
     Table table = row.table();
     trail.add(origin.hash(), row);
+    if (origin.afterPiece() != null) {
+      trail.afterPiece(origin.afterPiece());
+    }
     int equalBefore = repeats.merge(RowKey.of(row), 1, Integer::sum) - 1;
     if (origin.unterminated()) {
       trail.cutAt(origin.text().length());

@@ -180,6 +180,11 @@ public final class Importer implements RecordSink {
   }
 
   @Override
+  public void afterPiece(String line) {
+    origin = origin.withLineAfterPiece(line);
+  }
+
+  @Override
   public void late(boolean fromEarlierFile) {
     late = fromEarlierFile;
   }

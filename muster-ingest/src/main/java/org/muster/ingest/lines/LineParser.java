@@ -44,6 +44,7 @@ public abstract class LineParser {
       String whole = withoutPiece(line);
       if (whole.length() < line.length()) {
         sink.malformed(place.get(), joined());
+        sink.afterPiece(whole);
       }
       if (!whole.isBlank()) {
         reportingProblems(

@@ -97,7 +97,9 @@ public record ImportedBatch(LogBatch batch, ImportNotes notes) {
         notes.getNumbersCount() == rows.size()
             ? notes.getNumbersList()
             : LongStream.range(0, rows.size()).boxed().toList();
-    StoredCopies copies = new StoredCopies(rows, records, numbers, false, false);
+    Progress progress = new KnownLog(log, bookmark.position()).progress();
+    StoredCopies copies =
+        new StoredCopies(rows, records, progress.getWithoutPiecesMap(), numbers, false, false);
     EarlierRows others = EarlierRows.oldOrOfSiblings(store, log);
     List<Verdict> verdicts = copies.judge(others, store::positions, HashMultiset.create());
     if (verdicts.stream().anyMatch(verdict -> verdict != Verdict.NEW)) {

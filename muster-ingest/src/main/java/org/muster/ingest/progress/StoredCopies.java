@@ -75,11 +75,15 @@ public final class StoredCopies {
     /** The same, by the numbers of their rows. */
     final Map<Long, Long> landmarksByRow = new HashMap<>();
 
+    /** See {@link Progress#getWithoutPiecesMap}. */
+    final Map<Long, Long> withoutPieces = new HashMap<>();
+
     long rowsInItsBatches;
 
     void addLandmarks(Progress progress) {
       Trail trail = new Trail(progress);
       landmarks.putAll(trail.recordsByKey());
+      withoutPieces.putAll(progress.getWithoutPiecesMap());
       // A line that was cut has another hash when it is whole.
       long whole = trail.rows() - (progress.getCutLength() > 0 ? 1 : 0);
       landmarksByRow.putAll(trail.landmarksByRow().headMap(whole));
@@ -88,6 +92,7 @@ public final class StoredCopies {
 
   private final List<Row> rows;
   private final List<Long> records;
+  private final Map<Long, Long> withoutPieces;
   private final List<Long> numbers;
   private final boolean afterCopies;
   private final boolean ofOneDevice;
@@ -99,6 +104,7 @@ public final class StoredCopies {
 
   /**
    * @param records the hash of each row's record
+   * @param withoutPieces for hashes of lines that came after a piece of another, those without it
    * @param numbers how many rows come before each in its file
    * @param afterCopies earlier rows of the file are known to have been left out
    * @param ofOneDevice it is known that no other device would write the file's very lines
@@ -106,11 +112,13 @@ public final class StoredCopies {
   public StoredCopies(
       List<Row> rows,
       List<Long> records,
+      Map<Long, Long> withoutPieces,
       List<Long> numbers,
       boolean afterCopies,
       boolean ofOneDevice) {
     this.rows = rows;
     this.records = records;
+    this.withoutPieces = withoutPieces;
     this.numbers = numbers;
     this.afterCopies = afterCopies;
     this.ofOneDevice = ofOneDevice;
@@ -224,23 +232,20 @@ public final class StoredCopies {
       return run.rows().size() >= Trail.LAST_ROWS ? Verdict.COPY : Verdict.LIKELY_COPY;
     }
     int sameRecords = 0;
-    int otherRecords = 0;
+    boolean otherRecords = false;
     for (int i = 0; i < keys.size(); i++) {
       long key = keys.get(i);
       int stored = log.keys.count(key);
       Set<Long> known = log.landmarks.get(key);
-      if (stored > 0 && known.contains(records.get(i))) {
+      if (stored > 0 && isAmong(records.get(i), known, log)) {
         sameRecords++;
       } else if (stored > 0) {
         // Were these rows all that log's, one of them would have to be a landmark.
-        otherRecords += Math.min(stored, offered.count(key)) + known.size() > stored ? 1 : 0;
+        otherRecords |= Math.min(stored, offered.count(key)) + known.size() > stored;
       }
     }
-    // One line may have had a piece before it, such as a tarball's header.
-    long leading = keys.stream().takeWhile(log.keys::contains).count();
-    int excused = leading >= Math.clamp(keys.size(), 2, Trail.LAST_ROWS) ? 1 : 0;
     // A device writes a line once. A table may be exported again in other words.
-    if (sameRecords == 0 && otherRecords > excused && Opening.isOfLines(name)) {
+    if (sameRecords == 0 && otherRecords && Opening.isOfLines(name)) {
       return Verdict.NEW;
     }
     if (between == Between.OWN_OF_BOTH) {
@@ -250,6 +255,13 @@ public final class StoredCopies {
       return sameRecords > 0 ? Verdict.SHARED_LINE : Verdict.UNLIKELY_COPY;
     }
     return areRetries(log, now) ? Verdict.UNLIKELY_COPY : Verdict.IN_DOUBT;
+  }
+
+  /** In either log, a line may have had a piece before it, such as a tarball's header. */
+  private boolean isAmong(long record, Set<Long> landmarks, OtherLog log) {
+    long line = withoutPieces.getOrDefault(record, record);
+    return landmarks.contains(record)
+        || landmarks.stream().anyMatch(hash -> log.withoutPieces.getOrDefault(hash, hash) == line);
   }
 
   /**

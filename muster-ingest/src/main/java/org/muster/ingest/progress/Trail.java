@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -48,6 +49,7 @@ public final class Trail {
   private final Set<Long> opening;
   private final Map<Long, Long> landmarks = new HashMap<>();
   private final Map<Long, Long> landmarkKeys = new HashMap<>();
+  private final Map<Long, Long> withoutPieces;
   private final Map<Table, StoredRows> tables = new EnumMap<>(Table.class);
   private long rows;
   private long newestMillis;
@@ -56,6 +58,7 @@ public final class Trail {
 
   public Trail(Progress progress) {
     opening = new LinkedHashSet<>(progress.getOpeningList());
+    withoutPieces = new HashMap<>(progress.getWithoutPiecesMap());
     rows = progress.getRows();
     newestMillis = progress.getNewestMillis();
     cutLength = progress.getCutLength();
@@ -83,6 +86,7 @@ public final class Trail {
     if (landmarks.size() > THIN_OUT_AT) {
       landmarks.keySet().retainAll(landmarkRows());
       landmarkKeys.keySet().retainAll(landmarks.keySet());
+      withoutPieces.keySet().retainAll(landmarks.values());
     }
     newestMillis = Math.max(newestMillis, timeOf(row));
     StoredRows before = of(row.table());
@@ -90,6 +94,11 @@ public final class Trail {
     tables.put(
         row.table(),
         StoredRows.newBuilder().setCount(before.getCount() + 1).setChain(chain).build());
+  }
+
+  /** Notes that the last row's record began with a piece of another, and then had this line. */
+  public void afterPiece(String line) {
+    withoutPieces.put(landmarks.get(rows - 1), hash(line));
   }
 
   /** Notes that the last row came from a line without its newline, which may yet grow. */
@@ -200,6 +209,8 @@ public final class Trail {
             .setCutLength(cutLength);
     landmarkRows().stream().map(landmarks::get).forEach(progress::addLandmarks);
     landmarkRows().stream().map(landmarkKeys::get).forEach(progress::addLandmarkKeys);
+    progress.putAllWithoutPieces(
+        Maps.filterKeys(withoutPieces, progress.getLandmarksList()::contains));
     tables.forEach((table, stored) -> progress.putTables(table.getNumber(), stored));
     return progress;
   }

@@ -413,6 +413,7 @@ final class FileFollower implements Closeable {
         new StoredCopies(
                 batch.rows(),
                 batch.records(),
+                file.trail().toProgress().getWithoutPiecesMap(),
                 numbers,
                 position.getLogWithCopies().equals(log),
                 file.isOfOneDevice())

@@ -248,6 +248,9 @@ final class FollowedFile implements Closeable {
     for (Row row : line.rows()) {
       opening.addRow(line.text(), line.hash(), row);
       trail.add(line.hash(), row);
+      if (line.afterPiece() != null) {
+        trail.afterPiece(line.afterPiece());
+      }
       last = line.place();
     }
   }

@@ -20,8 +20,12 @@ final class LogReading implements Closeable {
   /** The search for a joint takes time with the square of this. */
   private static final int LONGEST_PIECE = 2_000;
 
-  /** One line, and the rows that it gave. */
-  record Line(Place place, String text, long hash, List<Row> rows) {}
+  /**
+   * One line, and the rows that it gave.
+   *
+   * @param afterPiece if it began with a piece of another, the line that follows that
+   */
+  record Line(Place place, String text, long hash, List<Row> rows, @Nullable String afterPiece) {}
 
   /** Opens files of one format. */
   record Opener(LogFormat format, String name, LineOptions options) {
@@ -96,6 +100,7 @@ final class LogReading implements Closeable {
       return null;
     }
     lines++;
+    others.afterPiece = null;
     if (whole != null) {
       parser.accept(text, this::where, others);
     } else {
@@ -103,7 +108,7 @@ final class LogReading implements Closeable {
     }
     List<Row> rows = List.copyOf(others.rows);
     others.rows.clear();
-    return new Line(place, text, Trail.hash(text), rows);
+    return new Line(place, text, Trail.hash(text), rows, others.afterPiece);
   }
 
   /** Like {@link #next}, for lines that are only looked at. */

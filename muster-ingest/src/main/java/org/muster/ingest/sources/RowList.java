@@ -10,6 +10,10 @@ import org.muster.ingest.RecordSink;
 /** Gathers one batch's rows, and counts the other records. */
 final class RowList implements RecordSink {
   final List<Row> rows = new ArrayList<>();
+
+  /** The latest line that followed a piece of another. */
+  @Nullable String afterPiece;
+
   private final @Nullable SourceStatus status;
 
   /**
@@ -17,6 +21,11 @@ final class RowList implements RecordSink {
    */
   RowList(@Nullable SourceStatus status) {
     this.status = status;
+  }
+
+  @Override
+  public void afterPiece(String line) {
+    afterPiece = line;
   }
 
   @Override

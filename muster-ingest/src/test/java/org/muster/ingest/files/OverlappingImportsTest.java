@@ -302,10 +302,26 @@ class OverlappingImportsTest {
 
   /** A tarball has a header, which ends in zeros, before each file's first line. */
   @ParameterizedTest
-  @ValueSource(ints = {5, 500})
+  @ValueSource(ints = {1, 5, 500})
   void aFileIsNotStoredAgainAfterAJoinedOneThatHadAPieceBeforeIt(int length) throws Exception {
     load("ufw.log\0\0\0" + lines(0, 900));
     assertThatThrownBy(() -> load(lines(0, length))).hasMessageContaining("--equal-rows skip");
+  }
+
+  @Test
+  void aFileWithAPieceBeforeItIsNotStoredAgainAfterAJoinedOne() throws Exception {
+    load(lines(0, 900));
+    assertThatThrownBy(() -> load("ufw.log\0\0\0" + lines(0, 500)))
+        .hasMessageContaining("--equal-rows skip");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "200, false", "200, true"})
+  void anotherFirewallThatBeginsWithTheSamePacketsIsStored(int length, boolean tarball)
+      throws Exception {
+    load((tarball ? "ufw.log\0\0\0" : "") + lines(0, 1_000));
+    load(lines(0, length).replace(" gate ", " other "));
+    assertThat(rows()).isEqualTo(1_000 + length);
   }
 
   private static String lines(int from, int to) {
