@@ -54,6 +54,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A new source took files that had been written since its start for old archives](new-source-took-new-files-for-old.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
 - [nfdump's records after a summary vanished without being counted](nfdump-rows-after-a-summary-vanished.md)
+- [A pact's only member that was copied back was counted without its later batches](only-member-that-was-copied-back-was-counted.md)
 - [One failed reading made a peer forget a sound copy, and its resignation left that behind](passing-read-error-forgot-copies.md)
 - [A power cut amid `copytruncate` lost lines, or stored them twice](power-cut-amid-copytruncate.md)
 - [Rotated files were not read while the live file was empty](quiet-log-held-back-its-rotations.md)
@@ -62,6 +63,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A site that was restored with an earlier key, and admitted again with it, was counted without its later batches](restored-earlier-key-hid-later-batches.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
+- [A second firewall's followed lines were left out if they began with the first one's packets](second-firewall-lost-lines-to-an-excused-landmark.md)
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
 - [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)

@@ -385,9 +385,11 @@ public final class Recovery {
    */
   private boolean mayHaveLostEveryTrace() {
     if (incarnation.getRefilling()) {
+      // Marks that were copied back are as old as the disk, so only a member's note counts then.
+      boolean marksWentBack = anchor.differsFrom(incarnation.getAnchor());
       return (ownNumber() == 0 && !foundNote)
           || inquiry.mayHaveBeenForgotten(incarnation.getWitnessed())
-          || (anchor.differsFrom(incarnation.getAnchor()) && inquiry.isForgottenByAWitness())
+          || (marksWentBack && (!inquiry.hasFoundNote() || inquiry.isForgottenByAWitness()))
           || isForgottenByAll();
     }
     if (!incarnation.getWitnessed()) {

@@ -1406,6 +1406,26 @@ class RecoveryTest {
     assertThat(startPact().ingest()).isZero();
   }
 
+  @Test
+  void theOnlyMemberIsNotCountedUnaskedOnceItsMarksWereCopiedBack() {
+    roster = SeededPact.of(1).roster();
+    Site site = startPact();
+    for (int round = 0; round < 2; round++) {
+      site.ingest();
+      world.runFor(1_000);
+      assertThat(site.restart()).isEqualTo(INTACT);
+      site.host.losePower();
+      assertThat(site.restart()).isEqualTo(INTACT);
+
+      Backup old = site.backUp();
+      site.ingest();
+      site.restoreCopies(old);
+      assertThat(site.restart()).isEqualTo(RECOVERING);
+      assertThat(site.accept()).isTrue();
+      assertThat(site.restart()).isEqualTo(INTACT);
+    }
+  }
+
   /** A site is recovering exactly when a batch that it acknowledged is gone, and never counted. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})

@@ -1,0 +1,14 @@
+# A pact's only member that was copied back was counted without its later batches
+
+**Fixed.** Lost data. It was found by an independent tester of the witnesses.
+
+**How it showed.** The only member's folder, with its key and marks, was put back with `cp -a` or `rsync -a`. It reported nothing, and an answer had 10 of its 1,010 acknowledged rows.
+
+**Cause.** The site did see that its marks were copies. But it took its own mark, which had gone back with them, for a note of how far it had got.
+
+**Fix.** A site whose marks were copied back or lost, and of which no member has a note, is `recovering` until its operator accepts a possible loss.
+An image of the file system [leaves no such sign](sites-restored-together-were-counted.md).
+
+**Test.** `RecoveryTest.theOnlyMemberIsNotCountedUnaskedOnceItsMarksWereCopiedBack`, which fails without the fix. It also shows that a restart or a power cut raises no alarm.
+
+**Cost.** Reasoned: an only member needs one `muster site accept-loss` after it is moved, or its marks are given another owner or mode, even if it has lost nothing.
