@@ -6,8 +6,8 @@
 
 **Cause.** A file that is no archive was taken for a damaged one, whose replacement loses nothing.
 
-**Fix.** The command refuses to write over any of the site's own files, by whatever path, even with `--force`.
+**Fix.** The command refuses to write over any of the site's own files, by whatever path, even with `--force`. Without that option, it replaces no other file that does not begin like an archive, such as a steward's key.
 
-**Test.** `BackupTest.anArchiveNeverReplacesOneOfTheSitesOwnFiles`, which fails without the fix.
+**Test.** `BackupTest.anArchiveNeverReplacesOneOfTheSitesOwnFiles` and `norAnyOtherFileThatWasNeverAnArchive`, which fail without the fix.
 
-**Cost.** None.
+**Cost.** An archive whose first bytes are damaged is replaced only with `--force`.

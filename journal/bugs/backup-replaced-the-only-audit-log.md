@@ -6,7 +6,8 @@
 
 **Cause.** The command compared only the batches and the files of the site's identity with the archive.
 
-**Fix.** It also refuses if the audit log has none of the archive's hours, and less than half of its size there. A log drops hours only when it is full, so a sound one is not refused unless its limit has been lowered too.
+**Fix.** It also refuses if the audit log has none of the archive's files, and is under a quarter of its limit. A log drops entries only when it is nearly full.
+A first version compared hours, so one new entry in the archive's last hour hid the loss.
 Saved and standing questions that were lost look just like those that their owners deleted, so the guide now says that they are not compared. Nor is a loss of only a part of the audit log noticed, since the log trims itself.
 
 **Test.** `BackupTest.aSiteThatHasLostItsAuditLogKeepsItsArchive`, which fails without the fix, and `anAuditLogThatWasCompressedOrHasMovedOnIsNotLost`.

@@ -7,7 +7,7 @@ Either the removed steward was in office again, or the new amendment had no effe
 
 **Cause.** `steward amend` counted only the amendments' own files, and ignored the one in the export. A roster takes any amendment that its present stewards have signed, and breaks a tie of numbers by the bytes. Publishing checked neither.
 
-**Fix.** The stewards' commands also read the amendment in `pact.roster`. A member first learns the rosters of a majority, and then refuses to publish an amendment whose number another has taken.
+**Fix.** The stewards' commands also read the amendment in `pact.roster`. A member first learns the rosters of a majority, and then refuses to publish an amendment whose number another has taken, or that follows such a rival. A first version overlooked that second case.
 
 **Test.** `JoiningIT.aSecondAmendmentOfOneNumberIsRefusedAndAnExportGivesTheNext`, which fails without the fix.
 

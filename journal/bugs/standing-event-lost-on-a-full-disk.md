@@ -8,6 +8,7 @@
 
 **Fix.** The write is repeated each second. Until it succeeds, the waiting events are kept in a *reserve*: a file that was written beforehand and is overwritten in place, so that nothing else can take its room. A start adds the reserve's events to those of the question's own file.
 If the reserve cannot be written either, the question's `problem` says that a restart would lose its events. Nothing more can be done on such a disk: a peer that found news and one that found none leave it the same, bit for bit, and the rows may be gone by the next start.
+A first version made the reserves' folder at the start, so a peer that was upgraded on a full disk did not start. It is now made when it is needed.
 
 **Test.** In `StandingQuestionTest`: `anEventThatTheDiskRefusedIsSavedOnceItHasRoom` and `norIsItLostIfThePeerIsKilledBeforeThat`, which fail without the fix. `norIfTheDiskRefusesToOverwriteTheReserveToo` shows what is open.
 

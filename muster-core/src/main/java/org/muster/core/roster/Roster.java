@@ -135,20 +135,13 @@ public final class Roster {
   }
 
   /**
-   * Whether the records hold an amendment that is not in force, and whose number has been taken. It
-   * would either be ignored or undo another, as the order of their bytes happens to fall.
+   * Whether the records hold an amendment that differs from the one of its number in force, or that
+   * follows such a rival. It would either be ignored or undo the one in force.
    */
-  public boolean hasTakenNumberOf(SiteRecords records) {
-    List<SignedRecord> inForce = stewards().amendments();
+  public boolean isRivalledBy(SiteRecords records) {
     return records.getRecordsList().stream()
         .filter(record -> Records.statementOf(record).hasAmendment())
-        .filter(record -> record.getAmendmentsCount() < inForce.size())
-        .anyMatch(
-            record ->
-                !inForce
-                    .get(record.getAmendmentsCount())
-                    .getStatement()
-                    .equals(record.getStatement()));
+        .anyMatch(stewards()::isRival);
   }
 
   /** Whether an amendment among these records would void any record that this roster holds. */

@@ -114,6 +114,14 @@ public final class Stewards {
                 .equals(amendments.getLast().getStatement()));
   }
 
+  /** Whether the amendment's chain parts from the one that leads to these stewards. */
+  boolean isRival(SignedRecord amendment) {
+    int position = amendment.getAmendmentsCount();
+    return position < amendments.size()
+        ? !amendments.get(position).getStatement().equals(amendment.getStatement())
+        : !precedeSignersOf(amendment);
+  }
+
   void requireSignatures(SignedRecord record) {
     int signed = signersOf(record).size();
     require(

@@ -230,6 +230,12 @@ class JoiningIT {
     publish(founder, rivals.get(1));
     assertThatThrownBy(() -> publish(founder, rivals.get(0))).hasMessageContaining("number");
     assertThatThrownBy(() -> publish(founder, rivals.get(2))).hasMessageContaining("number");
+    SignedRecord onARival =
+        Stewards.of(charter)
+            .after(rivals.getFirst().getRecordsList())
+            .amendment(charter.getStewardsList(), 1, List.of());
+    assertThatThrownBy(() -> publish(founder, Records.alone(Records.sign(onARival, steward))))
+        .hasMessageContaining("number");
     assertThat(publish(founder, rivals.get(1))).contains("cho");
 
     Path desk = folder(0);
@@ -237,6 +243,8 @@ class JoiningIT {
     Files.write(
         desk.resolve(Stewardship.EXPORT),
         founder.get("/v1/roster/records").path("records").binaryValue());
+    PublicFiles.write(desk.resolve("refused.amendment"), rivals.get(0));
+    PublicFiles.write(desk.resolve("unpublished.amendment"), rivals.get(2));
     Stewardship ada = Stewardship.open(desk.resolve("charter"), desk.resolve("ada.key"));
     SignedRecord next = ada.amend(List.of(), List.of("cho"), 1, desk.resolve("next")).getFirst();
     assertThat(publish(founder, Records.alone(next))).doesNotContain("cho");

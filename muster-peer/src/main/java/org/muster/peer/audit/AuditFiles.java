@@ -111,9 +111,11 @@ public final class AuditFiles {
     return folder;
   }
 
-  /** The hour for which a file or folder of the log is named, if it holds entries. */
-  public static Optional<String> hourIn(String name) {
-    return HOUR.matcher(name).lookingAt() ? Optional.of(hourOf(name)) : Optional.empty();
+  /** The name that a file of entries keeps when it is compressed. Other files have none. */
+  public static Optional<String> lastingNameOf(String file) {
+    return HOUR.matcher(file).lookingAt()
+        ? Optional.of(file.replace(OpenFiles.SUFFIX, ""))
+        : Optional.empty();
   }
 
   /** One line, as it is stored. */
@@ -377,7 +379,7 @@ public final class AuditFiles {
   /** The open files and the folders of closed ones, oldest first. */
   private List<Path> hours() throws IOException {
     return list(folder).stream()
-        .filter(path -> hourIn(path.getFileName().toString()).isPresent())
+        .filter(path -> lastingNameOf(path.getFileName().toString()).isPresent())
         .toList();
   }
 

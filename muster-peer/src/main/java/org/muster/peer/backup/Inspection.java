@@ -1,5 +1,7 @@
 package org.muster.peer.backup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.File;
@@ -62,7 +64,17 @@ record Inspection(String site, Draft draft) {
         throw new IOException("%s is not the one in %s.%s".formatted(file, archive, ADVICE));
       }
     } catch (ZipException noArchive) {
-      // Replacing it loses nothing.
+      checkWasAnArchive(archive);
+    }
+  }
+
+  /** Replacing a damaged archive loses nothing. Any other file was probably named by mistake. */
+  private static void checkWasAnArchive(Path file) throws IOException {
+    try (InputStream content = Files.newInputStream(file)) {
+      if (!"PK".startsWith(new String(content.readNBytes(2), ISO_8859_1))) {
+        throw new IOException(
+            file + " exists, and is no backup. Choose another name, or add --force to replace it.");
+      }
     }
   }
 
@@ -73,7 +85,7 @@ record Inspection(String site, Draft draft) {
     }
     try (ZipFile zip = new ZipFile(archive.toFile())) {
       Path audit = AuditFiles.under(site.stateDir()).folder();
-      if (hasLostAuditLog(audit, zip)) {
+      if (hasLostAuditLog(audit, site.auditBytes(), zip)) {
         throw new IOException(
             "%s lacks the audit log that %s has.%s".formatted(audit, archive, ADVICE));
       }
@@ -83,29 +95,29 @@ record Inspection(String site, Draft draft) {
   }
 
   /**
-   * The audit log drops hours only when it is full. So one that has none of the archive's hours,
-   * and is much smaller, has been lost.
+   * The audit log drops entries only when it is nearly full. So one that has none of the archive's
+   * files, and has much room left, has been lost.
    */
-  private static boolean hasLostAuditLog(Path audit, ZipFile zip) throws IOException {
-    String prefix = Layout.STATE + audit.getFileName() + "/";
-    Set<String> archivedHours = new HashSet<>();
-    long archivedBytes = 0;
+  private static boolean hasLostAuditLog(Path audit, long limitBytes, ZipFile zip)
+      throws IOException {
+    Path archivedFolder = Path.of(Layout.STATE).resolve(audit.getFileName());
+    Set<String> archived = new HashSet<>();
     for (ZipEntry entry : Collections.list(zip.entries())) {
-      if (entry.getName().startsWith(prefix)) {
-        Optional<String> hour = AuditFiles.hourIn(entry.getName().substring(prefix.length()));
-        hour.ifPresent(archivedHours::add);
-        archivedBytes += hour.isPresent() ? entry.getSize() : 0;
+      Path name = Path.of(entry.getName());
+      if (name.startsWith(archivedFolder) && entry.getSize() > 0) {
+        AuditFiles.lastingNameOf(archivedFolder.relativize(name).getName(0).toString())
+            .ifPresent(archived::add);
       }
     }
     long bytes = 0;
     for (Path path : Files.isDirectory(audit) ? Backup.list(audit) : List.<Path>of()) {
-      Optional<String> hour = AuditFiles.hourIn(path.getFileName().toString());
-      if (hour.filter(archivedHours::contains).isPresent()) {
+      // A file that an earlier release named for its hour alone has since got a longer name.
+      if (archived.stream().anyMatch(path.getFileName().toString()::startsWith)) {
         return false;
       }
-      bytes += hour.isPresent() ? bytesIn(path.toFile()) : 0;
+      bytes += bytesIn(path.toFile());
     }
-    return 2 * bytes < archivedBytes;
+    return !archived.isEmpty() && bytes < limitBytes / 4;
   }
 
   /** A file that the peer deletes meanwhile counts as empty. */

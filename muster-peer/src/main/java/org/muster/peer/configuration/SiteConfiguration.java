@@ -31,6 +31,14 @@ public record SiteConfiguration(
     @Comment("Where logs come from. Repeat the section for each source; see docs/ingest.md.")
         @Nullable List<LogSource> sources) {
 
+  private static final int AUDIT_MEGABYTES = 2048;
+
+  /** The setting {@code policy.audit_megabytes}, or its default, in bytes. */
+  public long auditBytes() {
+    Integer chosen = policy == null ? null : policy.auditMegabytes();
+    return (long) (chosen == null ? AUDIT_MEGABYTES : chosen) << 20;
+  }
+
   /** The setting {@code networks}; empty if it is left out. */
   public List<IpNetwork> ownNetworks() {
     return networks == null ? List.of() : networks;

@@ -61,7 +61,7 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
 
   /**
    * The roster that the charter founds, with every amendment beside it that has enough signatures,
-   * in the export or in a file of its own.
+   * in the export or in a file of its own. Of two rivals, the export's counts.
    */
   public static Roster amended(Path charterFile) throws IOException {
     Roster roster = PublicFiles.charter(charterFile);
@@ -75,7 +75,7 @@ public record Stewardship(Roster roster, Path folder, SigningKey key) {
     }
     for (SiteRecords amendment : amendments) {
       try {
-        roster = roster.with(List.of(amendment));
+        roster = roster.isRivalledBy(amendment) ? roster : roster.with(List.of(amendment));
       } catch (InvalidRecordException stillBeingSigned) {
         // It changes nothing until enough stewards have signed it.
       }

@@ -215,8 +215,12 @@ final class RosterCalls {
         () -> {
           String advice =
               ". Delete its file, put what `muster pact export` writes beside the charter, and write it again";
-          if (records.stream().anyMatch(overlay.roster()::hasTakenNumberOf)) {
-            call.exchange().reply(refusal("another amendment of its number is in force" + advice));
+          if (records.stream().anyMatch(overlay.roster()::isRivalledBy)) {
+            call.exchange()
+                .reply(
+                    refusal(
+                        "it, or one that it follows, has the number of another amendment that is in force"
+                            + advice));
           } else if (overlay.roster().wouldLoseRecordsTo(records)) {
             call.exchange()
                 .reply(

@@ -23,8 +23,6 @@ import org.muster.store.StoreLimits;
 
 /** Turns a site's {@code [policy]} settings into the parts that enforce them. */
 final class SiteRules {
-  private static final int AUDIT_MEGABYTES = 2048;
-
   /** One asking site needs at least this long to fill the audit log by itself. */
   private static final int HOURS_TO_FILL_AUDIT_LOG = 72;
 
@@ -74,18 +72,14 @@ final class SiteRules {
       SiteConfiguration site, Loop loop, Executor diskThreads, AuditFiles files)
       throws IOException {
     return new PolicyLedger(
-        loop, diskThreads, new FileDisk(files.folder()), files, auditBytes(site), policy(site));
+        loop, diskThreads, new FileDisk(files.folder()), files, site.auditBytes(), policy(site));
   }
 
   /** The default policy, with an hourly share of the audit log that suits the log's size. */
   private static Policy standard(SiteConfiguration site) {
     Allowance usual = Policy.STANDARD.allowance(Resource.AUDIT_BYTES);
-    long perHour = Math.min(usual.perHour(), auditBytes(site) / HOURS_TO_FILL_AUDIT_LOG);
+    long perHour = Math.min(usual.perHour(), site.auditBytes() / HOURS_TO_FILL_AUDIT_LOG);
     return Policy.STANDARD.with(Resource.AUDIT_BYTES, new Allowance(usual.perQuery(), perHour));
-  }
-
-  private static long auditBytes(SiteConfiguration site) {
-    return (long) requireNonNullElse(rules(site).auditMegabytes(), AUDIT_MEGABYTES) << 20;
   }
 
   /**

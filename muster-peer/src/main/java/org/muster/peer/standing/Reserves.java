@@ -12,11 +12,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Disk;
 import org.muster.runtime.files.FileDisk;
 
@@ -40,18 +42,25 @@ final class Reserves {
   private record Slot(long number, ByteString content) {}
 
   private final Path folder;
-  private final Disk disk;
+  private @Nullable Disk disk;
 
-  Reserves(Path folder) throws IOException {
+  Reserves(Path folder) {
     this.folder = folder;
-    this.disk = new FileDisk(folder);
+  }
+
+  /** The folder is made only when it is needed, so that a peer starts on a full disk. */
+  private synchronized Disk disk() throws IOException {
+    if (disk == null) {
+      disk = new FileDisk(folder);
+    }
+    return disk;
   }
 
   /** Makes the question's reserve, unless it has one. */
   void setAside(String name) throws IOException {
-    if (disk.size(fileOf(name)) != 2 * SLOT_BYTES) {
+    if (disk().size(fileOf(name)) != 2 * SLOT_BYTES) {
       // Zeros might be stored as a hole, which takes no room.
-      disk.write(fileOf(name), ByteString.copyFromUtf8(" ".repeat(2 * SLOT_BYTES)));
+      disk().write(fileOf(name), ByteString.copyFromUtf8(" ".repeat(2 * SLOT_BYTES)));
     }
   }
 
@@ -83,7 +92,9 @@ final class Reserves {
   }
 
   void delete(String name) throws IOException {
-    disk.delete(fileOf(name));
+    if (Files.exists(folder)) {
+      disk().delete(fileOf(name));
+    }
   }
 
   private void write(String name, Slot slot) throws IOException {
@@ -105,7 +116,10 @@ final class Reserves {
   }
 
   private Slot latest(String name) throws IOException {
-    ByteString file = disk.read(fileOf(name)).orElse(ByteString.EMPTY);
+    ByteString file =
+        Files.notExists(folder)
+            ? ByteString.EMPTY
+            : disk().read(fileOf(name)).orElse(ByteString.EMPTY);
     Slot latest = new Slot(0, ByteString.EMPTY);
     for (int start = 0; start + SLOT_BYTES <= file.size(); start += SLOT_BYTES) {
       ByteBuffer slot = file.substring(start, start + SLOT_BYTES).asReadOnlyByteBuffer().slice();

@@ -195,14 +195,27 @@ class BackupTest {
   }
 
   @Test
+  void norAnyOtherFileThatWasNeverAnArchive() throws IOException {
+    Path key = Files.writeString(root.resolve("steward.key"), "secret");
+
+    assertThatThrownBy(() -> Backup.write(root.resolve("old/muster.toml"), key, false))
+        .hasMessageContainingAll("is no backup", "--force");
+    assertThat(key).hasContent("secret");
+  }
+
+  @Test
   void aSiteThatHasLostItsAuditLogKeepsItsArchive() throws IOException {
-    byte[] good = Files.readAllBytes(archive);
     Path audit = root.resolve("old/state/audit");
+    Files.move(
+        audit.resolve("2027-01-04T13.jsonl"),
+        audit.resolve("2027-01-04T13.0123456789abcdef.jsonl"));
+    backUpAgain(false);
+    byte[] good = Files.readAllBytes(archive);
     MoreFiles.deleteRecursively(audit);
     assertThatThrownBy(() -> backUpAgain(false)).hasMessageContainingAll("audit", "--force");
 
     Files.createDirectory(audit);
-    Files.writeString(audit.resolve("2027-01-05T09.jsonl"), "new");
+    Files.writeString(audit.resolve("2027-01-04T13.de311d946d762023.jsonl"), "new ".repeat(100));
     assertThatThrownBy(() -> backUpAgain(false)).hasMessageContainingAll("audit", "--force");
     assertThat(archive).hasBinaryContent(good);
   }
@@ -216,7 +229,10 @@ class BackupTest {
     backUpAgain(false);
 
     MoreFiles.deleteRecursively(closed);
-    Files.writeString(audit.resolve("2027-02-01T00.jsonl"), "later");
+    Files.writeString(audit.resolve("2027-02-01T00.jsonl"), "full".repeat(200_000));
+    Path file = root.resolve("old/muster.toml");
+    Files.writeString(
+        file, Files.readString(file).replace("[policy]", "[policy]\naudit_megabytes = 1"));
     backUpAgain(false);
   }
 

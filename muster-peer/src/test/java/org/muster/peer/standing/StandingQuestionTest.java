@@ -304,6 +304,18 @@ class StandingQuestionTest {
   }
 
   @Test
+  void aPeerStartsThoughItCannotMakeTheFolderOfReserves() throws Exception {
+    Path obstacle = Files.createFile(folder.resolve("no-room"));
+    Reserves reserves = new Reserves(obstacle.resolve("reserves"));
+
+    Files.delete(obstacle);
+    assertThat(reserves.read("scans")).isEmpty();
+    reserves.setAside("scans");
+    reserves.write("scans", new Reserves.Unsaved(List.of(), 1));
+    assertThat(reserves.read("scans")).isPresent();
+  }
+
+  @Test
   void aTornWriteOfTheReserveLeavesTheOneBeforeIt() throws Exception {
     Reserves reserves = services.reserves();
     List<ObjectNode> outbox = List.of(JSON.createObjectNode().put("event", "first"));
