@@ -197,7 +197,8 @@ public final class Share {
           build.get().resolve("muster-lab.jar").toAbsolutePath().toString());
       written.put(process, new SiteProcess(command, first.pidFile(), first.logFile()));
     }
-    start(process);
+    // A child that has ended counts as alive until it is reaped, so a plain start might do nothing.
+    restart(process);
   }
 
   synchronized void kill(int process) throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -34,6 +35,22 @@ class ShareIT {
 
       share.resume(0);
       assertThat(Files.readString(status)).doesNotContain("(stopped)");
+    } finally {
+      share.kill(0);
+    }
+  }
+
+  @Test
+  void everySwitchOfBuildStartsAProcess(@TempDir Path folder) throws IOException {
+    Fleet fleet = new Fleet(1, Hosts.loopback(1), 1, 1, false);
+    Share share = new Share(fleet, fleet.design(null, List.of()), _ -> true, folder);
+    try {
+      // The start can race with the reaping of the old process, so one switch shows little.
+      for (int turn = 0; turn < 100; turn++) {
+        List<ProcessHandle> before = ProcessHandle.current().children().toList();
+        share.switchBuild(0, Optional.empty());
+        assertThat(ProcessHandle.current().children()).anyMatch(child -> !before.contains(child));
+      }
     } finally {
       share.kill(0);
     }

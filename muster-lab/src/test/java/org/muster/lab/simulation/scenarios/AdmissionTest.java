@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
+import org.muster.lab.simulation.pact.Site;
 
 /** Long queues that are no flood, and who goes first in them. */
 class AdmissionTest {
@@ -46,5 +48,26 @@ class AdmissionTest {
     trial.awaitReplies();
 
     assertThat(replies).hasSize(600).allMatch(Reply.Refused.class::isInstance);
+  }
+
+  @Test
+  void questionsThatPileUpBehindACutDoNotProlongAFlood() {
+    new Load(trial).openLoop(60, 15_000);
+    trial.awaitReplies();
+    List<Site> sites = trial.pact.sites();
+    trial.faults.cutOff(sites.subList(0, 4), true, true);
+    Terms reachable = Trial.TERMS.toBuilder().setMinCoverage(0.5).setDeadlineMillis(6_000).build();
+    List<Reply> replies = new ArrayList<>();
+    for (int question = 0; question < 75; question++) {
+      Site asker = sites.get(4 + question % 12);
+      trial.clients.ask(asker, Shape.HISTOGRAM, Trial.TERMS, _ -> {});
+      if (question >= 25 && question % 5 == 0) {
+        trial.clients.ask(asker, Shape.HISTOGRAM, reachable, replies::add);
+      }
+      trial.world.runFor(200);
+    }
+    trial.awaitReplies();
+
+    assertThat(replies).hasSize(10).allMatch(Reply.Answered.class::isInstance);
   }
 }
