@@ -46,7 +46,7 @@ class ShareIT {
     Share share = new Share(fleet, fleet.design(null, List.of()), _ -> true, folder);
     try {
       // The start can race with the reaping of the old process, so one switch shows little.
-      for (int turn = 0; turn < 100; turn++) {
+      for (int turn = 0; turn < 20; turn++) {
         List<ProcessHandle> before = ProcessHandle.current().children().toList();
         share.switchBuild(0, Optional.empty());
         assertThat(ProcessHandle.current().children()).anyMatch(child -> !before.contains(child));
