@@ -133,3 +133,44 @@ In the second flood, `FloodRule` admitted in waves, and answers took up to 19.9 
 After [the longer wait for a suspected site](bugs/missed-probe-cost-a-running-site.md), the drill ran once with 60 peers on four cores, which other work shared. It **failed**, with 56 breaches among 2,318 healthy sites.
 Five of the first eight questions, which met cold peers, were refused, and the other three left out sites as `late`. The other breaches were a joiner that needed 39 s and a restart that
 needed about as long, where the drill allows 15 s. No running site was `unreachable`, and every other check held. The drill has passed on twelve cores.
+
+## Every drill and slow check, after the fixes
+
+These ran within one hour on seven cores of a machine whose load average was 90 to 180, with two to five runs at a time. So each had fewer cores than the table says,
+and far fewer than it needs. No run had a wrong answer or lost a batch. `holes`, `outbound`, `large`, `soak` and `checks/lists` were not part of this series.
+
+| commit | command | cores, shared | minutes | result |
+| --- | --- | --- | --- | --- |
+| 3c3d73b1 | `checks/run --seed 1` | 4 | 10 | passed: 1,413 answers, 10,206 batches |
+| 3c3d73b1 | `checks/run --heavy` | 4 | 22 | **failed**: 1 of 826 owed questions was refused. 1,380 answers were exact, and every path was reached |
+| 3c3d73b1 | `checks/run --heals` | 3 | 6 | **failed**: 1 of 504 owed questions got a 429, through [a bug](bugs/flood-outlasted-itself-behind-a-cut.md). 667 answers were exact |
+| 3c3d73b1 | `checks/limits` | 3 | 45 | **failed**: 238 of 242 expectations held |
+| 3c3d73b1 | `checks/standing` | 4 | 6 | **failed**: 46 of 47 expectations held |
+| 3c3d73b1 | `checks/policy` | 3 | 9 | passed: 255 expectations |
+| 3c3d73b1 | `checks/install` | 7 | 6 | passed |
+| 3c3d73b1 | `checks/upgrade` | 3 | 6 | **failed** before its verdict, through [a bug of the drill](bugs/upgrade-drill-skipped-a-start.md) |
+| 3c3d73b1 | `chaos blackout` | 3 | 3 | passed |
+| 3c3d73b1 | `chaos fanin` | 3 | 6 | passed: 42 blows |
+| 3c3d73b1 | `chaos founders` | 3 | 5 | **failed** on time: 17 breaches among 838. Its other nine checks held |
+| 3c3d73b1 | `chaos churn` | 3 | 3 | **failed** on time: 21 breaches among 762. Its other eight checks held |
+| 3c3d73b1 | `chaos skew` | 3 | 3 | **failed** before its verdict |
+MORE
+
+**Slow starts.** A restart takes 4.5 s of processor time, as it did at f9e5d496 (4.9 to 5.5 s, in a build that had no startup cache). Here it took 12 to 25 s of real time. That explains these failures:
+
+- In `churn`, two restarted peers listened only after 17 and 22 s, where the drill allows 15. The breaches that it printed are all of those two.
+- In `standing`, the asking peer needed over 20 s to start again, so a scan was reported after 36 s where 30 are allowed.
+- In `limits`, a question was refused at its deadline of 20 s while a peer was starting, which failed "a batch is whole or absent". The count was right at the next question.
+  And a wiped joiner listened after 14 s, where the check waits 10. Its log shows that it knew of its loss, and it was never covered.
+
+**Other lack of processor time.** These causes are inferred from the load, and were not shown by a run with more cores.
+
+- `founders` answered less than one question a second on 26 processes, and the breaches that it printed are refusals at the deadline.
+- `skew` had 160 sites on less than three cores, and its first question reached none of them in 20 s.
+- In `limits`, six of eight batches of 63 MB got no reply. The check waits 60 s for one. The later counts show that each was stored once.
+- In `--heavy`, the question was sent while all 15 peers were still starting, and no core was idle until its deadline. The check excuses sites that are `late` on busy cores. But the refusal called three sites
+  `recovering` that had been ready for 8 to 10 s, since a site keeps its last reason until its rows have come. That stale reason was not changed: the root waits for such a site just as for a late one.
+
+**A fault of `checks/limits`.** Its fourth failure was that one site kept an old record after "eight days of running". An earlier part had given that site a clock that was a year slow.
+That sets retention's time back, on purpose, and a site makes that up only after it has run for the retention's age. The check added eight days to the time that was set back.
+It now adds them to a time that is no earlier than its own start, and expects the same as before.
