@@ -17,13 +17,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
 - **Partly fixed:** [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
 - **Partly fixed:** [A standing question's event that the disk had refused was lost in a restart](standing-event-lost-on-a-full-disk.md)
-- **Partly fixed:** [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - **Partly fixed:** [Two followed files that began with one equal line each lost half of their lines](two-sources-shared-a-first-line.md)
 - **Partly fixed:** [Wiped replicas counted each other as a quorum](wiped-replicas-vouched-for-each-other.md)
 - [A loss that was accepted out of the pact's hearing hid the batches that came later](accepted-drill-hid-a-later-loss.md)
 - [Rows behind the retention mark were acknowledged, and nobody would see them](acknowledged-below-the-retention-mark.md)
 - [A loss of power erased an hour of the audit log, and gave askers their budgets back](audit-log-lost-in-power-cut.md)
+- [A backup could replace the site's key](backup-could-replace-the-sites-key.md)
 - [After a restore or an upgrade, one record that a wrong clock had dated cost all the others](backup-forgot-the-time-of-retention.md)
+- [A backup replaced the only copy of a lost audit log](backup-replaced-the-only-audit-log.md)
 - [A backup without the site's key, or of an empty state, replaced the good archive](backup-without-key-replaced-a-good-one.md)
 - [A batch was committed without its rows while questions filled the store's memory](batch-committed-without-rows.md)
 - [Replaced blocklists counted towards the limit on size, and logs were dropped for them](blocklists-pushed-out-logs.md)
@@ -58,11 +59,13 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Rotated files were not read while the live file was empty](quiet-log-held-back-its-rotations.md)
 - [A quote at the start of a tab-separated value swallowed the lines up to the next](quote-in-tsv-swallowed-lines.md)
 - [A resignation erased the witnesses' notes, even if it was later void](resignation-erased-the-witnesses-notes.md)
+- [A site that was restored with an earlier key, and admitted again with it, was counted without its later batches](restored-earlier-key-hid-later-batches.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
 - [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)
+- [A successor vouched for files that had been deleted, and a resignation took the last copies](successor-vouched-for-vanished-files.md)
 - [Syslog senders beyond the 64th were hung up on silently](syslog-senders-hung-up-on.md)
 - [A rotated file was skipped if the names shifted while the follower looked up one that began alike](twin-renamed-while-looked-up.md)
 - [Two accepted drills hid the later batches of a site that had accepted a loss too](two-drills-hid-a-later-incarnation.md)
@@ -95,6 +98,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A file passed for a new log when its first rows had changed](archive-passed-for-a-new-log.md)
 - [Without a UTF-8 locale, `muster query` asked another question than it was given](argument-misread-without-a-locale.md)
 - [A blocklist's line with several networks kept only the first](blocklist-line-kept-one-network.md)
+- [A blocklist that was replaced by a file of the same size and time was never reloaded](blocklist-of-equal-size-and-time-was-not-reloaded.md)
 - [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
@@ -105,6 +109,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [DuckDB computed a window's input twice, and lost the rows in which the two differed](duckdb-computed-a-windows-input-twice.md)
 - [A peer of an earlier build took part in plans that it computes wrongly](earlier-build-computed-a-new-plan-wrongly.md)
 - [A correlated EXISTS with `<>` was wrong wherever it was used as a value](exists-with-not-equal-as-a-value.md)
+- [After a tarball of logs was imported, importing its first file stored it again](first-file-of-a-tarball-stored-twice.md)
 - [A followed file was stored again from its first line after rsync, a power cut or a late mount](followed-file-stored-again.md)
 - [A follower stored its lines again if they had been imported together with other devices'](follower-doubled-a-joined-import.md)
 - [After an upgrade, a follower stored lines that the earlier build had stored already](follower-repeated-an-old-import.md)
@@ -157,6 +162,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A torn batch was kept, with zeros for its values, if the lost page held one value throughout](torn-page-of-equal-values-went-unnoticed.md)
 - [Two NetFlow sources on one port overwrote each other's saved state](two-collectors-shared-a-file.md)
 - [A no-break space or a byte order mark turned `<<= ANY` and `LIKE ANY` into `= ANY`](unicode-space-moved-the-stand-ins.md)
+- [An audit log that could not be read looked empty](unreadable-audit-log-looked-empty.md)
 - [AT TIME ZONE converted a USING column the wrong way](using-column-converted-backwards.md)
 - [A sound answer failed `muster verify` once one of its signers had left or changed its key](verify-failed-after-a-signer-left.md)
 - [`width_bucket` of a double could give the bucket below](width-bucket-below-its-boundary.md)
@@ -168,6 +174,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
+- [Binding a statement's parameters had no deadline](binding-parameters-had-no-deadline.md)
 - [After heavy questions, an idle site went on failing light ones](broken-connection-lent-again.md)
 - [A query of the PostgreSQL catalogue could take any time and memory](catalogue-query-harmed-the-peer.md)
 - [The cursors of one PostgreSQL connection could fill the heap](cursors-of-one-connection-filled-the-heap.md)
@@ -215,7 +222,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Security
 
-- **Open:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
+- **Partly fixed:** [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
 - **Partly fixed:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
 - **Partly fixed:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
 - **Partly fixed:** [One member could make a peer ready too soon](one-member-makes-a-peer-ready.md)
@@ -233,6 +240,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Restoring a tampered backup created any file that the archive named](restore-wrote-anywhere.md)
 - [A revoked token could still run the questions that it had bound](revoked-token-ran-bound-questions.md)
 - [Rows left a site before they were logged, and went on leaving while the log could not be written](rows-left-before-they-were-logged.md)
+- [A second amendment of one number undid the first, or was dropped](second-amendment-undid-the-first.md)
 - [One member could stop the whole pact from storing answers, by offering copies that it never sent](slow-sender-held-the-room-for-answers.md)
 - [Outside the Debian service, every user of the machine could read the unmasked logs](state-readable-by-every-user.md)
 - [A backup that was stopped left its partial copy for good](stopped-backup-left-its-copy.md)
@@ -242,25 +250,28 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 ## Answers that were owed
 
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
-- **Open:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
-- **Open:** [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
-- **Open:** [While questions overlap without a pause, the limit on size is not applied again](size-limit-waits-for-overlapping-questions.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- **Partly fixed:** [Sites that joined together vouched for each other, and were ready without their answers](newcomers-vouched-for-each-other.md)
+- **Partly fixed:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
+- [A refused expulsion advised expelling the last living site](advice-was-to-expel-a-living-site.md)
 - [An aggregator that asked for a split after its first seal was dismissed as a liar](aggregator-dismissed-for-splitting.md)
 - [A backup at the asking peer displaced a healthy aggregator, whose site was left out](asker-as-backup-cost-a-healthy-site.md)
 - [A CSV file with a byte order mark and a quoted header was refused](byte-order-mark-before-a-quote.md)
 - [A dead aggregator's unfinished seals were chosen over its successor's, and a healthy site was left out](dead-aggregator-outweighed-its-successor.md)
+- [One wiped witness made three sound ones doubt their note, and a site that had lost nothing was left out](doubt-spread-to-sound-witnesses.md)
 - [The scenario `fan-in-collapse` gave up on a third of its seeds, with no promise broken](fan-in-scenario-gave-up.md)
 - [FILTER did not protect an aggregate's argument from overflow](filter-did-not-protect-from-overflow.md)
 - [A question was refused at once, just after a long partition had healed](healed-partition-was-refused-early.md)
 - [One huge frame made a relay drop the frames of every site](huge-frame-stopped-a-relay.md)
 - [The ID of a large answer could not be fetched over a thin link, though every replica was up](large-answer-could-not-be-fetched.md)
+- [The last member of a pact was `recovering` if it started together with a newcomer](last-member-was-told-it-lost-logs.md)
 - [A hung aggregator whose backup crashed cost its whole cell](lost-backup-was-not-replaced.md)
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)
 - [Blocks found no relay round a partial cut, and the question was refused](no-relay-was-found-round-a-partial-cut.md)
+- [One old row made questions look too expensive](one-old-row-made-questions-too-expensive.md)
 - [After a site's clock was set back by over an hour, every member declined its questions as replays](questions-declined-after-clock-went-back.md)
 - [A healthy reducer got a backup as soon as a new round began](reducer-was-blamed-for-an-earlier-round.md)
 - [A root that was partly cut off kept thinking that the cut had healed, and refused the question](relay-was-taken-for-a-healed-cut.md)
@@ -268,6 +279,9 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [For 20 s after a pause or a restart, a site had 0.6 s to reply](returning-site-left-out.md)
 - [A cell's rows no longer set out while it waited for a paused site](rows-wait-for-a-paused-site.md)
 - [Scores, sums of products and averages of nothing failed](scores-of-quotients-were-too-complex.md)
+- [The simulator's operators acted only in the order of their sites](simulated-operators-waited-in-line.md)
+- [Sites that are moved one right after another report a loss that they have not had](sites-moved-in-quick-turns-report-a-loss.md)
+- [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)

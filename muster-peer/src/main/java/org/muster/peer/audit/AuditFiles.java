@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -62,6 +63,12 @@ public final class AuditFiles {
 
   /** While an hour is closed, at most about this many characters of it are held in memory. */
   private static final int BUFFERED_CHARACTERS = 4 << 20;
+
+  /** SQL of more characters than this is long. */
+  private static final int SHORT_SQL_CHARACTERS = 2_000;
+
+  /** While an hour is read, at most about this many characters of long SQL are held in memory. */
+  private static final int HELD_LONG_SQL_CHARACTERS = 16 << 20;
 
   /** The reserve for a full disk is this part of the log's size, which is 4 MiB by default. */
   private static final int RESERVE_DIVISOR = 512;
@@ -104,6 +111,11 @@ public final class AuditFiles {
     return folder;
   }
 
+  /** The hour for which a file or folder of the log is named, if it holds entries. */
+  public static Optional<String> hourIn(String name) {
+    return HOUR.matcher(name).lookingAt() ? Optional.of(hourOf(name)) : Optional.empty();
+  }
+
   /** One line, as it is stored. */
   public static String format(AuditEntry entry) {
     try {
@@ -123,6 +135,9 @@ public final class AuditFiles {
   /**
    * Reads the entries, oldest first. The start of a question is left out if its end follows in the
    * same hour. A line that a crash cut short is reported and skipped.
+   *
+   * <p>An hour with very much long SQL is read in parts, each as if it were an hour. The order then
+   * holds only for each asking site.
    */
   public void read(Instant since, Consumer<AuditEntry> reader) throws IOException {
     String firstHour = hourOf(since.toString());
@@ -132,15 +147,36 @@ public final class AuditFiles {
     }
     for (Map.Entry<String, Set<Path>> hour : hours.entrySet()) {
       if (hour.getKey().compareTo(firstHour) >= 0) {
-        List<AuditEntry> entries = new ArrayList<>();
-        for (Path closed : hour.getValue()) {
-          readOpenOrClosed(closed, (entry, _) -> entries.add(entry));
-        }
-        entries.removeIf(entry -> entry.time().isBefore(since));
-        entries.sort(Comparator.comparing(AuditEntry::time));
-        withoutEndedStarts(entries).forEach(reader);
+        readHour(hour.getValue(), since, reader);
       }
     }
+  }
+
+  private static void readHour(Set<Path> folders, Instant since, Consumer<AuditEntry> reader)
+      throws IOException {
+    List<AuditEntry> entries = new ArrayList<>();
+    AtomicInteger longSql = new AtomicInteger();
+    for (Path closed : folders) {
+      readOpenOrClosed(
+          closed,
+          (entry, _) -> {
+            entries.add(entry);
+            int length = entry.asked().sql().length();
+            if (length > SHORT_SQL_CHARACTERS
+                && longSql.addAndGet(length) > HELD_LONG_SQL_CHARACTERS) {
+              drain(entries, since, reader);
+              longSql.set(0);
+            }
+          });
+    }
+    drain(entries, since, reader);
+  }
+
+  private static void drain(List<AuditEntry> entries, Instant since, Consumer<AuditEntry> reader) {
+    entries.removeIf(entry -> entry.time().isBefore(since));
+    entries.sort(Comparator.comparing(AuditEntry::time));
+    withoutEndedStarts(entries).forEach(reader);
+    entries.clear();
   }
 
   /** Appends entries and syncs them. */
@@ -341,12 +377,12 @@ public final class AuditFiles {
   /** The open files and the folders of closed ones, oldest first. */
   private List<Path> hours() throws IOException {
     return list(folder).stream()
-        .filter(path -> HOUR.matcher(path.getFileName().toString()).lookingAt())
+        .filter(path -> hourIn(path.getFileName().toString()).isPresent())
         .toList();
   }
 
   private static List<Path> list(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
+    if (Files.notExists(folder)) {
       return List.of();
     }
     try (Stream<Path> paths = Files.list(folder)) {

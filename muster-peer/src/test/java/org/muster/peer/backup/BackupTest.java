@@ -179,6 +179,47 @@ class BackupTest {
     assertThat(archive).hasBinaryContent(good);
   }
 
+  @ParameterizedTest
+  @CsvSource({"site.key", "muster.toml", "charter"})
+  void anArchiveNeverReplacesOneOfTheSitesOwnFiles(String name) throws IOException {
+    Path file = root.resolve("old").resolve(name);
+    byte[] content = Files.readAllBytes(file);
+    Path link = Files.createSymbolicLink(root.resolve("link"), root.resolve("old"));
+
+    for (boolean force : List.of(false, true)) {
+      assertThatThrownBy(
+              () -> Backup.write(root.resolve("old/muster.toml"), link.resolve(name), force))
+          .hasMessageContaining("own files");
+    }
+    assertThat(file).hasBinaryContent(content);
+  }
+
+  @Test
+  void aSiteThatHasLostItsAuditLogKeepsItsArchive() throws IOException {
+    byte[] good = Files.readAllBytes(archive);
+    Path audit = root.resolve("old/state/audit");
+    MoreFiles.deleteRecursively(audit);
+    assertThatThrownBy(() -> backUpAgain(false)).hasMessageContainingAll("audit", "--force");
+
+    Files.createDirectory(audit);
+    Files.writeString(audit.resolve("2027-01-05T09.jsonl"), "new");
+    assertThatThrownBy(() -> backUpAgain(false)).hasMessageContainingAll("audit", "--force");
+    assertThat(archive).hasBinaryContent(good);
+  }
+
+  @Test
+  void anAuditLogThatWasCompressedOrHasMovedOnIsNotLost() throws IOException {
+    Path audit = root.resolve("old/state/audit");
+    Files.delete(audit.resolve("2027-01-04T13.jsonl"));
+    Path closed = Files.createDirectory(audit.resolve("2027-01-04T13"));
+    Files.writeString(closed.resolve("college.jsonl.gz"), "short");
+    backUpAgain(false);
+
+    MoreFiles.deleteRecursively(closed);
+    Files.writeString(audit.resolve("2027-02-01T00.jsonl"), "later");
+    backUpAgain(false);
+  }
+
   @Test
   void aSiteWithoutLogsKeepsItsArchiveAfterALostDiskToo() throws IOException {
     Path logs = root.resolve("old/state/logs");

@@ -1,5 +1,6 @@
 package org.muster.protocol.recovery;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,10 @@ final class Announcer {
   private final long sequenceAtStart;
   private final Supplier<Note.Builder> present;
   private final Consumer<NoteReply> replies;
+  private final Runnable alone;
+
+  /** The witnesses for which the note was repeated at once. None can have that done more often. */
+  private final Set<String> renewedSinceReview = new HashSet<>();
 
   /** The witnesses that a later start is sure to ask, or to be led to. */
   private Witnesses settled;
@@ -56,18 +61,21 @@ final class Announcer {
    * @param inquiry has found the witnesses of the site's last run
    * @param present says how far the site's batches have got
    * @param replies hears what the witnesses held before
+   * @param alone runs again and again while the site is the only member
    */
   Announcer(
       Overlay overlay,
       WitnessInquiry inquiry,
       long sequenceAtStart,
       Supplier<Note.Builder> present,
-      Consumer<NoteReply> replies) {
+      Consumer<NoteReply> replies,
+      Runnable alone) {
     this.overlay = overlay;
     this.loop = overlay.loop();
     this.sequenceAtStart = sequenceAtStart;
     this.present = present;
     this.replies = replies;
+    this.alone = alone;
     settled = inquiry.witnesses();
     named = settled;
     revision = inquiry.revision() + 1;
@@ -78,9 +86,18 @@ final class Announcer {
     loop.schedule(REVIEW_EVERY_MILLIS, this::reviewWitnesses);
   }
 
-  /** Has the note repeated soon if that site is a witness, since it may have lost its disk. */
-  void heardStartOf(String site) {
-    renewalIsDue |= named.sites().contains(site);
+  /**
+   * Has the note repeated soon if that site is a witness, since it may have lost its disk. If it
+   * knows that it has, it gets the note before it is ready, because this site may be stopped next.
+   */
+  void heardStartOf(String site, boolean wentBack) {
+    if (named.sites().contains(site)) {
+      if (wentBack && !hasNothingToProtect() && renewedSinceReview.add(site)) {
+        announce(note());
+      } else {
+        renewalIsDue = true;
+      }
+    }
   }
 
   /** Runs the task once a quorum has noted the batches up to this one, or never. */
@@ -121,6 +138,10 @@ final class Announcer {
 
   private void reviewWitnesses() {
     loop.schedule(REVIEW_EVERY_MILLIS, this::reviewWitnesses);
+    renewedSinceReview.clear();
+    if (overlay.roster().members().size() == 1) {
+      alone.run();
+    }
     if ((chooseWitnesses() || renewalIsDue) && !hasNothingToProtect()) {
       renewalIsDue = false;
       announce(note());

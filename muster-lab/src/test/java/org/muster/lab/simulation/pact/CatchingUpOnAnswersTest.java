@@ -12,6 +12,8 @@ import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.pact.Faults.Outage;
+import org.muster.lab.simulation.promises.Progress;
+import org.muster.protocol.Readiness;
 import org.muster.testkit.world.SimulatedDisk;
 
 /** A site that has lost its disk is ready only once it has its answers again. */
@@ -30,6 +32,47 @@ class CatchingUpOnAnswersTest {
       assertThat(trial.world.runUntil(60_000, site.stack()::isReady)).isTrue();
       assertThat(site.answersDisk().names()).as("%s", site).containsAll(before);
     }
+  }
+
+  /** The newcomers are a quorum among themselves long before any of them has the answers. */
+  @Test
+  void sitesThatJoinTogetherAreNotReadyWhileTheirAnswersAreStillComing() {
+    AnswerPact trial = new AnswerPact(3);
+    Site founder = trial.pact.sites().getFirst();
+    trial.store(founder, 800);
+    trial.world.network().setRoundTrips(800, 800);
+    for (int joiner = 0; joiner < 5; joiner++) {
+      trial.pact.admit();
+    }
+    trial.world.runFor(5_000);
+
+    List<Site> newcomers = trial.pact.sites().subList(3, 8);
+    assertThat(
+            trial.world.runUntil(
+                300_000, () -> newcomers.stream().anyMatch(site -> site.stack().isReady())))
+        .isTrue();
+    assertThat(newcomers)
+        .filteredOn(site -> site.stack().isReady())
+        .allSatisfy(site -> assertThat(site.counters().get("answer_copies")).isEqualTo(800));
+  }
+
+  @Test
+  @ExpectedFailure("newcomers-vouched-for-each-other")
+  void norWhileThoseWhoHoldTheirAnswersAreAway() {
+    AnswerPact trial = new AnswerPact(3);
+    List<Site> founders = List.copyOf(trial.pact.sites());
+    trial.store(founders.getFirst(), 1);
+    for (int joiner = 0; joiner < 5; joiner++) {
+      trial.pact.admit().answersDisk().setFull(true);
+    }
+    trial.world.runFor(30_000);
+    founders.forEach(founder -> trial.faults.strike(founder, Outage.CRASH));
+    Site newcomer = trial.pact.sites().getLast();
+    Cancellable outage = trial.faults.strike(newcomer, Outage.CRASH);
+    newcomer.answersDisk().setFull(false);
+    outage.cancel();
+
+    assertThat(trial.world.runUntil(25_000, newcomer.stack()::isReady)).isFalse();
   }
 
   @Test
@@ -121,6 +164,32 @@ class CatchingUpOnAnswersTest {
     }
     assertThat(trial.world.runUntil(60_000, wiped.stack()::isReady)).isTrue();
     assertThat(trial.holdersOf(id)).contains(wiped);
+  }
+
+  /** The wiped site's quorum needs a later site, which rightly waits for destroyed witnesses. */
+  @Test
+  void theCheckOfProgressLetsEachOperatorActWithoutWaitingForAnother() {
+    AnswerPact trial = new AnswerPact(31);
+    trial.world.runFor(20_000);
+    Site last = trial.pact.sites().getLast();
+    List<Site> destroyed = last.possibleWitnesses().subList(0, 10);
+    Site wiped =
+        trial.pact.sites().stream()
+            .filter(
+                site -> site.possibleWitnesses().stream().limit(8).noneMatch(destroyed::contains))
+            .filter(site -> !destroyed.contains(site))
+            .findFirst()
+            .orElseThrow();
+    Cancellable outage = trial.faults.strike(last, Outage.CRASH);
+    destroyed.forEach(trial.faults::destroy);
+    outage.cancel();
+    wipe(trial, wiped);
+    trial.world.runFor(60_000);
+    assertThat(last.stack().readiness()).isEqualTo(Readiness.AWAITING_WITNESSES);
+    assertThat(wiped.stack().readiness()).isEqualTo(Readiness.AWAITING_ANSWERS);
+
+    new Progress(trial.pact, trial.clients).awaitReady();
+    assertThat(wiped.stack().isReady()).isTrue();
   }
 
   @Test
