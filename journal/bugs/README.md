@@ -217,6 +217,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A grouping that was stopped kept its memory for good](stopped-groupings-leaked-memory.md)
 - [If a power cut tore the batch that was being written, the peer never started again](torn-log-stopped-the-peer.md)
 - [One connection without a token killed a peer, or stopped its HTTP server](unread-replies-filled-the-memory.md)
+- [The upgrade drill sometimes did not start a peer that it had stopped](upgrade-drill-skipped-a-start.md)
 - [An answer that was too large killed its root, and then each successor](wide-answer-killed-root-after-root.md)
 - [Work went on for ten seconds after its question had ended](work-outlasted-its-deadline.md)
 
@@ -249,6 +250,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
+- **Open:** [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)

@@ -1,6 +1,6 @@
 # A pact that had been flooded went on saying 429 for as long as a partition lasted
 
-**Fixed.** Owed answer. It was found by `checks/run --heals`, on [three busy cores](../fault-runs.md#every-drill-and-slow-check-after-the-fixes).
+**Open.** Owed answer. It was found by `checks/run --heals`, on [three busy cores](../fault-runs.md#every-drill-and-slow-check-after-the-fixes).
 
 **How it showed.** A question got a 429 ten seconds into a partition, while a third of the cores was idle and other questions were answered in 0.1 s.
 In simulation, 19 of 20 such questions got one, up to 30 s after the flood had ended.
@@ -8,9 +8,12 @@ In simulation, 19 of 20 such questions got one, up to 30 s after the flood had e
 **Cause.** Questions that need the sites behind a cut stay open until their deadlines, and look like a long queue. A peer does not begin to limit the
 queue unless some peers have work waiting. But once a flood had brought in the limit, the long queue alone kept it in force.
 
-**Fix.** A limit turns a question away only if this peer, or one that it has heard from, has had half a second of work waiting within the last 3 s.
-The limit itself stays in force, so it applies at once if the flood returns.
+**Fix.** One was tried in 8a2478ae, and undone. A limit turned a question away only if some peer had had half a second of work waiting within the last 3 s.
+The test then passed, and so did the simulator's other tests, apart from `ScenariosTest` and `DeliberateBugsTest`, whose results were not seen. But `chaos overload` failed with it: eight questions from about one second early in its flood
+were let in, and refused at their deadlines. A flood that returns after a lull is just what the change lets in. That drill has also failed so without the change, and no comparable run told the two causes apart.
 
-**Test.** `AdmissionTest.questionsThatPileUpBehindACutDoNotProlongAFlood`.
+**Test.** `AdmissionTest.questionsThatPileUpBehindACutDoNotProlongAFlood` is expected to fail.
 
-**Cost.** Reasoned: a flood that returns after a lull is let in until some peer is half a second behind.
+**Cost.** None, since nothing has changed.
+
+**Still open.** If a partition begins just after a flood of questions, and analysts keep asking questions that need the sites behind it, other questions can get a 429 until it heals, although the pact is idle.

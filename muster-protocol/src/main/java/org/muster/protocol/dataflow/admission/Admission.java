@@ -55,7 +55,6 @@ public final class Admission {
   private final OwnLoad own;
   private final PactLoad pact;
   private final FloodRule rule;
-  private long behindUntil = Long.MIN_VALUE;
   private long busyUntil = Long.MIN_VALUE;
   private long crowdedUntil = Long.MIN_VALUE;
   private long reviewedAt = Long.MIN_VALUE / 2;
@@ -119,13 +118,10 @@ public final class Admission {
     return own.hold(Math.min(cells, MOST_WEIGHT), deadlineOf(terms));
   }
 
-  /**
-   * For the asking peer: whether a question with this much time left is worth planning. If no peer
-   * has lately been behind, the open queries are waiting for absent sites, and delay no other.
-   */
+  /** For the asking peer: whether a question with this much time left is worth planning. */
   public boolean hasRoom(long remainingMillis) {
     review();
-    return overlay.loop().now() >= behindUntil || rule.admits(pact::views, remainingMillis);
+    return rule.admits(pact::views, remainingMillis);
   }
 
   /**
@@ -166,9 +162,6 @@ public final class Admission {
     reviewedAt = overlay.loop().now();
     boolean isItselfBehind = own.report().getBacklogMillis() >= BEHIND_MILLIS;
     long behind = pact.countBehindBy(BEHIND_MILLIS) + (isItselfBehind ? 1 : 0);
-    if (behind > 0) {
-      behindUntil = overlay.loop().now() + BUSY_MEMORY_MILLIS;
-    }
     if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size())) {
       busyUntil = overlay.loop().now() + BUSY_MEMORY_MILLIS;
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
