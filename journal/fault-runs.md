@@ -154,7 +154,7 @@ and far fewer than it needs. No run had a wrong answer or lost a batch. `holes`,
 | 3c3d73b1 | `chaos founders` | 3 | 5 | **failed** on time: 17 breaches among 838. Its other nine checks held |
 | 3c3d73b1 | `chaos churn` | 3 | 3 | **failed** on time: 21 breaches among 762. Its other eight checks held |
 | 3c3d73b1 | `chaos skew` | 3 | 3 | **failed** before its verdict |
-| 3c3d73b1 | `checks/plans` | 4 | over 28 | PLANS |
+| 3c3d73b1 | `checks/plans` | 4 | 29 | passed: 1,085 answers, 13,507 batches |
 | 8a2478ae | `checks/upgrade`, with the drill mended | 3 | 13 | passed: 2,346 answers, 7,154 batches |
 | 8a2478ae | `checks/limits wrong_clocks time_passes`, with the check mended | 3 | 7 | passed: 39 expectations |
 | 8a2478ae | `chaos overload`, with [a change that was then undone](bugs/flood-outlasted-itself-behind-a-cut.md) | 5, its own | 4 | **failed** on time: 8 of 1,804 misses were refusals at the deadline. Its other ten checks held |

@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Terms;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
-import org.muster.core.testing.ExpectedFailure;
 
 /** Long queues that are no flood, and who goes first in them. */
 class AdmissionTest {
