@@ -287,6 +287,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
+- [A stall of the disk that holds the key stopped the writes to the state's disk](stalled-key-disk-stopped-all-writes.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)
 - [After a site's restart, a standing question missed changes for an hour](standing-question-silent-after-a-return.md)
 - [A peer that had just started on a busy machine replied over a second after the deadline](starting-peer-replied-late.md)

@@ -18,7 +18,7 @@ The file among the marks records its own time of birth, which no copy has, so a 
 `MembershipTest.foundersThatAreEachOthersContactsStartAgainAtOneWordOnceAllHaveLostTheirRosters` holds that one command still restarts a pact.
 `JoiningIT.foundersThatAllLoseTheirMachinesWaitForThoseWhoHadJoined` fails without the second file, and `FirstStartTest` without its time of birth. `andSoTheyDoWithKeyFoldersFromBeforeTheirFirstStart` shows what is open, with a file that passes for the original.
 
-**Cost.** If a sole founder's state folder is mounted after `muster site init`, it needs `muster site accept-loss` even if it has contacts. So do several founders that have neither file, as when their keys were copied to the machine without the state folder, or were made by f9e5d496 and never used (reasoned).
+**Cost.** If a sole founder's state folder is mounted after `muster site init`, it needs `muster site accept-loss` even if it has contacts. So do several founders that have neither file, as when their keys, with or without their marks, were copied to the machine without the state folder, or were made by f9e5d496 and never used (reasoned).
 
 **Still open.** If most of several founders go back to before their first start, and reach no member that still has its roster, they take that for the pact's first start. That takes images of their file systems, copies that include the state folder as `site init` left it, or copies of the marks on a file system that keeps no times of birth. They then answer without their earlier logs and without naming those who had joined, until one of those reaches them.
 

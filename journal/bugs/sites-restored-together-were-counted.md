@@ -15,7 +15,7 @@ That gives the file equal times of modification and of change. Such a tool must 
 **Test.** `RecoveryTest.theMarksShowTheLossWhenEveryStateFolderGoesBack`, which fails without the fix. So does `aPactThatIsRestoredOnNewMachinesIsNotCountedUnasked`, and so does `aPactThatIsRestoredFromBackupsOfAnEarlierReleaseIsNotCountedUnasked`.
 `TripwireTest` fails without the tripwire. `RecoveryTest.aPactThatIsSetBackToImagesIsNotCountedUnasked` shows what is open.
 
-**Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key. The tripwire adds a change of one inode, without a sync, to each write that it covers. A site that is restored when nobody has a note of it, such as the only member on a new machine, needs `muster site accept-loss`.
+**Cost.** Reasoned: one more signature and one small synced write for each such batch, on the disk that holds the key. The tripwire adds a change of one inode, without a sync, after each write that it covers, on a thread of its own. At first the writer made that change, and so [waited for the key's disk](stalled-key-disk-stopped-all-writes.md). A site that is restored when nobody has a note of it, such as the only member on a new machine, needs `muster site accept-loss`.
 
 **Still open.** If all the sites of a pact are put back together from images of their file systems, they are counted without the batches that came after the backup, and nothing reports it. A tool that skips unchanged files and does not keep the times of the others, such as `rsync -rc`, counts as an image. Restore with `muster restore`, `cp -a` or `rsync -a`.
 

@@ -3,6 +3,9 @@ package org.muster.runtime.files;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +27,23 @@ public final class Tripwire {
   private static final int LENGTHS = 4_096;
 
   private final Path file;
+  private final Executor renewer;
+
+  /** The writes that no renewal has followed yet. While there are any, the renewer is at work. */
+  private final AtomicLong unfollowed = new AtomicLong();
 
   /** A tripwire that was copied is the only evidence until the stamps have changed. */
   private final boolean mustStayTripped;
 
   /** Gives the folder new stamps if its tripwire is a copy, and then renews the tripwire. */
   public Tripwire(Path folder) throws IOException {
+    this(
+        folder,
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("tripwire").daemon().factory()));
+  }
+
+  Tripwire(Path folder, Executor renewer) throws IOException {
+    this.renewer = renewer;
     FileDisk disk = new FileDisk(folder);
     file = disk.file(FILE);
     mustStayTripped = Math.abs(disk.stamp(FILE)) > LEEWAY_MICROS && !changeStamps(disk);
@@ -46,12 +60,27 @@ public final class Tripwire {
     }
   }
 
-  /** Opens a disk each of whose writes renews the tripwire. It may be in any folder. */
+  /**
+   * Opens a disk each of whose writes is followed by a renewal of the tripwire. It may be in any
+   * folder, so a write does not wait for the tripwire's disk.
+   */
   public FileDisk cover(Path folder) throws IOException {
-    return new FileDisk(folder, this::renew);
+    return new FileDisk(folder, this::renewSoon);
   }
 
-  private synchronized void renew() {
+  private void renewSoon() {
+    if (unfollowed.getAndIncrement() == 0) {
+      renewer.execute(this::followWrites);
+    }
+  }
+
+  private void followWrites() {
+    for (long writes = unfollowed.get(); writes > 0; writes = unfollowed.addAndGet(-writes)) {
+      renew();
+    }
+  }
+
+  private void renew() {
     if (!mustStayTripped) {
       try (RandomAccessFile tripwire = new RandomAccessFile(file.toFile(), "rw")) {
         tripwire.setLength((tripwire.length() + 1) % LENGTHS);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ class TripwireTest {
 
   @BeforeEach
   void startForTheFirstTime() throws IOException {
-    tripwire = new Tripwire(marks);
+    tripwire = new Tripwire(marks, Runnable::run);
     tripwire.cover(marks).writeStamp("anchor");
     stamp = new FileDisk(marks).stamp("anchor");
   }
@@ -53,6 +54,22 @@ class TripwireTest {
       copyChangedFiles(marks, backup);
       assertThat(stampAtNextStart()).isEqualTo(stamp);
     }
+  }
+
+  @Test
+  void aWriteToTheStateDoesNotWaitForTheDiskOfTheMarks() throws Exception {
+    List<Runnable> stalled = new ArrayList<>();
+    FileDisk disk = new Tripwire(marks, stalled::add).cover(state);
+    long length = Files.size(marks.resolve("tripwire"));
+
+    disk.write("notebook", ByteString.EMPTY);
+    disk.write("roster", ByteString.EMPTY);
+    assertThat(marks.resolve("tripwire")).hasSize(length);
+
+    assertThat(stalled).singleElement().satisfies(Runnable::run);
+    assertThat(marks.resolve("tripwire")).hasSize(length + 1);
+    disk.write("notebook", ByteString.EMPTY);
+    assertThat(stalled).hasSize(2);
   }
 
   private long stampAtNextStart() throws Exception {
