@@ -14,12 +14,16 @@ decides, and a follower leaves them out and raises `source_failing`. An import s
 commits the last thousand that it left out, so an old row has one copy at most.
 
 **Test.** `OverlappingImportsTest.anotherDevicesRowIsNotTakenForOneOfAnEarlierRelease`,
-`aDeviceThatSharesMostRowsWithOneOfAnEarlierReleaseIsNotTakenForIt` and
-`aStoredRowHasOnlyOneCopyThoughTheFileTakesSeveralBatches`, and `ChangedFilesTest.aRowOfStateFormat2HasOnlyOneCopyThoughThePeerRestarts` and
-`anotherDevicesRowOfStateFormat2IsNotSilentlyTakenForACopy`, which fail without the fix.
-`OverlappingImportsTest.aDeviceThatMirrorsOneOfAnEarlierReleaseIsStored` shows what is open. The old store is the same whichever of
-the two files it came from, so the import cannot decide alone. Left to try: refuse it and ask for `--equal-rows`, instead of leaving the
-rows out. Every import that is run again after the upgrade would then need that option, also one that a script runs.
+`aDeviceThatSharesMostRowsWithOneOfAnEarlierReleaseIsNotTakenForIt` and `aStoredRowHasOnlyOneCopyThoughTheFileTakesSeveralBatches`, and
+`ChangedFilesTest.aRowOfStateFormat2HasOnlyOneCopyThoughThePeerRestarts` and `anotherDevicesRowOfStateFormat2IsNotSilentlyTakenForACopy`,
+which fail without the fix. `OverlappingImportsTest.aDeviceThatMirrorsOneOfAnEarlierReleaseIsStored` shows what is open. The old store is
+the same whichever of the two files it came from, so the import cannot decide alone.
+
+**Tried and dropped.** Such an import was refused until `--equal-rows` was given. The mirroring device's file was then refused with that
+advice, but so was every import that was run again after the upgrade, though an import may be run again, also by a script. That broke
+`ImporterTest.aFileThatAnEarlierReleaseImportedIsKnownByItsRows`, `aFileThatHasGrownSinceAnEarlierReleaseImportedItAddsOnlyItsNewRows` and
+`anEarlierReleasesRowsAreKnownAfterCompactionAndUnderAnotherDefaultAction`, and
+`OverlappingImportsTest.aConnectionThatAnEarlierReleaseStoredTheOtherWayRoundIsKnown`.
 
 **Cost.** Reasoned: up to 8 KB in a source's bookmark, and about 20 MB of the importer's memory. An old import that is run again with a
 default action which more than doubles its rows needs `--equal-rows skip`.

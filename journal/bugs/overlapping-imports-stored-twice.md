@@ -54,11 +54,23 @@ help. A followed file's shared lines are left out if only one of the two logs an
 both devices have one name. And if a followed file was imported as the first part of a joined one, its new lines can be left out up to the
 latest time in that. A follower reports both.
 
-The files alone cannot tell two such devices apart: `OverlappingImportsTest.aDeviceThatWritesJustTheLinesOfAnotherCanBeStored`, which is expected to fail,
-has the very bytes and options of `sureCopiesAreLeftOutThoughEqualRowsAreToBeStored`. Left to try: let the operator name each
-file's device, and compare only the logs of one device. `ChangedFilesTest.aFollowedDeviceHasTheNameAndSomeOfTheVeryLinesOfAnImportedOne`
-and `aFileIsFollowedAfterItWasImportedInFrontOfALaterOne` show the follower's cases. In the second, the file is taken for the imported log
-that has lost its end. Left to try: look the lines in doubt up among that log's stored rows.
+The files alone cannot tell two such devices apart: `OverlappingImportsTest.aDeviceThatWritesJustTheLinesOfAnotherCanBeStored`, which is
+expected to fail, has the very bytes and options of `sureCopiesAreLeftOutThoughEqualRowsAreToBeStored`.
+`ChangedFilesTest.aFollowedDeviceHasTheNameAndSomeOfTheVeryLinesOfAnImportedOne` and `aFileIsFollowedAfterItWasImportedInFrontOfALaterOne`
+show the follower's cases. In the second, the file is taken for the imported log that has lost its end.
+
+**Tried and dropped: naming the device.** In a prototype, a device's name became part of its logs' names, so that only the logs of one
+device were compared. Two devices with the very same lines were then both stored. But what is stored already has no such name, and nor has a
+followed file. A file of 1,000 lines silently gave 2,000 rows if it was imported without a name and then with one, or with a name and then
+followed. Comparing named logs with unnamed ones too was not built. It would help only where both files were named from the start, and a
+misspelt name would still double a file.
+
+**Tried and dropped: looking up the lines in doubt.** At first the new lines began with the first one whose row the imported log lacked.
+That made `aFileIsFollowedAfterItWasImportedInFrontOfALaterOne` pass and broke no other test in its class, but silently stored 187 lines
+again when a file that had lost its end had been imported in another time zone. A second version took only the lines after the last stored
+one, and only if it had found one. That was exact in both cases. But a stored line need not give its stored row: one that was cut inside its
+port and then ended was stored again with a wrong port, and 50 lines whose addresses had been edited were all stored again. Both are exact
+without the look-up. It would exchange a reported loss for rows that count twice.
 
 **Why a followed device with an imported one's name is not told apart.** That case was exact at 04c164d5. Take an imported file and a followed one that
 name one host, share every fifth line, and have lines of their own between those. They may be two devices of one name, whose shared lines are two

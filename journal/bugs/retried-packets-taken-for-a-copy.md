@@ -46,12 +46,18 @@ rotation keeps no old file, and packets are retried across it, the new file's li
 
 `ChangedFilesTest.aWholeFileIsRetriedAfterItsRotation` shows the first case, and `aFileThatBeginsLikeTheLastWithinOneSecondIsReported` the
 report. A peer that was down cannot tell: the files are, byte for byte, those of a log that was copied and then written on, whose lines must
-not be stored again. That does not hold for a peer that was running, as in the test. Left to try: when the open file has been renamed and
-another has taken its place, give the new one a log of its own, whatever it begins with.
+not be stored again. A peer that was running, as in the test, also sees the renaming. **Tried and dropped.** When the open file had been
+renamed and another had taken its place, the new one got a log of its own. That made the test pass, and broke no other in
+`ChangedFilesTest`, also when it was done only for logs of one second. But a running peer cannot tell either, since a file can be renamed
+and then copied back, as `sed -i.bak` does. A log of 100 lines of one second was then stored as 200 rows, and a log's only line was stored
+twice after `mv` and `cp`. Both are exact without the change. It would only exchange a reported loss for a reported doubling.
 
 `ChangedFilesTest.packetsAreRetriedAfterARotationThatKeepsNoFile` shows the second. It is taken for a log that was shortened and edited.
-Left to try: store and report lines of one second if the file does not begin with a landmark, at the price of storing such an edited log
-again.
+
+**Tried and dropped.** Lines of one second were stored and reported if the file did not begin with a landmark. That made the test pass, but
+brought back [the shortened file that is stored again](shortened-file-stored-again.md), for which no editing is needed, since most lines are
+no landmarks. It broke `ChangedFilesTest.aFileIsShortenedToLinesThatAllHaveOneTime`, `aFileIsShortenedToTheEndOfABurst` with 900 lines, and
+`aFloodThatRepeatsItselfLosesItsBeginning`, which got 707 rows for 506.
 
 **Another attempt**, by an independent tester, on a27610ec. Ordinary rotations were made at 34 places amid two or three rounds of equal packets, and the earlier
 cases, with the late second firewall, were exact. Seven still lost a round, five of them silently: those at or just before the end of the first of two rounds,

@@ -28,7 +28,11 @@ peer was down. One source took the other's log for its own, and 100 rows were lo
 has can then be lost or stored twice. That happens if two devices have one name, or if one file has only some of a host's firewall lines, or is rotated at other times,
 and it is reported. Give each device its own name, and follow only the fuller of a host's files.
 
-Left to try: give a file a log of its own from the line at which it parts from the other.
+**Tried and dropped.** A file got a log of its own from the line at which it parted from the other. Two devices of one name then kept all of
+their own lines: 408 rows were stored where there had been 223. Their shared first lines still counted once, so the test above still failed.
+But it brought back [the doubling of one host's two files](one-hosts-two-files-counted-twice.md), which is the commoner case. When kern.log
+had a single firewall line that ufw.log lacked, every later line was stored twice: 361 rows for 201 packets, which are exact without the
+change. No test in `ChangedFilesTest` showed that.
 
 **Another attempt**, by an independent tester, on 29cbc3e3. Thirty logs were followed through fifteen kinds of rotation, with retries, pauses and kills, and
 their 253 files were then imported. All 36,589 rows were stored once. The rule that gives each source a log of its own still silently doubles one device's two
