@@ -46,11 +46,13 @@ rotation keeps no old file, and packets are retried across it, the new file's li
 
 `ChangedFilesTest.aWholeFileIsRetriedAfterItsRotation` shows the first case, and `aFileThatBeginsLikeTheLastWithinOneSecondIsReported` the
 report. A peer that was down cannot tell: the files are, byte for byte, those of a log that was copied and then written on, whose lines must
-not be stored again. A peer that was running, as in the test, also sees the renaming. **Tried and dropped.** When the open file had been
-renamed and another had taken its place, the new one got a log of its own. That made the test pass, and broke no other in
-`ChangedFilesTest`, also when it was done only for logs of one second. But a running peer cannot tell either, since a file can be renamed
-and then copied back, as `sed -i.bak` does. A log of 100 lines of one second was then stored as 200 rows, and a log's only line was stored
-twice after `mv` and `cp`. Both are exact without the change. It would only exchange a reported loss for a reported doubling.
+not be stored again. A peer that was running, as in the test, also sees the renaming.
+
+**Tried and dropped.** When the open file had been renamed and another had taken its place, the new one got a log of its own. That made the
+test pass, and broke no other in `ChangedFilesTest`, also when it was done only for logs of one second. But a running peer cannot tell
+either, since a file can be renamed and then copied back, as `sed -i.bak` does. A log of 100 lines of one second was then stored as 200
+rows, and a log's only line was stored twice after `mv` and `cp`. Both are exact without the change. It would only exchange a reported loss
+for a reported doubling.
 
 `ChangedFilesTest.packetsAreRetriedAfterARotationThatKeepsNoFile` shows the second. It is taken for a log that was shortened and edited.
 
