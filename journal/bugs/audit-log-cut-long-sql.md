@@ -6,14 +6,15 @@
 
 **Cause.** `PolicyLedger` cut all SQL, so that large statements would not use up their site's `audit_bytes`.
 
-**Fix.** SQL is logged whole up to 11,000 bytes, which is about what 2,000 characters outside ASCII took before. Longer SQL loses its comments and spare spaces, and gains a note with the original's length and SHA-256. If it is still too long, its middle is cut, and the entry says so.
+**Fix.** SQL is logged whole up to 11,000 bytes, which is about what 2,000 characters outside ASCII took before. Longer SQL loses its comments and spare spaces, and gains a note with the original's length and SHA-256. If it is still too long, its end is cut, and the entry says so.
+A first version kept the last 2,000 bytes too. That was undone, since an end that lay in a comment or a text then passed for the filter.
 The hash lets a site check the SQL that the asker, or the answer, shows it later.
 
 Logging all SQL whole was tried, while that left its site three quarters of the hour's budget, and was undone. It [kept a peer from starting](long-sql-kept-the-peer-down.md), and broke `GreedyAskerIT`: a site that sent long statements was then declined by every other.
 A statement may have a million characters and a site's budget is 4 MB an hour, so a log that holds them all whole must decline the fifth. And the SQL is only the asking site's word. The columns in an entry come from the plan that ran.
 
-**Test.** `GuardedEngineTest.longSqlIsLoggedWhole`, which fails without the fix, and `LoggedSqlTest`, whose `andSoIsItsMiddle` shows what is open.
+**Test.** `GuardedEngineTest.longSqlIsLoggedWhole`, which fails without the fix, and `LoggedSqlTest`, whose `andSoIsTheRest` shows what is open.
 
 **Cost.** Reasoned: long SQL takes more of its site's `audit_bytes`. By default a site can ask about 360 questions of 11,000 characters or more in an hour, and it was 1,670. A statement of a million characters of short comments holds up the peer's loop while it is shortened.
 
-**Still open.** If a question's SQL has more than 11,000 bytes without its comments and spare spaces, as a list of over 600 addresses may, a site's audit log has only its start, its end and its hash. An analyst can hide a filter in the middle. The entry says that it was cut, and still names the columns that left.
+**Still open.** If a question's SQL has more than 11,000 bytes without its comments and spare spaces, as a list of over 600 addresses may, a site's audit log has only its start and its hash. An analyst can hide a filter in the rest. The entry says that it was cut, and still names the columns that left.

@@ -9,15 +9,14 @@ import org.muster.sql.syntax.Lexeme;
 
 /**
  * Fits a question's SQL into an audit entry. SQL that is too long first loses its comments and
- * spare spaces, and only then its middle. A comment before it then gives the original's length and
+ * spare spaces, and only then its end. A comment before it then gives the original's length and
  * hash.
  */
 final class LoggedSql {
   /** It bounds what one question takes of the log, and of memory when an hour of that is read. */
   static final int MOST_BYTES = 11_000;
 
-  private static final int END_BYTES = 2_000;
-  private static final String GAP = " /* ... cut ... */ ";
+  private static final String CUT = " /* ... cut ... */";
 
   private LoggedSql() {}
 
@@ -34,11 +33,7 @@ final class LoggedSql {
         "/* shortened from %d characters with SHA-256 %s */ "
             .formatted(sql.length(), Hashing.sha256().hashString(sql, UTF_8));
     String condensed = note + condensedStart(sql);
-    if (fits(condensed)) {
-      return condensed;
-    }
-    String end = reversed(start(reversed(sql), END_BYTES));
-    return start(condensed, MOST_BYTES - GAP.length() - END_BYTES) + GAP + end;
+    return fits(condensed) ? condensed : start(condensed, MOST_BYTES - CUT.length()) + CUT;
   }
 
   /** It stops once it has more than an entry can take, since this runs on the peer's loop. */
@@ -73,9 +68,5 @@ final class LoggedSql {
       end = next;
     }
     return text.substring(0, end);
-  }
-
-  private static String reversed(String text) {
-    return new StringBuilder(text).reverse().toString();
   }
 }

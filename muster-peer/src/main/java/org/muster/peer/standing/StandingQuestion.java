@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -449,10 +451,14 @@ final class StandingQuestion {
   }
 
   private boolean saveInReserve() {
+    // Without a webhook, the list is an event's only report.
+    List<ObjectNode> events =
+        new ArrayList<>(settings.webhook() == null ? state.delivered : List.of());
+    events.addAll(state.outbox);
     try {
       services
           .reserves()
-          .write(settings.name(), new Reserves.Unsaved(state.outbox, state.unreportedAsOfMillis));
+          .write(settings.name(), new Reserves.Unsaved(events, state.unreportedAsOfMillis));
       return true;
     } catch (IOException trouble) {
       LOG.debug("Nor can its reserve be written", trouble);

@@ -33,15 +33,18 @@ class LoggedSqlTest {
   }
 
   @Test
-  void ofALongerOneTheStartAndTheEndAreKept() {
-    assertThat(LoggedSql.of(lookUp(5_000)))
-        .contains("SELECT 1 FROM flows WHERE dst_ip IN ('10.0.0.0', ", "... cut ...")
-        .endsWith("'10.0.19.135') AND proto = 6");
+  void ofALongerOneTheStartIsKeptAndNoCommentPassesForItsEnd() {
+    String comment = " -- " + "'10.0.0.0', ".repeat(200) + "'10.0.0.0') AND proto = 17";
+
+    assertThat(LoggedSql.of(lookUp(5_000) + comment))
+        .contains("SELECT 1 FROM flows WHERE dst_ip IN ('10.0.0.0', ")
+        .doesNotContain("proto = 17")
+        .endsWith("... cut ... */");
   }
 
   @Test
   @ExpectedFailure("audit-log-cut-long-sql")
-  void andSoIsItsMiddle() {
+  void andSoIsTheRest() {
     assertThat(LoggedSql.of(lookUp(5_000))).contains("'10.0.10.0'");
   }
 

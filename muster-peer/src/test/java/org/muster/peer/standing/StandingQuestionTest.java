@@ -280,6 +280,20 @@ class StandingQuestionTest {
   }
 
   @Test
+  void norIsOneThatIsOnlyListed() throws Exception {
+    question.renew(new Settings("scans", "alice", MINUTE, 100 * MINUTE, null, List.of(), false));
+    Path away = Files.move(folder.resolve("standing"), folder.resolve("away"));
+    pact.rows = SCAN;
+    pass(1);
+    pact.rows = "";
+    Files.move(away, folder.resolve("standing"));
+    restart();
+    pass(1);
+
+    assertThat(status().path("events")).hasSize(1);
+  }
+
+  @Test
   void anEventThatWasInTheReserveIsPostedOnlyOnce() throws Exception {
     tickWhileTheDiskRefusesWrites();
     for (int run = 0; run < 3; run++) {
