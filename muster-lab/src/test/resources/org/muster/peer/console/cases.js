@@ -57,12 +57,17 @@ for (const [columns, more] of [
   [", avg(count(*)) OVER (ORDER BY 1 ROWS 4 PRECEDING)"],
   [", count(*) FILTER (WHERE ts >= date_trunc('minute', now()))"],
   [", count(*)", " HAVING count(*) > 100"],
+  [", sum(bytes) AS bytesPerMinute"],
+  [", sum(bytes) AS bytes_1m"],
+  [", sum(bytes)", " ORDER BY 2 DESC LIMIT 1"],
 ]) {
   const refitted = withRange(perBucket(columns, lastHour, more), { last: 1440 * MINUTE });
   check("a bucket whose length matters", refitted, perBucket(columns, lastDay, more));
 }
 const peak = (where) => `SELECT max(n) FROM (${perBucket(", count(*) AS n", where)}) t`;
 check("the peak of buckets", withRange(peak(lastHour), { last: 1440 * MINUTE }), peak(lastDay));
+const active = (where) => `SELECT src_ip, count(DISTINCT date_trunc('minute', ts)) FROM flows WHERE ${where} GROUP BY 1`;
+check("a count of buckets", withRange(active(lastHour), { last: 1440 * MINUTE }), active(lastDay));
 check(
   "the bucket of plain totals",
   withRange(perBucket(", count(*), sum(bytes)", lastHour), { last: 1440 * MINUTE }),

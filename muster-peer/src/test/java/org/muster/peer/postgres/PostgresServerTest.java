@@ -376,6 +376,9 @@ class PostgresServerTest {
           0    | ts > ($1)::timestamp              | ( '2027-01-04 14:00:00' )::timestamp
           0    | ts::timestamptz AT TIME ZONE 'Asia/Tokyo' > $1          | > '2027-01-04 14:00:00+01'
           0    | $1 = TIMESTAMP '2027-01-04 14:00'                       | WHERE '2027-01-04 14:00:00+01' =
+          0    | localtimestamp > $1                                     | > '2027-01-04 14:00:00+01'
+          0    | ts::date + INTERVAL '1 day' > $1                        | > '2027-01-04 14:00:00+01'
+          0    | ts >= $1 AND ts::date + INTERVAL '1 day' > now()        | CAST('2027-01-04 14:00:00+01' AS timestamptz)
           0    | ts > $1::text::timestamp                                | > '2027-01-04 14:00:00+01'::text
           0    | ts > $1::pg_catalog.timestamp                           | > '2027-01-04 14:00:00+01'::pg
           0    | ts >= $1 AND ts AT TIME ZONE 'UTC' < now()              | CAST('2027-01-04 14:00:00+01' AS timestamptz)
@@ -430,6 +433,13 @@ class PostgresServerTest {
           2027-01-04 14:00+01 | timestamptz | SELECT $1::timestamptz AT TIME ZONE 'Asia/Tokyo', ts::date = $1 FROM flows
           {2027-01-04 14:00}  | timestamp[] | SELECT ts = ANY ($1), ts::date = ANY ($1) FROM flows
           {2027-01-04 14:00}  | date[]      | SELECT ts::date = ANY ($1), ts = ANY ($1) FROM flows
+          10.0.0.1 | | SELECT 1 FROM flows WHERE dst_ip = $1::text::inet AND host(dst_ip) = $1::text
+          022      | | SELECT 1 FROM flows WHERE dst_port = CAST($1 AS varchar)::int AND site = $1
+          022      | | SELECT 1 FROM flows WHERE dst_port = coalesce($1, '')::int AND site = $1
+          2027-01-04 14:00    | | SELECT 1 FROM flows WHERE ts::date >= ($1)::text::date AND ts < $1::text::timestamp
+          2027-01-04 14:00+01 | | SELECT 1 FROM flows WHERE ts > $1::text::timestamptz AND site <> $1::text
+          2027-01-04 14:00+01 | | SELECT 1 FROM flows WHERE ts > coalesce($1, '')::timestamptz AND site <> $1::text
+          {2027-01-04}        | | SELECT 1 FROM flows WHERE ts::date = ANY ($1::text::date[]) AND site <> $1::text
           hour | | SELECT date_trunc($1, ts), count(*) FROM flows GROUP BY date_trunc($1, ts)
           x    | | SELECT concat(site, $1), count(*) FROM flows GROUP BY concat(site, $1)
           """)

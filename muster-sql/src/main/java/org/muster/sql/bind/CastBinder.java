@@ -172,8 +172,8 @@ final class CastBinder {
     // Every other timestamp is in UTC, but this literal may name another zone.
     if (type.name().equals("timestamptz")
         && term instanceof Constant literal
-        && literal.value() instanceof String text) {
-      return ValueText.zonedTimestamp(text);
+        && literal.value() instanceof String) {
+      return ValueText.cast(literal, ValueText::zonedTimestamp);
     }
     return ExplicitCasts.cast(term, target);
   }

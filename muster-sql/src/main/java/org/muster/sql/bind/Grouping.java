@@ -176,9 +176,10 @@ final class Grouping {
       Variable key = keysAsWritten.get(Integer.parseInt(position.text()));
       chosen.put(key, requireNonNull(keys.get(key)));
     }
-    if (!Maps.filterValues(keys, Constant.class::isInstance).keySet().stream()
+    if (!Maps.filterValues(keys, key -> key.variables().isEmpty()).keySet().stream()
         .allMatch(chosen::containsKey)) {
       // Its column could not be told from the same constant elsewhere in the SELECT.
+      // And under EXCEPT, PostgreSQL 15 gives a computed constant where the standard has NULL.
       throw new Rejection("a grouping set cannot leave out a constant; select it in a subquery");
     }
     Map<Variable, Variable> renamed = new HashMap<>();

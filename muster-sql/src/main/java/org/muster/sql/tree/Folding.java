@@ -52,7 +52,7 @@ public final class Folding {
   private static @Nullable Term cast(Constant constant, SqlType type) {
     SqlType from = constant.type();
     if (from.equals(SqlType.TEXT)) {
-      Constant parsed = ValueText.parse(constant.asText(), type);
+      Constant parsed = ValueText.cast(constant, text -> ValueText.parse(text, type));
       return parsed.type().equals(type) || type.isInterval()
           ? new Constant(type, parsed.value())
           : null;

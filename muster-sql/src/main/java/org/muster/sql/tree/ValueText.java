@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpNetwork;
@@ -45,6 +46,20 @@ public final class ValueText {
       };
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw invalid(text, type);
+    }
+  }
+
+  /**
+   * Reads a string that is being cast. A rejection tells a value of the type text from a literal
+   * whose type is still open, since only the latter takes its type from the cast.
+   */
+  public static Constant cast(Constant string, Function<String, Constant> reader) {
+    try {
+      return reader.apply(string.asText());
+    } catch (Rejection invalid) {
+      throw string.type().equals(SqlType.TEXT)
+          ? new Rejection("the text cannot be cast: " + invalid.getMessage())
+          : invalid;
     }
   }
 

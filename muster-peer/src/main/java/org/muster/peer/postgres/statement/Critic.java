@@ -11,7 +11,9 @@ interface Critic {
   /** No type but text can read this, so the objection to it names the type that is expected. */
   String PROBE = "'parameter under test'";
 
-  Pattern OBJECTION_TO_PROBE = Pattern.compile(PROBE + " is not a valid ([a-z]+)");
+  /** A probe that has become a text before it is cast says nothing of the parameter's own type. */
+  Pattern OBJECTION_TO_PROBE =
+      Pattern.compile("(?<!the text cannot be cast: )" + PROBE + " is not a valid ([a-z]+)");
 
   /** Why the planner would reject the statement, if it would. */
   Optional<String> objectionTo(SqlText statement) throws SqlError;

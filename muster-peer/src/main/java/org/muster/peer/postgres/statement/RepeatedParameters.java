@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
@@ -87,6 +88,9 @@ final class RepeatedParameters {
    * Text needs no type. Nor do other arrays than of times, since every use finds the same in them.
    */
   private Optional<ValueType> expectedAt(int use) throws SqlError {
+    if (isCastToText(use)) {
+      return Optional.empty();
+    }
     Optional<String> objection = objectionWith(Critic.PROBE, use);
     Optional<ValueType> type = Critic.typeNamedIn(objection);
     if (type.isPresent()) {
@@ -105,6 +109,14 @@ final class RepeatedParameters {
                   });
     }
     return Optional.empty();
+  }
+
+  private boolean isCastToText(int use) {
+    return Stream.of("text", "varchar")
+        .anyMatch(
+            type ->
+                statement.has(use + 1, ":", ":", type)
+                    || (statement.has(use - 2, "cast", "(") && statement.has(use + 1, "as", type)));
   }
 
   /**

@@ -69,7 +69,15 @@ final class TimeOffsets {
   static boolean hasLocalTimes(SqlText statement) {
     return statement.find("at", "time", "zone") >= 0
         || statement.find("timezone", "(") >= 0
+        || statement.find("localtimestamp") >= 0
+        || mayAddIntervalToDate(statement)
         || IntStream.range(0, statement.size()).anyMatch(index -> isTimestamp(statement, index));
+  }
+
+  /** In PostgreSQL, that gives a time without a zone. */
+  private static boolean mayAddIntervalToDate(SqlText statement) {
+    return Stream.of("date", "current_date").anyMatch(word -> statement.find(word) >= 0)
+        && Stream.of("interval", "make_interval").anyMatch(word -> statement.find(word) >= 0);
   }
 
   /** Whether its first use compares it with a table's column, whose name nothing else has taken. */

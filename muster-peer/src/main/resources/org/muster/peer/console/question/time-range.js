@@ -16,11 +16,17 @@ const BUCKET = new RegExp(
   "gi",
 );
 
-/** Signs that a result relies on the length of its buckets: arithmetic, a threshold, a window or a unit in a name. */
-const USES_OF_BUCKETS = [
-  /[-+*/<>=]|\b(div|between|having|over)\b/i,
-  /(?<![a-z])(secs?|seconds?|minutes?|hours?|hourly|days?|daily|per|rate|[a-z]?[bfp]ps)(?![a-z])/i,
-];
+/** The parts of a plain series, in which `@` stands for the bucket. Any name but these may speak of a bucket's length. */
+const NAME = String.raw`(?:total_)?(?:bucket|time|ts|[a-z]|total|count|flows|events|bytes|packets|sites|sources|hosts)`;
+const TOTAL = String.raw`(?:count|sum|min|max|avg)\((?:\*|(?:DISTINCT )?[\w.]+)\)`;
+const RESULT = String.raw`(?:[\w.]+|(?:@|${TOTAL})(?: (?:AS )?${NAME})?)`;
+const ROWS = String.raw`(?:flows|firewall)\b(?:(?!\b(?:SELECT|GROUP|HAVING|ORDER|LIMIT|OFFSET|FETCH)\b)[^@])*`;
+const KEY = String.raw`(?:@|[\w.]+)(?: ASC| DESC)?`;
+const listOf = (item) => `${item}(?:,${item})*`;
+const PLAIN_SERIES = new RegExp(
+  `^SELECT (?=(?:(?! FROM ).)*@)${listOf(RESULT)} FROM ${ROWS}(?: GROUP BY ${listOf(KEY)})?(?: ORDER BY ${listOf(KEY)})?;?$`,
+  "i",
+);
 
 /** Lengths of time that suit a bucket, or the gap between an axis's labels. */
 const ROUND_LENGTHS = [
@@ -63,10 +69,10 @@ function isPlainSeries(sql) {
   const code = sql
     .replace(BUCKET, "@(")
     .replace(/'[^']*'|--.*/g, " ")
-    .replace(/count\(\*\)/gi, "");
-  // What picks the rows does not matter, unless it reads a bucket.
-  const results = code.replace(/\bFROM\s+(flows|firewall)\b[^@]*?(\bGROUP\s+BY\b|$)/i, "");
-  return code.match(/\bSELECT\b/gi)?.length === 1 && USES_OF_BUCKETS.every((use) => !use.test(results));
+    .replace(/\s+/g, " ")
+    .replace(/ ?, ?/g, ",")
+    .replace(/@\(,(\w+\.)?ts ?\)/gi, "@");
+  return PLAIN_SERIES.test(code.trim());
 }
 
 /** Returns the question over another range. A plain series' buckets are refitted, if they fitted the old range. */
