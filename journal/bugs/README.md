@@ -100,6 +100,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A blocklist's line with several networks kept only the first](blocklist-line-kept-one-network.md)
 - [A blocklist that was replaced by a file of the same size and time was never reloaded](blocklist-of-equal-size-and-time-was-not-reloaded.md)
 - [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
+- [A computed constant as a key of `ROLLUP` gave other rows than PostgreSQL 15](computed-constant-in-a-rollup-differed-from-postgresql.md)
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
 - [A correlated subquery counted 0, or its outer row vanished, if it read an inexact measure](correlated-subquery-lost-its-outer-row.md)
@@ -127,6 +128,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Questions about the manifest were answered in DuckDB's dialect](manifest-queried-in-another-dialect.md)
 - [An imported NetFlow version 9 flow counted again if its start by uptime moved](moved-uptime-was-imported-again.md)
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
+- [A parameter's offset counted beside `localtimestamp`, or a date plus an interval](offset-counted-beside-a-time-without-a-zone.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
 - [Following both ufw.log and kern.log stored every packet twice](one-hosts-two-files-counted-twice.md)
@@ -156,6 +158,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Repeated messages counted once, and three other forms of log gave wrong rows](syslog-wrappers-were-misread.md)
 - [A table that was given twice lost its first file](table-given-twice-lost-its-first-file.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
+- [A parameter that was first read as text took the type of an outer cast](text-parameter-took-the-type-of-an-outer-cast.md)
 - [The time picker changed the buckets of a rate, and kept its divisor](time-picker-changed-the-buckets-of-a-rate.md)
 - [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)

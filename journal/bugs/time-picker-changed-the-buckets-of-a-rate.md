@@ -7,8 +7,9 @@ The rows were right for the new SQL, but the rate was 30 times what the analyst 
 
 **Cause.** `withRange` refitted every bucket whose length suited the old range, whatever the rest of the question did with it.
 
-**Fix.** Only a plain series is refitted: one `SELECT` whose results have no arithmetic, comparison, window or `HAVING`, and no unit of time in their names. Any other question keeps its buckets, and only its range changes.
+**Fix.** Only a plain series is refitted: one `SELECT` of the bucket, of columns and of plain totals, with nothing after it but `GROUP BY` and `ORDER BY`. The bucket and the totals must be unnamed, or have a name from a short list, such as `flows` or `total_bytes`.
+A first fix listed what may not be refitted instead, and an independent tester found that it missed a count of distinct minutes, a peak found by `LIMIT 1`, and the name `bytesPerMinute`. Any other question keeps its buckets, and only its range changes.
 
-**Test.** The cases "a bucket whose length matters" and "the peak of buckets" in `cases.js`, which `ConsoleIT` runs. All nine fail without the fix.
+**Test.** The cases "a bucket whose length matters", "the peak of buckets" and "a count of buckets" in `cases.js`, which `ConsoleIT` runs.
 
-**Cost.** Some questions that could be refitted, such as one with `sum(bytes) / 1e6`, keep short buckets over a long range, and so give more rows. This is reasoned.
+**Cost.** Some questions that could be refitted, such as one with `sum(bytes) / 1e6` or with a name that is not on the list, keep short buckets over a long range, and so give more rows. This is reasoned.

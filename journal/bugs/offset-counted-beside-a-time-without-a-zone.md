@@ -1,0 +1,14 @@
+# A parameter's offset counted beside `localtimestamp`, or a date plus an interval
+
+**Fixed.** Wrong answer. It showed in the comparisons with PostgreSQL that an independent tester of the SQL fixes made.
+
+**How it showed.** An untyped parameter such as `2027-01-06 11:42:03+01:00` was first used in `localtimestamp > $1` or `ts::date + INTERVAL '1 day' > $1`. PostgreSQL reads it as a `timestamp` there, and drops the offset.
+Muster converted it to UTC, and counted 7 rows for 3.
+
+**Cause.** `TimeOffsets.hasLocalTimes` knew only `AT TIME ZONE` and the type `timestamp` as sources of times without a zone.
+
+**Fix.** It now also knows `localtimestamp`, and a statement that names both a date and an interval. There, a time with an offset is rejected with advice, unless it is compared directly with `ts` or is cast.
+
+**Test.** Two cases of `PostgresServerTest.anOffsetCountsWhereAParameterIsATimestamptz`.
+
+**Cost.** The rule goes by the statement's words, so it also rejects some that were answered rightly, such as `date_trunc('day', ts::date) + INTERVAL '1 day' > $1` with an offset. That was seen in the same comparison.
