@@ -4,7 +4,7 @@ package org.muster.ingest;
  * What is known about a report of a flow's running totals, apart from its row.
  *
  * @param exporter a hash of the exporter
- * @param vantage a hash of that, and of where it saw the flow, apart from interfaces and VLAN
+ * @param vantage a hash of that, and of where it saw the flow, apart from interfaces
  * @param observer a hash of the exporter, and of the input interface and direction where it first
  *     saw the flow
  * @param startAsSent the flow's start in the exporter's own terms, as its first report gave it

@@ -23,7 +23,6 @@ import org.muster.ingest.progress.ImportNotes;
 import org.muster.ingest.progress.ImportNotes.EqualRows;
 import org.muster.ingest.progress.ImportedBatch;
 import org.muster.ingest.progress.KnownLog;
-import org.muster.ingest.progress.Opening;
 import org.muster.store.BadRowException;
 import org.muster.store.Bookmark;
 
@@ -61,8 +60,7 @@ public final class Importer implements RecordSink {
   private final Site site;
   private final Consumer<String> problems;
   private final LogFiles reader;
-  private String currentRecord = "";
-  private final ImportedTimes times = new ImportedTimes(() -> Opening.hostOf(currentRecord));
+  private final ImportedTimes times = new ImportedTimes();
   private final RecordTally tally = new RecordTally();
   private volatile CountingInputStream file =
       new CountingInputStream(InputStream.nullInputStream());
@@ -174,8 +172,7 @@ public final class Importer implements RecordSink {
 
   @Override
   public void begin(Supplier<String> record) {
-    currentRecord = record.get();
-    origin = ImportedLog.Origin.of(currentRecord, unterminated);
+    origin = ImportedLog.Origin.of(record.get(), unterminated);
     (late ? lateRows : log).addRecord(origin.hash());
   }
 

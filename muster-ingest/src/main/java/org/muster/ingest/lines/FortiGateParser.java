@@ -5,9 +5,6 @@ import com.google.common.collect.ImmutableSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -58,22 +55,9 @@ public final class FortiGateParser extends LineParser {
       Pattern.compile(
           "[ ,](?:policyname=\"[^\"]*+|(?:sentbyte|rcvdbyte|sentpkt)=\\d++[ ,][rs][a-z]{0,7}+=?)$");
 
-  private static final Pattern NUMBER_THAT_IS_READ =
-      Pattern.compile("[ ,](sentbyte|rcvdbyte|sentpkt|rcvdpkt|policyid)=\\d++");
-
-  /** RFC 5424 lets a relay cut at 480 bytes, and no earlier. */
-  private static final int LENGTH_OF_THE_SHORTEST_CUT = 400;
-
-  /** The messages that one relay has cut can differ by so much, if their headers are replaced. */
-  private static final int SPREAD_OF_CUTS = 32;
-
   private static final ImmutableSet<String> OWN_ROLES = ImmutableSet.of("lan", "dmz");
 
   private final SyslogTime times;
-  private final AtomicInteger longest = new AtomicInteger();
-
-  /** The names of the numbers after which an earlier message has gone on. */
-  private final Set<String> innerNumbers = ConcurrentHashMap.newKeySet();
 
   public FortiGateParser(LineOptions options) {
     times = new SyslogTime(options);
@@ -132,26 +116,6 @@ public final class FortiGateParser extends LineParser {
         && ((earlyEnd.matcher(line).find() && (isLong || PLAIN_CUT.matcher(line).find()))
             || (isLong && OPEN_END.matcher(line).find()))) {
       throw new MalformedException(DropReason.TRUNCATED, "the message is cut, perhaps by a relay");
-    }
-  }
-
-  /** A shorter cut shows only in that no message is longer, and that others go on from there. */
-  @Override
-  void checkAfterParsing(String line) {
-    int length = line.length();
-    int limit = longest.accumulateAndGet(length, Math::max);
-    if (limit >= LENGTH_OF_A_CUT_LINE || !line.contains("traffic")) {
-      return;
-    }
-    for (Matcher number = NUMBER_THAT_IS_READ.matcher(line); number.find(); ) {
-      if (number.end() < length) {
-        innerNumbers.add(number.group(1));
-      } else if (length >= Math.max(LENGTH_OF_THE_SHORTEST_CUT, limit - SPREAD_OF_CUTS)
-          && innerNumbers.contains(number.group(1))) {
-        throw new MalformedException(
-            DropReason.AMBIGUOUS,
-            "the message was read, but a relay may have cut its last number; raise its limit");
-      }
     }
   }
 

@@ -4,10 +4,7 @@ import static org.muster.ingest.lines.LocalTimes.areNear;
 import static org.muster.ingest.lines.LocalTimes.isWellBefore;
 
 import java.time.ZonedDateTime;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -18,20 +15,8 @@ import org.muster.ingest.MalformedException;
  * that has a time in the hour that comes twice is surveyed to its end before that time is placed.
  */
 public final class ImportedTimes {
-  private final Supplier<String> host;
-
-  /** The hosts that have begun a file, or have had a line in the hour that comes twice. */
-  private final Set<String> hosts = new HashSet<>();
-
   private long lastMillis;
   private boolean inOrder = true;
-
-  /**
-   * @param host gives the host of the line that is being parsed
-   */
-  public ImportedTimes(Supplier<String> host) {
-    this.host = host;
-  }
 
   /**
    * Returns the options for the next file.
@@ -87,12 +72,6 @@ public final class ImportedTimes {
     long place(ZonedDateTime time) {
       long earlier = LocalTimes.earlier(time);
       long later = LocalTimes.later(time);
-      boolean newHost = (!begun || earlier != later) && hosts.add(host.get());
-      if (newHost && !begun) {
-        // Another device's file says nothing about this one.
-        lastMillis = 0;
-        inOrder = true;
-      }
       boolean second =
           earlier != later && (begun ? goesOnLater(earlier, later) : beginsLater(earlier, later));
       begun = true;

@@ -32,7 +32,6 @@ public abstract class LineParser {
   private static final int MOST_REPEATS = 1_000;
 
   private volatile boolean lastWasAMessage;
-  private volatile String lastMessage = "";
 
   /** Gives the sink the line's rows, or its problem. Never throws on account of the line. */
   public final void accept(String line, Supplier<String> place, RecordSink sink) {
@@ -46,13 +45,7 @@ public abstract class LineParser {
         sink.malformed(place.get(), joined());
       }
       if (!whole.isBlank()) {
-        reportingProblems(
-            () -> {
-              unwrap(whole, sink);
-              checkAfterParsing(whole);
-            },
-            place,
-            sink);
+        reportingProblems(() -> unwrap(whole, sink), place, sink);
       }
     }
   }
@@ -73,7 +66,7 @@ public abstract class LineParser {
       return line;
     }
     int first = mark.start();
-    int second = SyslogHeaders.before(line, mark.end(), lastMessage);
+    int second = SyslogHeaders.before(line, mark.end());
     if (second > 0) {
       // What follows another program's tag may be a stranger's text, and so may a second mark.
       String piece = line.substring(0, Math.min(first, second + 1));
@@ -125,7 +118,6 @@ public abstract class LineParser {
       return;
     }
     lastWasAMessage = true;
-    lastMessage = line;
     StringBuilder bare = new StringBuilder(line);
     int times = 1;
     Matcher data = STRUCTURED_DATA.matcher(line).region(0, mark.end());
@@ -150,9 +142,6 @@ public abstract class LineParser {
           DropReason.TOO_LONG, "of " + times + " repeats, " + MOST_REPEATS + " were stored");
     }
   }
-
-  /** Throws {@link MalformedException} if the rows that a line has given are in doubt. */
-  void checkAfterParsing(String line) {}
 
   /** Returns what a message has just once; null if two joined lines cannot pass for one. */
   @Nullable Pattern mark() {

@@ -45,17 +45,13 @@ final class SyslogHeaders {
 
   private SyslogHeaders() {}
 
-  /**
-   * Returns where a second line begins before the given place, or -1.
-   *
-   * @param last the firewall's message before this one
-   */
-  static int before(String line, int end, String last) {
+  /** Returns where a second line begins before the given place, or -1. */
+  static int before(String line, int end) {
     int start = next(line, 1, end);
     if (start < 0) {
       return afterACutTime(line, end);
     }
-    while (start > 0 && !followsACut(line, start, last)) {
+    while (start > 0 && !followsACut(line, start)) {
       start = next(line, start + 1, end);
     }
     return start;
@@ -63,21 +59,15 @@ final class SyslogHeaders {
 
   /**
    * A relay may put any words of its own before the header that it was sent. But it does not run
-   * them into that header, nor give both the host and the tag that the header has. And a firewall
-   * whose last message had no relay's header is not relayed.
+   * them into that header, nor give both the host and the tag that the header has.
    */
-  private static boolean followsACut(String line, int start, String last) {
+  private static boolean followsACut(String line, int start) {
     Matcher outer = WRITER.matcher(line).region(0, start);
     Matcher inner = WRITER.matcher(line).region(start, line.length());
     boolean escaped = ESCAPE.matcher(line).region(Math.max(0, start - 4), start).matches();
     return (Character.isLetterOrDigit(line.charAt(start - 1)) && !escaped)
         || ONLY_A_TIME.matcher(line).region(0, start).matches()
-        || haveOneWriter(inner, outer)
-        || (haveOneWriter(inner, WRITER.matcher(last)) && next(last, 1, last.length()) < 0);
-  }
-
-  private static boolean haveOneWriter(Matcher one, Matcher other) {
-    return one.lookingAt() && other.lookingAt() && one.group(1).equals(other.group(1));
+        || (outer.lookingAt() && inner.lookingAt() && inner.group(1).equals(outer.group(1)));
   }
 
   /** Returns where any program's line begins after the given place, outside quotes, or -1. */

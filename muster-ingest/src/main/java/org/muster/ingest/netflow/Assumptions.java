@@ -60,7 +60,7 @@ final class Assumptions {
     Dating last = datings.asMap().remove(sender(header, separate));
     return last != null
         && Math.abs(last.bootMillis() - statedMillis) > 2 * TotalReport.JITTER_MILLIS
-        && last.exportMillis() >= statedMillis - TotalReport.JITTER_MILLIS;
+        && last.exportMillis() > statedMillis + TotalReport.JITTER_MILLIS;
   }
 
   private static Sender sender(Header header, boolean separate) {

@@ -40,22 +40,14 @@ final class DataRecord {
   /** The flowEndReason of a flow that goes on. */
   private static final int ACTIVE_TIMEOUT = 2;
 
-  /** These say where a flow was seen, interfaces aside. */
+  /** These say where a flow was seen, and do not change with its route. */
   private static final ImmutableList<Element> PLACE =
       ImmutableList.of(
           Element.FLOW_DIRECTION, Element.VLAN, Element.VRF, Element.OBSERVATION_POINT);
 
-  /** These of them do not change with its route. */
-  private static final ImmutableList<Element> VANTAGE =
-      ImmutableList.of(Element.FLOW_DIRECTION, Element.VRF, Element.OBSERVATION_POINT);
-
-  private static final ImmutableList<Element> INPUT =
-      ImmutableList.of(Element.INPUT_INTERFACE, Element.VLAN);
-
   /** These tell flows apart, but some exporters change them within one. */
   private static final ImmutableList<Element> LABELS =
-      ImmutableList.of(
-          Element.INPUT_INTERFACE, Element.VLAN, Element.OUTPUT_INTERFACE, Element.FLOW_ID);
+      ImmutableList.of(Element.INPUT_INTERFACE, Element.OUTPUT_INTERFACE, Element.FLOW_ID);
 
   private final long[] values = new long[ELEMENTS];
   private final long[] highHalves = new long[ELEMENTS];
@@ -152,7 +144,7 @@ final class DataRecord {
     TotalReport about =
         new TotalReport(
             report.getExporter(),
-            report.getExporter() ^ hashOf(VANTAGE),
+            report.getExporter() ^ hashOf(PLACE),
             increment.base().getObserver(),
             header.exportMillis(),
             times.kindOfStart(this, header, bootMillis),
@@ -191,7 +183,7 @@ final class DataRecord {
         Hashing.farmHashFingerprint64()
             .newHasher()
             .putLong(exporter)
-            .putLong(hashOf(VANTAGE))
+            .putLong(hashOf(PLACE))
             .putBytes(flow.source().toBytes())
             .putBytes(flow.destination().toBytes())
             .putInt(requireNonNullElse(flow.sourcePort(), -1))
@@ -205,7 +197,7 @@ final class DataRecord {
             .setFamily(family)
             .setExporter(exporter)
             .setObserver(exporter ^ (hashOf(PLACE) + get(Element.INPUT_INTERFACE)))
-            .setInput(hashOf(INPUT))
+            .setInput(get(Element.INPUT_INTERFACE))
             .setLabels(hashOf(LABELS))
             .setPlaced(isPlacedWithoutItsOutput() || get(Element.OUTPUT_INTERFACE) != 0)
             .setNamed(get(Element.FLOW_ID) != 0)

@@ -10,7 +10,7 @@ import org.muster.ingest.netflow.SavedTotals.Report;
 
 /**
  * Whether two reports of running totals are of one flow. They have the same exporter, addresses and
- * ports, and were seen at the same place as far as they state that, interfaces and VLAN aside.
+ * ports, and were seen at the same place as far as they state that, interfaces aside.
  */
 enum Kinship {
   SAME,
@@ -89,14 +89,16 @@ enum Kinship {
     Report older = overtaken ? next : last;
     Report newer = overtaken ? last : next;
     boolean late = isOfALaterRound(older, newer);
+    boolean oneInput = last.getInput() == next.getInput();
     boolean follows =
-        (exceeds(newer, older) || (late && next.hasOwnStart()))
+        (exceeds(newer, older) || (late && oneInput && next.hasOwnStart()))
             && !exceeds(older, newer)
             && isAfter(newer, older)
             && !areSentTogether(older, newer);
     // A connection often comes in on two interfaces of one exporter. The second's first report then
     // comes before the first's second report.
-    boolean ofASecondInput = last.getInput() != next.getInput() && !last.getContinued() && !late;
+    boolean ofASecondInput =
+        !oneInput && !last.getContinued() && !(late && older.getReason() == Reason.GOES_ON);
     if (!follows || ofASecondInput) {
       return OTHER;
     }

@@ -55,7 +55,7 @@ final class AlteredRows {
             } else if (mapped && isBetweenZones(shift) && areAlike(stored, row, shift)) {
               byShift.put(shift, row);
             }
-            if (mapped && shift != 0 && areAlikeButForTime(stored, row)) {
+            if (mapped && shift != 0 && RowKey.apartFromTime(stored) == RowKey.apartFromTime(row)) {
               withOtherTimes.add(row);
             }
           }
@@ -73,28 +73,15 @@ final class AlteredRows {
         || byShift.asMap().values().stream().anyMatch(some -> 2 * some.size() > first.size());
   }
 
-  private static boolean areAlikeButForTime(Row stored, Row row) {
-    return RowKey.apartFromTime(stored) == RowKey.apartFromTime(row)
-        || (addresses(stored).equals(addresses(row)) && haveSamePorts(stored, row));
-  }
-
   /**
-   * Under another mapping, a row keeps an address, its ports, or its outcome. In another zone too,
-   * it must keep both addresses.
+   * Under another mapping, a row keeps an address or its ports. In another zone too, it must keep
+   * both addresses.
    */
   private static boolean areAlike(Row stored, Row row, long shift) {
     Set<IpAddress> shared = Sets.intersection(addresses(stored), addresses(row));
     return shift == 0
-        ? !shared.isEmpty() || haveSamePorts(stored, row) || outcome(stored).equals(outcome(row))
+        ? !shared.isEmpty() || haveSamePorts(stored, row)
         : shared.equals(addresses(row));
-  }
-
-  private static List<Object> outcome(Row row) {
-    return switch (row) {
-      case Flow flow -> List.of(flow.protocol(), flow.packets(), flow.bytes());
-      case FirewallEvent event -> List.of(event.protocol(), event.action());
-      default -> List.of();
-    };
   }
 
   private static boolean haveSamePorts(Row one, Row other) {

@@ -221,7 +221,7 @@ public final class CountedFlows {
     }
     throw new OverlapException(
         "The import was stopped, since a running total may go on from a stored one that has another"
-            + " input interface or VLAN. If it is the same flow, name the earlier files and these in"
+            + " input interface. If it is the same flow, name the earlier files and these in"
             + " one command, in the order in which they were imported, or leave the flow out with"
             + " --equal-rows skip. If it is another, run it again with --equal-rows store.");
   }

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.muster.core.schema.Row;
@@ -34,7 +33,7 @@ public final class Opening {
 
   /** A line's first time, and then a word that is neither a program's tag nor Proxmox's zone. */
   private static final Pattern HOST =
-      Pattern.compile("^(?>.{0,60}?\\d:\\d\\d:\\d\\d)\\S*+ ++(?![-+]\\d{4} )(\\S++)(?<!:) ");
+      Pattern.compile("^(?>.{0,60}?\\d:\\d\\d:\\d\\d)\\S*+ ++(?![-+]\\d{4} )\\S++(?<!:) ");
 
   /** A question about a log that the file may be. */
   public interface Check {
@@ -60,12 +59,6 @@ public final class Opening {
     this.kind = kind;
   }
 
-  /** Returns the host that a line names, or an empty string. */
-  public static String hostOf(String line) {
-    Matcher host = HOST.matcher(line);
-    return host.find() ? host.group(1) : "";
-  }
-
   static boolean isOfLines(String log) {
     return !log.startsWith(KnownLog.PREFIX + RECORDS + ":");
   }
@@ -83,7 +76,7 @@ public final class Opening {
       pieces.add(Trail.hash(record.substring(0, cut)));
     }
     if (rows == 0) {
-      ofOneDevice = Trail.comesOnlyOnce(row) || !hostOf(record).isEmpty();
+      ofOneDevice = Trail.comesOnlyOnce(row) || HOST.matcher(record).find();
     }
     if (!isFull()) {
       rows++;

@@ -274,6 +274,20 @@ class ImportedFlowsTest {
   }
 
   @Test
+  void aCaptureMayBeRotatedBetweenTheFirstReportsOfTwoInterfaces() throws Exception {
+    int[] elements = {INTERFACE, START_SECONDS, END_SECONDS, TOTAL_BYTES};
+    byte[][] files = new byte[6][];
+    for (int i = 0; i < files.length; i++) {
+      int minute = 1 + i / 2;
+      int end = BOOT_SECONDS + 60 * minute;
+      files[i] = record(60_000 * minute, elements, 1 + i % 2, BOOT_SECONDS, end, 1_000 * minute);
+    }
+    load(files[0]);
+    load(files[1], files[2], files[3], files[4], files[5]);
+    assertThat(bytes()).isEqualTo(6_000);
+  }
+
+  @Test
   void aFlowWhoseInputChangesMayBeImportedNewestFirst() throws Exception {
     byte[][] files = minutesOnInterfaces(1, 1, 2, 2);
     load(files[3], files[2], files[1], files[0]);

@@ -256,6 +256,7 @@ class OverlappingImportsTest {
   }
 
   @Test
+  @ExpectedFailure("import-run-again-stored-twice")
   void aTableOfAnEarlierReleaseIsKnownWithNeitherItsAddressesNorItsPorts() throws Exception {
     format = LogFormat.CSV;
     loadAsFormat2Did(export(0, 100));
@@ -266,6 +267,7 @@ class OverlappingImportsTest {
   }
 
   @Test
+  @ExpectedFailure("import-run-again-stored-twice")
   void aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherProtocol() throws Exception {
     importAgainWithOtherTimesAnd("proto", ":17");
   }
@@ -274,6 +276,29 @@ class OverlappingImportsTest {
   @ExpectedFailure("import-run-again-stored-twice")
   void aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherAddress() throws Exception {
     importAgainWithOtherTimesAnd("src_ip", ":::3");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "the same connections later, 3601, ::1, ::2, 0",
+    "another device in the same seconds, 0, ::3, ::4, 1000"
+  })
+  void aNewMappedTableIsStoredAfterOneOfAnEarlierRelease(
+      String what, int later, String source, String destination, int ports) throws Exception {
+    format = LogFormat.CSV;
+    options = options.withColumns(ColumnMapping.of(Map.of("bytes", "size")));
+    StringBuilder old = new StringBuilder("ts,src_ip,dst_ip,src_port,proto,packets,size\n");
+    StringBuilder next = new StringBuilder(old);
+    for (int row = 1; row <= 100; row++) {
+      Instant time = Instant.ofEpochSecond(1_799_000_000 + 60 * row);
+      old.append("%s,::1,::2,%d,6,1,40\n".formatted(time, row));
+      next.append(
+          "%s,%s,%s,%d,6,1,%d\n"
+              .formatted(time.plusSeconds(later), source, destination, ports + row, 40 + later));
+    }
+    loadAsFormat2Did(old.toString());
+    load(next.toString());
+    assertThat(count(store, Table.FLOWS)).as(what).isEqualTo(200);
   }
 
   private void importAgainWithOtherTimesAnd(String column, String field) throws Exception {

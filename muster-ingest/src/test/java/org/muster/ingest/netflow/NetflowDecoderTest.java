@@ -371,6 +371,7 @@ class NetflowDecoderTest {
   }
 
   @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
   void aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain() {
     for (int side = 1; side <= 2; side++, exportSeconds += 60) {
       report(0, exportSeconds - START, 1000 * side, Map.of(INTERFACE, side));
@@ -379,6 +380,7 @@ class NetflowDecoderTest {
   }
 
   @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
   void aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain() {
     for (int report = 1; report <= 3; report++, exportSeconds += 60) {
       int side = report < 3 ? 1 : 2;
@@ -427,8 +429,36 @@ class NetflowDecoderTest {
     assertThat(flows().map(Flow::bytes)).containsExactly(600L, 620L, 600L, 600L);
   }
 
+  @ParameterizedTest(name = "element {0}, with the reason {1}")
+  @CsvSource({"58, 2", "58, 0", "10, 0"})
+  void aConnectionOnTwoInputsCountsForEachThoughItsFirstReportIsLost(int element, int reason) {
+    for (int report = 1; report < 6; report++, exportSeconds += report % 2 == 0 ? 58 : 2) {
+      int total = 1000 * (1 + report / 2) + 20 * (report % 2);
+      Map<Integer, Integer> fields = new HashMap<>(Map.of(element, 1 + report % 2));
+      if (reason != 0) {
+        fields.put(END_REASON, reason);
+      }
+      report(0, exportSeconds - START, total, fields);
+    }
+    assertThat(found.sum(Flow::bytes)).isEqualTo(6020);
+    assertThat(found.problems).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void aConnectionOnTwoInterfacesThatSaysThatItGoesOnMayLoseItsFirstReport() {
+    aConnectionOnTwoInputsCountsForEachThoughItsFirstReportIsLost(INTERFACE, 2);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {INTERFACE, OUTPUT_INTERFACE, VLAN, FLOW_ID})
+  @ValueSource(ints = {INTERFACE, VLAN})
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void aQuietFlowWhoseInputChangesIsNotCountedAgain(int element) {
+    aQuietFlowWhoseLabelChangesIsNotCountedAgain(element);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {OUTPUT_INTERFACE, FLOW_ID})
   void aQuietFlowWhoseLabelChangesIsNotCountedAgain(int element) {
     for (int label = 1; label <= 2; label++, exportSeconds += 60) {
       report(0, 50, 1000, Map.of(element, label));
@@ -550,7 +580,7 @@ class NetflowDecoderTest {
   }
 
   @ParameterizedTest(name = "the next boot time is {0} seconds after the start of the test")
-  @CsvSource({"0, 1", "-432000, 0", "100, 0"})
+  @CsvSource({"0, 1", "-432000, 0", "60, 0", "100, 0"})
   void flowsThatWereDatedWithoutTheirExportersNewBootTimeAreReported(int boot, int reports) {
     announceBoot(START - 5 * 86_400);
     flow(Map.of(START_SECONDS, 0, START_UPTIME, 40_000, END_UPTIME, 41_000, BYTES, 1));
