@@ -27,14 +27,15 @@ time and a host before the header. Every line of such a log got the inner time, 
 too. That was worse than the bug, so the fix was narrowed to what is said above (`LineParsersTest.aHeaderThatARelayHasKeptIsNoCut`, and three
 lines of `parses`).
 
-**A further fix.** The line before can tell. If the firewall's last message had one header, with the host and tag of this line's second, the firewall
-is not relayed, and the line is a cut one (`LineParsersTest.aCutBetweenWordsIsKnownIfTheFirewallsLastMessageWasNotRelayed`, which fails without
-it). The cost is reasoned: if one device's lines reach a file both directly and through a relay, a relayed one can get its inner time, and is counted as
-`truncated`. Without such a line before it, the two histories above remain the same, and to report them would be to report every relayed line.
+**A further fix was tried, and undone.** It let the line before tell: if the firewall's last message had one header, with the host and tag of this
+line's second, the line was taken for a cut one. An independent tester then let a firewall log one line directly and 999 through a relay. All 999 got
+the inner time or gave no row, since a line whose outer header had been taken off looked direct again. Remembering the raw line would still spoil each
+relayed line that follows a direct one, which is worse than one misdated line after a cut.
+`LineParsersTest.aFirewallMayLogDirectlyAndThenThroughARelay` has the tester's case, and
+`aCutBetweenWordsIsKnownIfTheFirewallsLastMessageWasNotRelayed` is kept as an expected failure.
 
 **Still open.** If a syslog file is cut at a space or a punctuation mark before the end of a line's tag, or anywhere between two words of another
-program's or host's line, and the next line is written on to it, that one line can get the cut line's time or be passed over. This happens only if it is
-the first firewall message that is read, or if the one before had another host or tag. It is not reported.
+program's or host's line, and the next line is written on to it, that one line gets the cut line's time or is passed over. This is not reported.
 
 `LineParsersTest.aLineThatIsCutAfterItsHostDoesNotGiveTheNextItsTime` shows it.
 

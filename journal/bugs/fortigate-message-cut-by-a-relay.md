@@ -16,14 +16,16 @@ default.
 
 **Cost.** Reasoned: a whole message of that length that ends in one of those two fields is reported and not stored.
 
-**A further fix.** A message of any length that ends inside its policy's quoted name, or inside the name of a further counter, is `truncated`. One of
-400 characters or more that ends in a number which is read is stored, and counted as `ambiguous`, if earlier messages went on after that number and none
-was much longer. `LineParsersTest.aShortMessageOfAFortiGateThatIsPlainlyCutGivesNoRow` and `aFortiGatesMessageThatEndsInANumberAtARelaysLimitIsReported`
-fail without it. The cost is reasoned: one more search of each message, until one of 900 characters has come, and a false count for a whole message that
-is among the longest and yet ends early.
+**A further fix.** A message of any length that ends inside its policy's quoted name, or inside the name of a further counter, is `truncated`
+(`LineParsersTest.aShortMessageOfAFortiGateThatIsPlainlyCutGivesNoRow`, which fails without it).
 
-**Still open.** If a relay cuts a FortiGate's message at under 900 characters, inside a counter or its policy's number, the shortened value
-is stored. It is counted as `ambiguous` only if it has 400 characters or more, and the earlier messages of its source show such a limit.
+**A report was tried, and undone.** A message that ended in a number was counted as `ambiguous` if earlier ones had gone on after that number and none
+was much longer. An independent tester showed that whole sessions which end in `rcvdpkt` were all counted so, and a sound source would seem to fail
+for good. `aWholeSessionOfAFortiGateMayEndInItsLastCounter` has that case, and `aFortiGatesMessageThatEndsInANumberAtARelaysLimitIsReported` is kept
+as an expected failure.
+
+**Still open.** If a relay cuts a FortiGate's message at under 900 characters, inside a counter or its policy's number, the shortened value is stored.
+This is not reported.
 
 `LineParsersTest.aShortMessageOfAFortiGateThatIsCutInsideItsPolicyGivesNoRow` shows it. A message that is cut from `policyid=12` to `policyid=1`
 is, byte for byte, a whole one of policy 1, which must be stored.

@@ -21,19 +21,20 @@ stored with times that differ as two zones do, with another date if they are raw
 `aTableOfAnEarlierReleaseIsKnownUnderAnotherMapping`, `aTableOfAnEarlierReleaseIsKnownWithOtherAddresses`,
 `aTableOfAnEarlierReleaseIsKnownWithTimesFromAnotherField` and `aTableOfAnEarlierReleaseIsKnownWithNeitherOfItsAddresses`, which fail without the fix.
 
-**A further fix.** A mapped import is also refused if most of its first rows have the time, the protocol and the counts or the action of old ones, or
-their addresses and ports at another time. `aTableOfAnEarlierReleaseIsKnownWithNeitherItsAddressesNorItsPorts` and
-`aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherProtocol` fail without it. Another device's table of a busy period, or the next table of the same
-long connections, can then need `--equal-rows store`. `aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherAddress` shows what is open. Its rows have
-other times and other addresses than the old ones, as a new table's have, and the old build kept nothing else by which to tell.
+**A further fix was tried, and undone.** It also refused a mapped import if most of its first rows had the time, the protocol and the counts or the
+action of old ones, or their addresses and ports at another time. An independent tester showed that it refused everyday tables after an upgrade: the
+next hour's table of the same tunnels, and another router's scans of the same seconds (`aNewMappedTableIsStoredAfterOneOfAnEarlierRelease`). The old
+build kept nothing else by which to tell those from a table that is mapped anew. `aTableOfAnEarlierReleaseIsKnownWithNeitherItsAddressesNorItsPorts`,
+`aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherProtocol` and `aTableOfAnEarlierReleaseIsKnownWithOtherTimesAndAnotherAddress` show what is
+open.
 
 **Cost.** The API has a new call and a new header, so the new `muster import` needs an upgraded peer. Reasoned: one more
 request and one lasting line of the ledger for each file. An older, shorter copy of a stored file is refused. Until retention has dropped the old
 build's batches, each batch of an import takes a query, and a file whose first rows repeat old ones by whole quarters of an hour needs `--equal-rows store`.
 
-**Still open.** Builds up to f9e5d496 kept no record of what they imported. If such a table is imported again with a `--map` that changes the times
-and also an address or a port (any other column, in rows without ports), or that changes the addresses, the ports and the counts or action all at once,
-it may not be recognised, and is stored again.
+**Still open.** Builds up to f9e5d496 kept no record of what they imported. If such a table is imported again with a `--map` that takes both addresses
+and a port from other fields, or both addresses of rows without ports, or that changes the times and another column too, it may not be recognised, and
+is stored again.
 
 **Attempt to break it.** Importing a followed file that had lost its first lines was run, and stored rows twice, which is [now
 fixed](shortened-file-stored-again.md). Imports that are cut short, or run beside a follower, were only read, and nothing was found.

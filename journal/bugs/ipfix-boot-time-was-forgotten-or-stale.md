@@ -18,9 +18,12 @@ export. Any other flow is taken to have ended when it was sent, as for an export
 exporter had restarted before that, it is counted as `ambiguous`, which raises `source_failing`
 (`NetflowDecoderTest.flowsThatWereDatedWithoutTheirExportersNewBootTimeAreReported`, which fails without it). The stored rows stay as they are.
 
+An independent tester showed that this raised a false alarm when softflowd was restarted at once, since it sends its last flows less than a second
+before its new boot time. Now only a flow that was sent more than a second after the boot counts. A case of the same test fails without that.
+
 **Still open.** If an IPFIX exporter gives uptimes, reboots, and its new boot time is lost on the way, its flows are dated wrongly until its next
 options record. They are late by as long as they had been idle, or early by up to an hour if it had last booted within that hour. That is reported when
-the options come, unless the peer restarts in between.
+the options come, unless the peer restarts in between, or all those flows were sent within a second of the boot.
 
 `NetflowDecoderTest.aFlowThatComesBeforeItsExportersNewBootTimeIsDatedByThat` shows it. Nothing in such a record gives its true time. It could
 be held back until the options come, but that can take half an hour, in which no answer would have it and a crash would lose it.

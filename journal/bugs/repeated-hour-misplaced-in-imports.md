@@ -23,14 +23,19 @@ hour. It gets the first.
 **Attempt to break it.** An independent tester found that two devices' files of the first hour are taken for one device's two hours, if both
 have lost their times of change. 04c164d5 had placed those rightly.
 
-**What came of it.** The file before counts only if an earlier file had the host of this one's first line. Wherever neither a file's lines nor
-its last change show the hour, the import says so, and counts the file as `ambiguous`. Two cases of `theHourThatComesTwiceIsToldInFinishedFiles`,
-and `aFileWhoseHourIsGuessedIsReported`, fail without this. If the two devices have one name, their files are, byte for byte, one device's hourly
+**What came of it.** Wherever neither a file's lines nor its last change show the hour, the import says so, and counts the file as `ambiguous`
+(`aFileWhoseHourIsGuessedIsReported`, which fails without this). If the two devices have one name, their files are, byte for byte, one device's hourly
 files, which 04c164d5 silently misplaced. No rule can place both.
 
-**Still open.** A log in local time that begins in one of the two equal hours at the end of summer time, and ends there or pauses for an hour, can be dated
-an hour wrongly if it has lost its time of last change. Imported alone, it gets the first hour; after a file of that hour and that host, it gets the
-second. The import reports the guess. Keep the files' times when copying them, or import each device's files in order.
+**A further fix was tried, and undone.** It disregarded the file before if this one's first line was of a new host. An independent tester showed that
+a central log's whole second hour was then dated in the first, if it began with a host that had been silent
+(`aCentralLogsSecondHourMayBeginWithAHostThatWasSilentInTheFirst`). Comparing all the hosts of both files was not tried.
+`copiedFilesOfTwoDevicesMayBeImportedInOneCommand` is kept as an expected failure.
+
+**Still open.** A log in local time that begins in one of the two equal hours at the end of summer time, and ends there or pauses for an hour, can be
+dated an hour wrongly if it has lost its time of last change. Imported alone, it gets the first hour; after another file of that hour, even another
+device's, it gets the second. The import reports the guess. Keep the files' times when copying them, or import each device's files in order and in a
+command of their own.
 
 `ImporterTest.aCopiedFileThatLiesWhollyInTheSecondHourIsPlacedThere` shows it.
 

@@ -93,24 +93,28 @@ They are the first two cases under "What cannot be told". The limits of time tha
 twice, and a shortfall that is reported was judged better than an excess that is not. Both demands are kept as expected failures:
 `twoUnnamedInterfacesThatReportTwoSecondsApartCountForEach` and `aFlowWhoseLastReportWasLostIsNotTakenOffTheNextAfterHoursOfSilence`.
 
-**The last mending**, after the attempt on 29cbc3e3 that is told below, restores most of what 04c164d5 had right.
+**The last mending**, after the attempt on 29cbc3e3 that is told below, restores some of what 04c164d5 had right.
 
-- The VLAN is treated like the input interface. Another input counts as the same flow after more than half a minute, even without a reason. A
-  quiet flow under another interface or ID, a report that a reroute has overtaken, and a flow without a start whose ID changes while it is
+- A quiet flow under another output interface or ID, a report that a reroute has overtaken, and a flow without a start whose ID changes while it is
   awaited, all count once and are `ambiguous`.
 - A short flow whose start may have moved, and an idle one that may have resumed on another route, still count in full, but are now `ambiguous`.
 - An import counts the rows that 04c164d5 kept in one log for the whole exporter. It calls such totals `ambiguous`, since that log does not say
   which interface they were of.
 - An import is refused if a total may go on from one that another command stored for another input interface.
 
-In `NetflowDecoderTest`, `aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain`, `aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain`,
-`aQuietFlowWhoseLabelChangesIsNotCountedAgain`, `aReportOfTheOldRouteThatComesLateAddsNothing`, `aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain`,
+In `NetflowDecoderTest`, `aQuietFlowWhoseLabelChangesIsNotCountedAgain`, `aReportOfTheOldRouteThatComesLateAddsNothing`, `aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain`,
 `aShortFlowWhoseStartMayHaveMovedCountsInFullAndIsAmbiguous` and `anIdleFlowThatMayHaveResumedOnAnotherRouteCountsInFullAndIsAmbiguous` fail without
 it. So do `ImportedFlowsTest.aFlowWhoseInputChangesBetweenTwoCommandsMustBeImportedInOne`, `aFlowWhoseInputChangesMayBeImportedNewestFirst` and
-`totalsThatAnEarlierBuildKeptInOneLogForTheExporterAreNotCountedAgain`. Its cost is reasoned. Two interfaces or VLANs whose first reports of a connection
-are over half a minute apart count once, and are reported. An import reads the matching rows of all logs of totals, and not only of its own. The
+`totalsThatAnEarlierBuildKeptInOneLogForTheExporterAreNotCountedAgain`. Its cost is reasoned. An import reads the matching rows of all logs of totals, and not only of its own. The
 collector's saved totals have changed their form again, so the upgrade counts as a crash. [A start by uptime that moves](moved-uptime-was-imported-again.md)
 was a bug of its own.
+
+**A part of that mending was undone.** It treated the VLAN like the input interface, and took another input for the same flow after half a minute,
+even if the flow was quiet or gave no reason. An independent tester showed that a connection on two interfaces or VLANs then needed only to lose its
+first report, or to have it in another command's file. The one input's second report passed for a reroute of the other's first, and the two stayed
+merged: 10,020 of 20,020 bytes were stored, or 21,000 of 20,000. `aConnectionOnTwoInputsCountsForEachThoughItsFirstReportIsLost` and
+`ImportedFlowsTest.aCaptureMayBeRotatedBetweenTheFirstReportsOfTwoInterfaces` have these cases. The older rule for a report that says that its flow
+goes on has the same fault, and remains.
 
 An input that changes within half a minute of a flow's first report gives the very datagrams of a connection that comes in on two interfaces
 (`anotherInputAfterOneReportIsAnotherFlowUnlessItComesLate`). 04c164d5 had the first right, and silently halved the second, which is everyday traffic
@@ -121,11 +125,15 @@ out the start, the interfaces or the direction. Most such records are counted as
 reported again after an hour of silence (four if it said that it goes on and a message was lost), or that has only a duration and was idle in between,
 which counts anew; a flow that begins at exactly the uptime of an unfinished one of an earlier boot; two equal records in one second from an exporter
 that does not number its messages; and, in separate imported files, flows that differ only in output interface or flow ID. A flow is also silently
-counted again if its input interface or VLAN changes within half a minute of its first report; if its start by uptime moves while the exporter's clock is
+counted again if its VLAN changes; if its input interface changes while it is quiet, or after a first report that gave no reason or came less
+than half a minute before; if its start by uptime moves while the exporter's clock is
 set, or is not known; or if it has no start, and either its input changes between two import commands, or its flow ID changes while it is quiet, gives no
-reason or loses a message. Deltas avoid all of this.
+reason or loses a message. A connection on two interfaces whose reports say that it goes on can be halved or counted again, as `ambiguous`, if its
+first report is lost or was imported by another command, or if the two first reports are half a minute apart. Deltas avoid all of this.
 
-`NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach`, `aQuietFlowThatHasOnlyADurationIsNotCountedAgain` and
+`NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach`, `aQuietFlowThatHasOnlyADurationIsNotCountedAgain`,
+`aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain`, `aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain`,
+`aQuietFlowWhoseInputChangesIsNotCountedAgain`, `aConnectionOnTwoInterfacesThatSaysThatItGoesOnMayLoseItsFirstReport` and
 `aFlowWhoseInputChangesSoonAfterItsFirstReportIsNotCountedAgain` show it.
 
 **Another attempt**, by an independent tester, on 29cbc3e3. Some thirty histories of rerouted and parallel flows went through the collector and imports, with
