@@ -206,12 +206,14 @@ class LineParsersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"10.0.0.1 Jan  1 09:00:00 gw", "gw ufwlog: Jan  1 01:00:00 gw"})
+  @ValueSource(strings = {"10.0.0.1 Jan  1 09:00:00 gw", "gw pflog: Jan  1 01:00:00 gw"})
   void aFirewallMayLogDirectlyAndThenThroughARelay(String words) {
-    String message = " kernel: DROP IN= OUT= SRC=::1 DST=::2 PROTO=47";
+    String message =
+        " filterlog[77]: 53,,,1000102631,em0,match,block,in,4,0x0,,64,600,0,none,6,tcp,44,"
+            + "192.0.2.1,10.0.2.15,1024,22,0,S,31552001,,65535,,mss";
     String direct = "Jan  1 01:00:00 gw" + message;
     String relayed = "Jan  1 01:00:00 " + words + message;
-    Findings found = parsed("ufw", direct, relayed, relayed);
+    Findings found = parsed("pf", direct, relayed, relayed);
     assertThat(found.problems).isEmpty();
     assertThat(found.lines()).hasSize(3).containsOnly(found.lines().getFirst());
   }
