@@ -11,3 +11,6 @@
 **Test.** `RosterCallsTest.aMemberWhoseNewKeyIsNotYetInUseIsNotRecommendedForExpulsion` covers code that is new.
 
 **Cost.** None.
+
+**Attempt to break it**, by an independent tester of the store, on 658110ae. The change was only read, not run. It alters the text of the refusal and not the
+decision.

@@ -18,3 +18,6 @@ A statement may have a million characters and a site's budget is 4 MB an hour, s
 **Cost.** Reasoned: long SQL takes more of its site's `audit_bytes`. By default a site can ask about 360 questions of 11,000 characters or more in an hour, and it was 1,670. A statement of a million characters of short comments holds up the peer's loop while it is shortened.
 
 **Still open.** If a question's SQL has more than 11,000 bytes without its comments and spare spaces, as a list of over 600 addresses may, a site's audit log has only its start and its hash. An analyst can hide a filter in the rest. The entry says that it was cut, and still names the columns that left.
+
+**Attempt to break it**, by an independent tester of the store, on 658110ae. Nested comments, hints, odd line ends and emoji were logged rightly, and 700 kB of
+short comments took about as long to answer as one long comment. When the middle was cut, a comment at the end was shown as the question's filter.

@@ -11,3 +11,6 @@
 **Test.** `BackupTest.anArchiveNeverReplacesOneOfTheSitesOwnFiles` and `norAnyOtherFileThatWasNeverAnArchive`, which fail without the fix.
 
 **Cost.** An archive whose first bytes are damaged is replaced only with `--force`.
+
+**Attempt to break it**, by an independent tester, on 5192752f, before the mends above. The key, the token and the charter were refused as targets, also through
+a symbolic link, a hard link and `..`, and with `--force`. A file in `site.key.marks` and a steward's key were still overwritten.

@@ -13,3 +13,7 @@ Saved and standing questions that were lost look just like those that their owne
 **Test.** `BackupTest.aSiteThatHasLostItsAuditLogKeepsItsArchive`, which fails without the fix, and `anAuditLogThatWasCompressedOrHasMovedOnIsNotLost`.
 
 **Cost.** Reasoned: an operator who deletes the audit log must give the next backup `--force`.
+
+**Attempt to break it**, by an independent tester, on 5192752f, before the mends above. Repeated backups of a running and a stopped site were written, and one
+after the loss of the audit log was refused. But once the site had answered one question in the hour of the archive's last entry, the backup replaced the only
+copy.

@@ -12,3 +12,6 @@ An array of 100,000 elements took 25 ms for each of its uses, and an `IN` list o
 **Test.** `PostgresServerTest.bindingParametersHasOneDeadline`, which fails without the fix.
 
 **Cost.** A statement whose binding takes longer than its deadline now gets `53000`, where it might have been answered late. The question's own deadline still begins when it is executed. This is reasoned.
+
+**Attempt to break it**, by an independent tester, on 5192752f, before the mends above. With a deadline of 2 s, 30,000 times with offsets and a long statement
+with 256 repeated times were each stopped within 2.3 s, and left the peer idle. A cancel ended a Bind at once, and the connection went on working.

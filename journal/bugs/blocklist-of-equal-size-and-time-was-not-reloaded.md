@@ -11,3 +11,6 @@
 **Test.** `SourcesTest.aBlocklistIsReplacedByOneOfTheSameSizeAndTime`, which fails without the fix.
 
 **Cost.** Reasoned: the list is loaded once more after the upgrade, and when a file's owner or mode changes.
+
+**Attempt to break it**, by an independent tester of the connectors, before the mends above. On 658110ae, one of 61 lists was rewritten in place, swapped by a
+link, and changed while the peer was killed, always with the same size and time. Each was reloaded, and a change of mode did no harm.

@@ -27,3 +27,7 @@ their state and their marks they refused questions while the third member was pa
 That was before the part for several founders was undone.
 
 **Why the rest stays.** An image from before the first start is, in every byte, a machine that starts for the first time. A copy of the whole folder cannot be told from a site that was made on one machine and copied to its own, which must start unaided.
+
+**Another attempt**, by an independent tester of the witnesses. Three founders whose whole folders were copied before their first start started unaided, and
+refused questions once they had lost their state and had their first marks put back with `rsync -a`, where 3c3d73b1 answered. If the marks are copied to the
+machines without the state folders, each founder now needs `muster site accept-loss`, where 3c3d73b1 started unaided.

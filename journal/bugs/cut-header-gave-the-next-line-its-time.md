@@ -47,3 +47,7 @@ ignored.
 **Another attempt**, by an independent tester, on 05121071. They imported 26 forms of relayed or extended lines in each of five formats, and compared the rows
 with those of 04c164d5. Most were the same. A kept header that directly follows a digit, as after rsyslog's `#011`, or that repeats the host and the tag, gets
 the inner time, and a FortiGate's line without `rcvdpkt` that has a further unquoted time gives no row; these are reported as `truncated`.
+
+**Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, wholly relayed logs were exact, imported and followed.
+After one direct line of the same firewall, all 999 later relayed lines got the inner time or gave no row, and were counted as truncated, where 3c3d73b1 was
+exact.

@@ -14,3 +14,7 @@ It would not do for the wiped witness to pass on without doubt what a sound one 
 **Test.** `RecoveryTest.aDoubtThatWasPassedOnYieldsToASoundWitnessWithTheSameNote`, which fails without the fix. With this change alone, seed 40 passes on 29cbc3e3.
 
 **Cost.** None (reasoned).
+
+**Attempt to break it**, by an independent tester of the witnesses. In a real pact of five with one wiped witness and the sound one cut off from the other two,
+a site that had kept its logs was counted, and one that was copied back to before its last batch was recovering. The first case passed before the fix too, so
+real peers did not reach the new code for certain.

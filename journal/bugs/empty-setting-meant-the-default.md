@@ -14,3 +14,7 @@
 
 **Attempt to break it**, by an independent tester, on 57565583. Empty or blank values for days, gigabytes, mask and one hourly limit were each refused by name.
 The texts `days = "null"` and `per_hour = ""` were still accepted without a word. They are now refused too.
+
+**Another attempt**, by an independent tester of the store, on 658110ae. 896 pairs of a setting and a value were given to the parsers of f9e5d496, 3c3d73b1 and
+658110ae, outside a peer. Only `""` and `"null"` are newly refused, also `""` for a list such as `contacts`; the invalid `sources = [""]` now throws a
+NullPointerException.

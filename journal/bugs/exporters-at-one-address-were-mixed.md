@@ -41,3 +41,6 @@ on a new port, and whose flows need that rate.
 **Another attempt**, by an independent tester, on eaffaa10. One exporter sent running totals from two or three ports with one row of sequence numbers. A single
 lost datagram made it pass for several, and 19,000 bytes were stored for 10,000; a datagram that was overtaken at a change of port gave 15,000. All of these
 were exact on 04c164d5.
+
+**Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, the further fix was only read, and no fault was found; no
+sampled exporter was run.

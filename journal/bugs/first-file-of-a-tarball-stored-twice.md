@@ -14,3 +14,7 @@ and the import is refused until the operator decides. A first fix excused any on
 `aFileWithAPieceBeforeItIsNotStoredAgainAfterAJoinedOne` has the other order.
 
 **Cost.** A log's progress has one more field, `without_pieces`, of 20 bytes for each such landmark. The hashes that were stored before keep their meaning.
+
+**Attempt to break it**, by an independent tester of the connectors, before the mends above. On 658110ae, tarballs of two to four files were imported before and
+after their files, and one file was followed, and only a first file of one line was stored twice. But a second firewall's followed file that began with the same
+packets as an imported one lost up to 200 lines, with a report, where 3c3d73b1 was exact.

@@ -36,3 +36,7 @@ message that ends after its two byte counters, without packet counters, is now r
 **Another attempt**, by an independent tester, on 29cbc3e3. Sessions with seven endings, three lengths and both separators were followed, sent by UDP and
 imported. All those under 900 characters gave the same bytes as at 04c164d5. Longer ones that end among their counters were refused and reported as truncated,
 as documented.
+
+**Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, the real sample gave as many rows as at 3c3d73b1, with no
+report. In a log of whole 539-character sessions, of which every third lacked its last field and so ended in rcvdpkt, all were stored, but each of those was
+falsely counted as ambiguous, as the cost says.

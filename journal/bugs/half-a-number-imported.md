@@ -23,3 +23,6 @@ newline. The shortened value is stored, with a warning, and importing the whole 
 
 **Attempt to break it**, by an independent tester, on 8635c537. Two growing CSV files, one compressed and with CRLF, were imported while they ended inside a
 number at a block's end, and again when whole. Every row was stored once, with its whole value.
+
+**Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, plain and compressed CSV files with and without a last
+newline, and the real VPC samples, gave as many rows as at 3c3d73b1. Only those without a last newline got the remark, and exited with 0.

@@ -45,3 +45,7 @@ NetFlow capture had given its template to an earlier one, and for an ASA's conne
 
 **Another attempt**, by an independent tester, on eaffaa10. Files that f9e5d496 and 04c164d5 had imported grew, and were imported again or followed after an
 upgrade. Only their new lines were added. Another mapping was not tried.
+
+**Another attempt**, by an independent tester of the connectors, before the mends above. On 658110ae, a mapped table that f9e5d496 had imported was known after
+the upgrade. Another router's scans of the same seconds and the next hour's table of the same tunnels were both refused, as the cost says, where 3c3d73b1 stored
+them.

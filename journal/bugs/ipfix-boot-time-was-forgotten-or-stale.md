@@ -30,3 +30,6 @@ be held back until the options come, but that can take half an hour, in which no
 
 **Attempt to break it**, by an independent tester, on dbdd33bf. After the peer was killed, flows were dated rightly for an exporter that had just booted, for
 one whose uptime had wrapped, and after 50 idle minutes. A flow that had been idle for 83 minutes was dated at its export, as the cost says.
+
+**Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, the real softflowd was restarted while it exported IPFIX,
+and every flow was dated within 4 ms. A restart without a pause falsely raised source_failing with "dated wrongly", where 3c3d73b1 was quiet.

@@ -14,3 +14,7 @@ import gives a row the milliseconds of the flow's uptime, to tell flows apart, a
 **Test.** `ImportedFlowsTest.aStartByUptimeMayMoveAndTheUptimeMayWrap`, whose four cases with a moving start fail without the fix.
 
 **Cost.** Reasoned: where two unnamed interfaces first report one connection in the files of two commands, the second needs `--equal-rows store`.
+
+**Attempt to break it**, by an independent tester of the connectors, before the mends above. On b5c96270, a version 9 flow with a fixed start was exact by
+collector and in one or two import commands; a moving start and the wrap were not run. Two interfaces' flows that were split between two commands inside a round
+gave 7,020 of 6,020 bytes, and 8,040 at 3c3d73b1.

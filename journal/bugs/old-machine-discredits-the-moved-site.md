@@ -19,3 +19,7 @@ The first used to send the old machine's note directly. That form is now `norDoe
 **Still open.** If a site's old machine starts its peer again after `muster site move`, and either acknowledges a client's batch before it stops or stores one while it cannot reach the real site, the real site takes that batch for lost. Answers then name the site as missing until its operator runs `muster site accept-loss`. So disable the service on the old machine when you move a site.
 
 **Why the rest stays.** Such a batch may have been confirmed or counted in the site's name, and the real site does lack it. To overlook its note would lose it silently. And a peer that reaches nobody at its address cannot tell whether it is the old machine or a site behind NAT, which must go on.
+
+**Attempt to break it**, by an independent tester of the witnesses. The old machine of a site that had moved by `cp -a` was started five times with its old
+roster and a growing firewall log, also while one member, both members or the real site were paused for a few seconds. It stopped each time, and the real site
+stayed in answers, also after a restart.

@@ -12,3 +12,7 @@ The likely estimate, which `EXPLAIN` shows and by which plans are chosen, still 
 **Test.** `EstimatesTest.oneOldRowDoesNotPassForAWeekOfLogs`, which fails without the fix.
 
 **Cost.** One more count whenever the sample is renewed, of the rows that are in no segment yet. A site with a sparse history lets through more questions that will miss their deadlines. This is reasoned.
+
+**Attempt to break it**, by an independent tester, on 5192752f, before the mends above. Sites with 3,000 sparse old rows, or with one old and one future row,
+answered a self-join that 3c3d73b1 turned away, and empty or extreme windows did no harm. A hopeless triple join at the sparse site was now let in and missed
+its deadline, which is the recorded cost.

@@ -32,3 +32,7 @@ for 0), which had been right before the second fix. A later `$1 AT TIME ZONE` al
 `ts` that had been cast to `timestamptz`.
 
 **What came of it.** A parameter that `AT TIME ZONE` follows no longer counts as compared with `ts`. The rarer forms were mended or rejected later. Their author then compared 275 statements with PostgreSQL, most of which paired 18 first uses of a time with 12 later ones. 225 agreed, 50 were rejected, and none gave other rows.
+
+**Another attempt**, by an independent tester, on 5192752f, before the mends above. About 450 statements with repeated untyped parameters were compared with
+PostgreSQL and 3c3d73b1, and plain time ranges worked from JDBC, psycopg and asyncpg. But a first use as `$1::text::inet` or `$1::text::date` took the outer
+type and gave 0 rows for 10, and a repeated `$1::text::timestamptz` was newly refused; the previous release had these right.

@@ -42,3 +42,7 @@ command of their own.
 **Another attempt**, by an independent tester, on eaffaa10. Hourly files in reverse order, files rotated within either hour and sparse files were placed rightly
 if they had kept their times of change. Without those, hourly files in reverse order were still misplaced. So was the second of two devices' files of the first
 hour in one command, which 04c164d5 had placed rightly.
+
+**Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, hourly and half-hourly files of one host and of several
+were placed rightly and quietly if they had kept their times. Without those, a central log's file of the second hour was dated an hour early, and reported, if
+its first line was of a host that had been silent in the first, where 3c3d73b1 was exact.

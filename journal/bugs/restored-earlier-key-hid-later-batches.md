@@ -13,3 +13,7 @@ So it dropped every note that the key in between had signed, and the one stale n
 **Test.** `RecoveryTest.soDoesOneThatIsRestoredAndAdmittedAgainWithAnEarlierKey`, which fails without the fix.
 
 **Cost.** Reasoned: a site that is admitted again with the same key, or is upgraded after it has had a new one, takes its witnesses' word once more. A witness that lies then can cost its operator one `muster site accept-loss`.
+
+**Attempt to break it**, by an independent tester of the witnesses. A real site was restored with its earlier key, and its new admission was published at
+another member, so that it learnt of it only after its start; it was recovering, and never counted. A site that had changed its key under f9e5d496 raised no
+false alarm in a rolling upgrade.

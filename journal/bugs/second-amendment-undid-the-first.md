@@ -12,3 +12,7 @@ Either the removed steward was in office again, or the new amendment had no effe
 **Test.** `JoiningIT.aSecondAmendmentOfOneNumberIsRefusedAndAnExportGivesTheNext`, which fails without the fix.
 
 **Cost.** Reasoned: the stewards' commands read the export once more. Two amendments that are published at different members in the same moment can still both be confirmed, [as before](former-stewards-keep-their-power.md).
+
+**Attempt to break it**, by an independent tester, on 5192752f, before the mends above. A rival number 1 was refused, and three amendments in turn, publishing
+again and an admission from the export alone all worked. But an amendment 2 that was written on top of a rival number 1 was published, and put the removed
+steward back in office.

@@ -14,3 +14,6 @@ But it did so only for the first site that was not ready. It never got past site
 **Test.** `CatchingUpOnAnswersTest.theCheckOfProgressLetsEachOperatorActWithoutWaitingForAnother`, which fails without the fix. With it, seed 111 passes on 29cbc3e3.
 
 **Cost.** None, since no peer changed.
+
+**Attempt to break it**, by an independent tester of the witnesses. A tester who did not write the change read it, and found the old check wrong and the new one
+as strict: the condition for an operator to act, the moment and the limit are the same, and only the order of the sites no longer matters.

@@ -11,3 +11,6 @@
 **Test.** `RecoveryTest.sitesThatAreMovedOneRightAfterAnotherReportNoLoss`, which fails without the fix.
 
 **Cost.** Reasoned: a request has a new field. When several witnesses of a site lose their disks within two seconds, it repeats its note for each, where it did so once for all.
+
+**Attempt to break it**, by an independent tester of the witnesses. Sites were killed and then copied with `cp -a` or `rsync -a`, or given to `chown -R`, each
+as soon as the one before was ready. Ten such moves in a pact of two, and ten in a pact of three whose sites could not dial themselves, raised no false alarm.

@@ -33,3 +33,8 @@ A tool that keeps no times writes the tripwire as the peer does, so this method 
 **Another attempt**, by an independent tester, on 57565583. In pacts of one, two and three, a site that was restored from a complete backup was counted unasked,
 and answered six analysts at once. When all sites of the larger pacts were restored together they stayed out of answers, as intended. So did an only member
 whose backup lacked a batch.
+
+**Another attempt**, by an independent tester of the witnesses. On b5c96270, pacts of two and three that were backed up while paused, put back with `rsync -ac
+--inplace` and restarted in stages were all recovering, and five power cuts, shifted clocks and full disks raised no false alarm. But a pact's only member that
+was put back with `cp -a` or `rsync -a` was counted with 10 of its 1,010 rows, and a stall of the disk with the marks stopped every write of the protocol to the
+state's disk, because those waited for the tripwire.

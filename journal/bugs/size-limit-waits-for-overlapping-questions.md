@@ -19,3 +19,7 @@ A pause took 2.5 to 4.2 s beside questions of 12 to 25 s (measured), and can tak
 **Attempt to break it**, by an independent tester, on 57565583, which had the first attempt. One analyst asked questions of two minutes at a site with a limit of 100 MB, while batches came
 in and cheap questions were checked against them. Every count was exact, batches went on and the limit was applied, though the file reached 272 MB. The pause
 kept the site out of all other questions for about 75 seconds.
+
+**Another attempt**, by an independent tester of the store, on 658110ae. Three analysts overlapped for nine minutes at a site with a limit of 100 MB, with a
+backup and a full disk during pauses, a kill at the end of one and a stop in one. Nothing hung, all 389 checked counts were exact, the file was never seen above
+196 MB, and the backup restored exactly; a fault at the small write itself was not hit on purpose.

@@ -15,3 +15,7 @@ A first version made the reserves' folder at the start, so a peer that was upgra
 **Cost.** Reasoned: 512 kB of disk and of each backup for each standing question, in the state folder's `standing-reserves`, and one failing write a second while the disk is full. After a restart, news of that time can be reported twice.
 
 **Still open.** If a standing question has no webhook, or that is down, and its peer's disk cannot even overwrite a file, as when it has failed or is a full btrfs or ZFS, new events are only in memory. So are any beyond 256 kB, after compression, on a full disk. A peer that stops then loses them, and reports that news again only if the rows are still there.
+
+**Attempt to break it**, by an independent tester of the store, on 658110ae. On a full ext4 disk, events for a dead webhook survived two kills, a backup and a
+restore, each was posted once, and a deleted question's did not come back. A question without a webhook lost its events while its `problem` said that they were
+in the reserve, and the first start of this version on a full disk failed, since it could not make the reserve's folder.

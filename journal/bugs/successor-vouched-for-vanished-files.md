@@ -14,3 +14,6 @@
 
 **Attempt to break it**, by an independent tester, on 57565583. It held in a pact of three. In a pact of four, 30 answers were deleted at three sites, the fourth resigned five seconds later, and no ID could be fetched.
 The listing was then made only where a range had at most two successors. It is now made by all.
+
+**Another attempt**, by an independent tester of the store, on 658110ae. In a pact of five, 30 answers were deleted at the three sites that stayed, and the
+other two resigned together at once. Every ID could be fetched, and each of the three had all 30 files again.

@@ -13,3 +13,7 @@ A first fix listed what may not be refitted instead, and an independent tester f
 **Test.** The cases "a bucket whose length matters", "the peak of buckets" and "a count of buckets" in `cases.js`, which `ConsoleIT` runs.
 
 **Cost.** Some questions that could be refitted, such as one with `sum(bytes) / 1e6` or with a name that is not on the list, keep short buckets over a long range, and so give more rows. This is reasoned.
+
+**Attempt to break it**, by an independent tester, on 5192752f, before the mends above. Eleven questions were given to the picker's code under Node, without a
+browser; a rate kept its buckets, and plain series were refitted. But so were a `count(DISTINCT ...)` of minutes, a peak found by `ORDER BY ... LIMIT 1`, and a
+column named `bytesPerMinute`, whose meanings change.

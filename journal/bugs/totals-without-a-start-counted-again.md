@@ -140,3 +140,7 @@ first report is lost or was imported by another command, or if the two first rep
 restarts and upgrades, and plain changes of an interface were exact. A flow was silently counted again if its VLAN changed too, or if its input changed and the
 files were imported newest first, and a report that a reroute had overtaken counted in full; 04c164d5 had all three right. Totals with interfaces that 04c164d5
 had imported were silently stored again after the upgrade, while those of f9e5d496 were not.
+
+**Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, twenty histories of single and parallel flows went through
+the collector and imports, and single flows were exact. A connection on two inputs or VLANs whose first report was lost or imported by an earlier command was
+halved (10,020 of 20,020 bytes) or counted again (21,000 of 20,000) and called ambiguous, where 3c3d73b1 was exact.

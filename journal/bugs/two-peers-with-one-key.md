@@ -33,3 +33,7 @@ Such a copy can also answer without the site's newest batches if it reaches none
 **Attempt to break it**, by an independent tester, on 57565583. A restored copy was started again and again beside the real site, exited each time, and cost
 none of 332 answers. But the old machine of a site that had moved stored new lines of its firewall's log and sent a note of them before it yielded, and the real
 site was then left out as recovering. That happened in four of six finished runs with new lines, and in none of three without.
+
+**Another attempt**, by an independent tester of the witnesses. A copy by `cp -a` that could not dial the site ran beside it for 25 s while the real site took
+batches; none of 32 answers was wrong, though 31 left the site out, and it was counted again once the copy was gone. Sites that could not dial themselves
+answered in about 0.2 s with one of three paused.

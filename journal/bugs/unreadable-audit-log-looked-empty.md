@@ -11,3 +11,6 @@
 **Test.** `AuditFilesTest.aLogThatCannotBeLookedAtIsNotReadAsAnEmptyOne`, which fails without the fix.
 
 **Cost.** None.
+
+**Attempt to break it**, by an independent tester, on 5192752f, before the mends above. Without the right to read the state folder, the audit folder or an
+hour's file, `muster audit` ended with 1 and named the path. With no state folder at all it still prints nothing and ends with 0.
