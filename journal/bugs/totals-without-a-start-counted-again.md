@@ -115,6 +115,8 @@ first report, or to have it in another command's file. The one input's second re
 merged: 10,020 of 20,020 bytes were stored, or 21,000 of 20,000. `aConnectionOnTwoInputsCountsForEachThoughItsFirstReportIsLost` and
 `ImportedFlowsTest.aCaptureMayBeRotatedBetweenTheFirstReportsOfTwoInterfaces` have these cases. The older rule for a report that says that its flow
 goes on has the same fault, and remains.
+The rules for a changed ID and for a second command were kept, since they prevent a silent excess. Their price is a needless report
+(`twoFlowsWithoutAStartThatDifferInTheirIdsAreNotAmbiguous`, an expected failure) or refusal, both of which the tester's histories showed.
 
 An input that changes within half a minute of a flow's first report gives the very datagrams of a connection that comes in on two interfaces
 (`anotherInputAfterOneReportIsAnotherFlowUnlessItComesLate`). 04c164d5 had the first right, and silently halved the second, which is everyday traffic
@@ -129,7 +131,9 @@ counted again if its VLAN changes; if its input interface changes while it is qu
 than half a minute before; if its start by uptime moves while the exporter's clock is
 set, or is not known; or if it has no start, and either its input changes between two import commands, or its flow ID changes while it is quiet, gives no
 reason or loses a message. A connection on two interfaces whose reports say that it goes on can be halved or counted again, as `ambiguous`, if its
-first report is lost or was imported by another command, or if the two first reports are half a minute apart. Deltas avoid all of this.
+first report is lost or was imported by another command, or if the two first reports are half a minute apart. Two flows without a start that
+differ only in their IDs can be called `ambiguous` needlessly, and two interfaces' reports that are over half a minute apart, in the files of two commands, can
+need `--equal-rows store`. Deltas avoid all of this.
 
 `NetflowDecoderTest.aConnectionOnTwoInterfacesThatAreNotNamedCountsForEach`, `aQuietFlowThatHasOnlyADurationIsNotCountedAgain`,
 `aFlowThatIsReroutedToAnotherVlanIsNotCountedAgain`, `aFlowWhoseInputChangesAfterItsFirstReportIsNotCountedAgain`,

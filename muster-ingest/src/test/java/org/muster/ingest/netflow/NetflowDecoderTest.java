@@ -394,6 +394,16 @@ class NetflowDecoderTest {
   }
 
   @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void twoFlowsWithoutAStartThatDifferInTheirIdsAreNotAmbiguous() {
+    for (int report = 0; report < 4; report++, exportSeconds += report == 2 ? 58 : 2) {
+      int total = 1000 * (1 + report / 2) + 20 * (report % 2);
+      flow(Map.of(START_SECONDS, 0, FLOW_ID, 1 + report % 2, TOTAL_BYTES, total, END_REASON, 2));
+    }
+    assertThat(found.problems).isEmpty();
+  }
+
+  @Test
   void aFlowWithoutAStartWhoseIdChangesIsNotCountedAgain() {
     for (int id = 1; id <= 2; id++, exportSeconds += 60) {
       flow(Map.of(START_SECONDS, 0, FLOW_ID, id, TOTAL_BYTES, 1000 * id, END_REASON, 2));
