@@ -17,4 +17,4 @@ The texts `days = "null"` and `per_hour = ""` were still accepted without a word
 
 **Another attempt**, by an independent tester of the store, on 658110ae. 896 pairs of a setting and a value were given to the parsers of f9e5d496, 3c3d73b1 and
 658110ae, outside a peer. Only `""` and `"null"` are newly refused, also `""` for a list such as `contacts`; the invalid `sources = [""]` now throws a
-NullPointerException.
+NullPointerException. That has been mended.

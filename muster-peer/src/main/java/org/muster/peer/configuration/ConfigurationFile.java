@@ -121,15 +121,21 @@ public final class ConfigurationFile {
         checkUnderstood(inner, written.path(name), place + name + ".");
       } else if (isRepeatedSection(setting) && value instanceof List<?> sections) {
         for (int index = 0; index < sections.size(); index++) {
-          checkUnderstood(
-              (Record) sections.get(index), written.path(name).path(index), place + name + ".");
+          if (!(sections.get(index) instanceof Record inner)) {
+            throw wrongKind(place + name);
+          }
+          checkUnderstood(inner, written.path(name).path(index), place + name + ".");
         }
       } else if (value == null
           ? written.has(name)
           : value instanceof Map<?, ?> map && map.containsValue(null)) {
-        throw new IOException(place + name + " has a value of the wrong kind.");
+        throw wrongKind(place + name);
       }
     }
+  }
+
+  private static IOException wrongKind(String setting) {
+    return new IOException(setting + " has a value of the wrong kind.");
   }
 
   private static void checkComplete(Record section, String complaint) throws IOException {

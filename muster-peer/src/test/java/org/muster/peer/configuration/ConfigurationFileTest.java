@@ -87,6 +87,7 @@ class ConfigurationFileTest {
         "retention = ''",
         "context.databases = ''",
         "sources = ''",
+        "sources = ['']",
         "sources = [{ format = 'zeek', listen = '127.0.0.1:514', allow = '' }]"
       })
   void norIsAnyOtherTextThatTheParserReadsAsNoValue(String line) {
