@@ -124,7 +124,12 @@ public final class ProtocolStack {
     portCheck.start();
     answers.start();
     membership.whenReady(
-        () -> answers.catchUp(recovery.isFirstRun(), recovery::mayLackCopies, recovery::refilled));
+        () ->
+            answers.catchUp(
+                recovery.isUnfilled(),
+                recovery::filled,
+                recovery::mayLackCopies,
+                recovery::refilled));
   }
 
   /**

@@ -81,8 +81,7 @@ public final class Answers implements Archive {
         new CopyValidator(placement, signatures, ofHolders, replicaStore, rivals);
     RepairFetcher fetcher = new RepairFetcher(overlay, replicaStore, transfers, validator);
     this.catchUp = new CatchUp(overlay, placement, fetcher);
-    this.repair =
-        new Repair(overlay, placement, replicaStore, fetcher, rivals, catchUp::isIncomplete);
+    this.repair = new Repair(overlay, placement, replicaStore, fetcher, rivals, catchUp::qualify);
     this.handoffCleanup = new HandoffCleanup(placement, replicaStore, signatures);
     this.departures =
         new Departures(
@@ -118,12 +117,14 @@ public final class Answers implements Archive {
    * Fetches the answers that this peer should hold, and begins to delete those that it should not.
    * Call it once the roster has been learned.
    *
-   * @param isNew whether no peer has run on this disk before
+   * @param isNew whether the disk has never held its share of the answers
+   * @param filled runs when a new disk holds its share
    * @param mayLackCopies whether the disk may be empty or older
    * @param refilled runs when the answers have been fetched
    */
-  public void catchUp(boolean isNew, BooleanSupplier mayLackCopies, Runnable refilled) {
-    catchUp.start(isNew, mayLackCopies, refilled);
+  public void catchUp(
+      boolean isNew, Runnable filled, BooleanSupplier mayLackCopies, Runnable refilled) {
+    catchUp.start(isNew, filled, mayLackCopies, refilled);
     handoffCleanup.start();
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.muster.core.roster.Member;
+import org.muster.protocol.answers.wire.Offer;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -26,9 +27,14 @@ import org.muster.protocol.overlay.Overlay;
  * <p>A replica that has lost its own disk proves nothing either, and counts only once it has caught
  * up. But if all of them have replied, there is nobody left to wait for.
  *
+ * <p>Sites that join together can be a quorum that holds nothing. So a peer that has its share to
+ * fetch also needs a quorum of the replicas as they would be without the <em>newcomers</em>, which
+ * have joined and never held their share.
+ *
  * <p>Most of a range's replicas may be gone for good. After half a minute the peer therefore also
  * asks the members next in rank, which have taken over from them. Their replies are enough for a
- * peer that has lost nothing, or whose operator has accepted the loss.
+ * peer that has lost nothing, or whose operator has accepted the loss. Silent members may be
+ * newcomers too, so they are also enough for a newcomer, if one is from an established member.
  */
 final class CatchUp {
   private static final long RETRY_GAP_MILLIS = 500;
@@ -52,6 +58,9 @@ final class CatchUp {
   /** Those in {@link #synced} that have lost no copy. */
   private final Set<String> vouching = new HashSet<>();
 
+  /** Those in {@link #synced} whose last offer was that of a newcomer. */
+  private final Set<String> newcomers = new HashSet<>();
+
   private final Set<String> tried = new HashSet<>();
   private final Set<String> inProgress = new HashSet<>();
 
@@ -66,6 +75,7 @@ final class CatchUp {
   private long quorumAt = NOT_YET;
   private BooleanSupplier mayLackCopies = () -> true;
   private Runnable refilled = () -> {};
+  private Runnable filled = () -> {};
   private boolean isNew;
   private boolean lossAccepted;
   private boolean done;
@@ -80,7 +90,8 @@ final class CatchUp {
    * Starts catching up. Call it once the roster has been learned, because the charter's roster
    * names only the founders.
    */
-  void start(boolean isNew, BooleanSupplier mayLackCopies, Runnable refilled) {
+  void start(boolean isNew, Runnable filled, BooleanSupplier mayLackCopies, Runnable refilled) {
+    this.filled = filled;
     this.isNew = isNew;
     this.mayLackCopies = mayLackCopies;
     this.refilled = refilled;
@@ -91,9 +102,14 @@ final class CatchUp {
     return done;
   }
 
-  /** Whether this peer may have lost copies that it has not fetched again. */
-  boolean isIncomplete() {
-    return !done && mayLackCopies.getAsBoolean();
+  /** Has the offer say whether this peer may have lost copies, or has never had its share. */
+  Offer.Builder qualify(Offer.Builder offer) {
+    return offer.setIncomplete(!done && mayLackCopies.getAsBoolean()).setNewcomer(isNewcomer());
+  }
+
+  /** A founder has been a member for as long as there have been answers. */
+  private boolean isNewcomer() {
+    return isNew && !mayLackCopies.getAsBoolean() && !overlay.roster().isFounder(overlay.self());
   }
 
   /** It has no effect in the first half minute, when nobody can say that a replica is gone. */
@@ -117,8 +133,25 @@ final class CatchUp {
     }
   }
 
+  /** A peer whose disk is full gets ready without its share, and stays new until it has that. */
+  private void awaitRoom() {
+    if (isNew && synced.stream().anyMatch(this::hadNoRoomFor)) {
+      overlay.loop().schedule(RETRY_GAP_MILLIS, this::awaitRoom);
+    } else if (isNew) {
+      isNew = false;
+      filled.run();
+    }
+  }
+
+  private boolean hadNoRoomFor(String holder) {
+    return fetcher.couldNotStoreFrom(holder)
+        && fetcher.isDeclining(holder)
+        && overlay.roster().find(holder).isPresent();
+  }
+
   private void askAround() {
     if (done) {
+      awaitRoom();
       if (tried.isEmpty()) {
         awaitOtherMembers();
       } else {
@@ -130,6 +163,9 @@ final class CatchUp {
     ranges = placement.holdersBeside(overlay.self());
     Set<String> sites = new LinkedHashSet<>();
     ranges.stream().map(this::electorate).forEach(sites::addAll);
+    if (hasShareToFetch()) {
+      ranges.stream().map(this::earlierReplicas).forEach(sites::addAll);
+    }
     if (isOutOfPatience()) {
       overlay
           .nearest(Member.idOf(overlay.self()), ASKED_AFTER_PATIENCE)
@@ -137,11 +173,15 @@ final class CatchUp {
     }
     sites.remove(overlay.self());
     for (String site : sites) {
-      if (!vouching.contains(site) && inProgress.add(site)) {
+      if (!isSettledWith(site) && inProgress.add(site)) {
         ask(site);
       }
     }
     review();
+  }
+
+  private boolean isSettledWith(String site) {
+    return hasShareToFetch() ? isEstablished(site) : vouching.contains(site);
   }
 
   private void ask(String site) {
@@ -155,24 +195,30 @@ final class CatchUp {
             Empty.getDefaultInstance(),
             offer -> {
               if (offer.isEmpty()) {
-                ended(site, false, false);
+                ended(site, false, Offer.getDefaultInstance());
               } else {
                 if (!synced.contains(site)) {
                   awaited.add(site);
                 }
-                boolean vouches = !offer.get().getIncomplete();
-                fetcher.pull(site, offer.get(), complete -> ended(site, complete, vouches));
+                fetcher.pull(site, offer.get(), complete -> ended(site, complete, offer.get()));
               }
             });
   }
 
-  private void ended(String site, boolean complete, boolean vouches) {
+  private void ended(String site, boolean complete, Offer offer) {
     inProgress.remove(site);
     awaited.remove(site);
     if (complete) {
       synced.add(site);
-      if (vouches) {
+      if (!offer.getIncomplete()) {
         vouching.add(site);
+      } else {
+        vouching.remove(site);
+      }
+      if (offer.getNewcomer()) {
+        newcomers.add(site);
+      } else {
+        newcomers.remove(site);
       }
     }
     review();
@@ -180,23 +226,56 @@ final class CatchUp {
 
   private void review() {
     long now = overlay.loop().now();
-    if (ranges.stream().map(this::electorate).allMatch(this::hasQuorum)) {
+    if (ranges.stream().map(this::electorate).allMatch(this::hasQuorum)
+        && (!hasShareToFetch() || ranges.stream().allMatch(this::hasEarlierQuorum))) {
       quorumAt = Math.min(quorumAt, now);
-      done |= awaited.isEmpty() || (now - quorumAt >= GRACE_MILLIS && !isStillFilling());
-    } else if (isOutOfPatience() && (lossAccepted || !mayLackCopies.getAsBoolean())) {
+      done |= (awaited.isEmpty() || now - quorumAt >= GRACE_MILLIS) && !isStillFilling();
+    } else if (isOutOfPatience() && (lossAccepted || maySettleForOthers())) {
       // This peer's own disk counts as one of the quorum.
-      done |= awaited.isEmpty() && synced.size() + 1 >= placement.readQuorum(Placement.COPIES);
+      done |=
+          awaited.isEmpty()
+              && !isStillFilling()
+              && synced.size() + 1 >= placement.readQuorum(Placement.COPIES);
     }
   }
 
+  private boolean maySettleForOthers() {
+    return !mayLackCopies.getAsBoolean()
+        && (!isNewcomer() || vouching.stream().anyMatch(this::isEstablished));
+  }
+
+  private boolean hasShareToFetch() {
+    return isNew || mayLackCopies.getAsBoolean();
+  }
+
+  private boolean isEstablished(String site) {
+    return vouching.contains(site) && !newcomers.contains(site);
+  }
+
   /**
-   * Sites that join together can be a quorum that holds nothing. So a peer that has its share still
-   * to fetch does not give up on a holder that is sending it copies, however slowly.
+   * A peer that has its share to fetch does not give up on a holder that is sending it copies,
+   * however slowly. The holder's own offer may have begun that pull.
    */
   private boolean isStillFilling() {
-    return (isNew || mayLackCopies.getAsBoolean())
+    return hasShareToFetch()
         && !lossAccepted
-        && awaited.stream().anyMatch(site -> fetcher.isFetchingFrom(site));
+        && tried.stream().anyMatch(site -> !synced.contains(site) && fetcher.isFetchingFrom(site));
+  }
+
+  /** Returns the range's replicas as they would be without the newcomers. */
+  private List<String> earlierReplicas(Placement.Holders holders) {
+    return holders.rightful().stream()
+        .filter(site -> site.equals(overlay.self()) ? !isNewcomer() : !newcomers.contains(site))
+        .limit(Placement.COPIES)
+        .toList();
+  }
+
+  private boolean hasEarlierQuorum(Placement.Holders holders) {
+    List<String> sites = earlierReplicas(holders);
+    int members = overlay.roster().members().size() - newcomers.size() - (isNewcomer() ? 1 : 0);
+    int quorum = Math.max(1, sites.size() - Placement.safeCopiesAmong(members) + 1);
+    return sites.stream().filter(this::isEstablished).count() >= quorum
+        || sites.stream().allMatch(site -> site.equals(overlay.self()) || synced.contains(site));
   }
 
   /** Returns the members among which the range's read quorum must be found. */

@@ -54,7 +54,7 @@ final class Placement {
   /**
    * Who may hold a range's copies.
    *
-   * @param rightful the replicas and their substitutes
+   * @param rightful the replicas and their substitutes, in order of rank
    */
   record Holders(Set<String> replicas, Set<String> rightful) {
     private static Holders of(List<String> ranked) {
@@ -90,7 +90,11 @@ final class Placement {
   }
 
   int safeCopies() {
-    return Math.min(SAFE_COPIES, overlay.roster().members().size() / 2 + 1);
+    return safeCopiesAmong(overlay.roster().members().size());
+  }
+
+  static int safeCopiesAmong(int members) {
+    return Math.min(SAFE_COPIES, members / 2 + 1);
   }
 
   /**

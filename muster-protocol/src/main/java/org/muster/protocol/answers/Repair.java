@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.muster.protocol.answers.wire.Offer;
 import org.muster.protocol.answers.wire.OfferReply;
 import org.muster.protocol.dht.Dht;
@@ -44,7 +44,7 @@ final class Repair {
   private long turns;
 
   /**
-   * @param isIncomplete whether this peer may have lost copies that it has not fetched again
+   * @param qualify adds to an offer what this peer cannot vouch for
    */
   Repair(
       Overlay overlay,
@@ -52,7 +52,7 @@ final class Repair {
       ReplicaStore replicaStore,
       RepairFetcher fetcher,
       Rivals rivals,
-      BooleanSupplier isIncomplete) {
+      UnaryOperator<Offer.Builder> qualify) {
     this.overlay = overlay;
     this.placement = placement;
     this.replicaStore = replicaStore;
@@ -69,12 +69,7 @@ final class Repair {
         });
     dht.subscribe(
         AnswerProcedures.ASK_FOR_OFFER,
-        (_, responder) ->
-            responder.reply(
-                offers()
-                    .getOrDefault(responder.caller(), Offer.newBuilder())
-                    .setIncomplete(isIncomplete.getAsBoolean())
-                    .build()));
+        (_, responder) -> responder.reply(qualify.apply(offerFor(responder.caller())).build()));
     dht.subscribe(
         AnswerProcedures.LIST,
         (request, responder) -> replicaStore.list(request, LOCATORS_PER_PAGE, responder::reply));
@@ -111,6 +106,21 @@ final class Repair {
     } else {
       declining.remove(site);
     }
+  }
+
+  /** A replica that asks is offered its ranges even if this peer still suspects it. */
+  private Offer.Builder offerFor(String caller) {
+    Offer.Builder offer = Offer.newBuilder();
+    replicaStore
+        .digests()
+        .forEach(
+            (range, digest) -> {
+              if (placement.nearest(range, Placement.COPIES).contains(caller)
+                  || placement.inReach(range, declining::contains).contains(caller)) {
+                offer.putDigestByRange(range, digest);
+              }
+            });
+    return offer;
   }
 
   private Map<String, Offer.Builder> offers() {

@@ -120,6 +120,9 @@ public final class Recovery {
    * @param diskWasLost whether the site knows already that its disk is empty or older
    */
   public void start(boolean diskWasLost) {
+    if (witness.beganWithoutNotebook()) {
+      update(incarnation.toBuilder().setUnfilled(true));
+    }
     if (diskWasLost || machineWentBack()) {
       diskWentBack();
     }
@@ -180,9 +183,14 @@ public final class Recovery {
     return incarnation.getRefilling() || standing == Standing.CHECKING || witness.isUnchecked();
   }
 
-  /** Whether no earlier run has left its state on this disk. */
-  public boolean isFirstRun() {
-    return witness.beganWithoutNotebook();
+  /** Whether the disk began empty, in this run or an earlier one, until {@link #filled}. */
+  public boolean isUnfilled() {
+    return incarnation.getUnfilled();
+  }
+
+  /** Records that the disk has held the site's share of the answers. */
+  public void filled() {
+    update(incarnation.toBuilder().setUnfilled(false));
   }
 
   /** Records that the peer has fetched again what it had stored for others. */

@@ -128,7 +128,7 @@ final class ReplicaPact {
     overlays.put(site, overlay);
     overlay.start();
     answers.start();
-    answers.catchUp(false, () -> false, () -> {});
+    answers.catchUp(false, () -> {}, () -> false, () -> {});
   }
 
   void wipeAndCatchUp(String site) {

@@ -57,7 +57,6 @@ class CatchingUpOnAnswersTest {
   }
 
   @Test
-  @ExpectedFailure("newcomers-vouched-for-each-other")
   void norWhileThoseWhoHoldTheirAnswersAreAway() {
     AnswerPact trial = new AnswerPact(3);
     List<Site> founders = List.copyOf(trial.pact.sites());
@@ -73,6 +72,52 @@ class CatchingUpOnAnswersTest {
     outage.cancel();
 
     assertThat(trial.world.runUntil(25_000, newcomer.stack()::isReady)).isFalse();
+  }
+
+  /** A newcomer restarts in the middle of the copying, and the holders go away for a while. */
+  @Test
+  void norAfterARestartInTheMiddleOfTheCopying() {
+    AnswerPact trial = new AnswerPact(3);
+    List<Site> founders = List.copyOf(trial.pact.sites());
+    trial.store(founders.getFirst(), 300);
+    trial.world.network().setRoundTrips(800, 800);
+    List<Site> newcomers = Stream.generate(trial.pact::admit).limit(5).toList();
+    Site restarted = newcomers.getLast();
+    assertThat(trial.world.runUntil(60_000, () -> restarted.counters().get("answer_copies") > 50))
+        .isTrue();
+    List<Cancellable> outages =
+        founders.stream().map(site -> trial.faults.strike(site, Outage.CRASH)).toList();
+    trial.faults.strike(restarted, Outage.CRASH).cancel();
+
+    assertThat(
+            trial.world.runUntil(
+                90_000, () -> newcomers.stream().anyMatch(site -> site.stack().isReady())))
+        .isFalse();
+    outages.forEach(Cancellable::cancel);
+    assertThat(trial.world.runUntil(120_000, restarted.stack()::isReady)).isTrue();
+    assertThat(restarted.counters().get("answer_copies")).isEqualTo(300);
+  }
+
+  @Test
+  void manyThatJoinTogetherGetReadyThoughAMinorityIsDown() {
+    AnswerPact trial = new AnswerPact(3);
+    String id = trial.store(trial.pact.sites().getFirst(), 1).getFirst();
+    List<Site> newcomers = Stream.generate(trial.pact::admit).limit(12).toList();
+    newcomers.forEach(site -> site.answersDisk().setFull(true));
+    trial.world.runFor(10_000);
+    trial.faults.strike(trial.pact.sites().getFirst(), Outage.CRASH);
+    newcomers.subList(0, 4).forEach(site -> trial.faults.strike(site, Outage.CRASH));
+    List<Site> running = newcomers.subList(4, 12);
+    for (Site site : running) {
+      Cancellable outage = trial.faults.strike(site, Outage.CRASH);
+      site.answersDisk().setFull(false);
+      outage.cancel();
+    }
+
+    for (Site site : running) {
+      assertThat(trial.world.runUntil(60_000, site.stack()::isReady)).isTrue();
+      assertThat(trial.holdersOf(id)).contains(site);
+    }
   }
 
   @Test
