@@ -34,7 +34,8 @@ import org.muster.protocol.overlay.Overlay;
  * <p>Most of a range's replicas may be gone for good. After half a minute the peer therefore also
  * asks the members next in rank, which have taken over from them. Their replies are enough for a
  * peer that has lost nothing, or whose operator has accepted the loss. Silent members may be
- * newcomers too, so they are also enough for a newcomer, if one is from an established member.
+ * newcomers too, so they are also enough for a newcomer. In a small pact, one of them must then be
+ * from an established member.
  */
 final class CatchUp {
   private static final long RETRY_GAP_MILLIS = 500;
@@ -239,9 +240,12 @@ final class CatchUp {
     }
   }
 
+  /** In a large pact that has only just grown, all those that a newcomer asks may be newcomers. */
   private boolean maySettleForOthers() {
     return !mayLackCopies.getAsBoolean()
-        && (!isNewcomer() || vouching.stream().anyMatch(this::isEstablished));
+        && (!isNewcomer()
+            || overlay.roster().members().size() > ASKED_AFTER_PATIENCE
+            || vouching.stream().anyMatch(this::isEstablished));
   }
 
   private boolean hasShareToFetch() {
