@@ -217,6 +217,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A grouping that was stopped kept its memory for good](stopped-groupings-leaked-memory.md)
 - [If a power cut tore the batch that was being written, the peer never started again](torn-log-stopped-the-peer.md)
 - [One connection without a token killed a peer, or stopped its HTTP server](unread-replies-filled-the-memory.md)
+- [The upgrade drill sometimes did not start a peer that it had stopped](upgrade-drill-skipped-a-start.md)
 - [An answer that was too large killed its root, and then each successor](wide-answer-killed-root-after-root.md)
 - [Work went on for ten seconds after its question had ended](work-outlasted-its-deadline.md)
 
@@ -233,6 +234,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [The simulator noticed a missing check of seals only by luck](forged-seal-was-tried-only-by-luck.md)
 - [A site could inflate its own records, so that no peer could read the roster after its expulsion](inflated-records-spoilt-the-roster.md)
 - [One lying reducer got an honest site left out, or the question refused](lying-reducer-cost-an-honest-site.md)
+- [The expulsion of a mistyped name looked like a success](mistyped-expulsion-looked-like-a-success.md)
 - [One note from a stolen key blinded a site's witnesses for good](old-key-blinded-the-witnesses.md)
 - [One asker could count as ten sites, and list rare addresses at the price of statistics](one-asker-counted-as-ten-sites.md)
 - [One member filled the room for answers, and then nobody could ask](one-member-filled-the-room-for-answers.md)
@@ -249,6 +251,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
+- **Open:** [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)

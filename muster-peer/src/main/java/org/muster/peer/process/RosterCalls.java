@@ -183,7 +183,8 @@ final class RosterCalls {
         sites
             .addObject()
             .put("site", one.getSite())
-            .put("member", overlay.roster().find(one.getSite()).isPresent());
+            .put("member", overlay.roster().find(one.getSite()).isPresent())
+            .put("unknown", overlay.roster().lastKeyOf(one.getSite()).isEmpty());
       }
     }
     return reply;
@@ -214,8 +215,12 @@ final class RosterCalls {
         () -> {
           String advice =
               ". Delete its file, put what `muster pact export` writes beside the charter, and write it again";
-          if (records.stream().anyMatch(overlay.roster()::hasTakenNumberOf)) {
-            call.exchange().reply(refusal("another amendment of its number is in force" + advice));
+          if (records.stream().anyMatch(overlay.roster()::isRivalledBy)) {
+            call.exchange()
+                .reply(
+                    refusal(
+                        "it, or one that it follows, has the number of another amendment that is in force"
+                            + advice));
           } else if (overlay.roster().wouldLoseRecordsTo(records)) {
             call.exchange()
                 .reply(
