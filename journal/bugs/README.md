@@ -11,6 +11,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 ## Lost data
 
 - **Partly fixed:** [After an upgrade, a row was dropped if it merely equalled one that the earlier build had stored](equal-rows-taken-for-old-ones.md)
+- **Partly fixed:** [Sites that joined together vouched for each other, and were ready without their answers](newcomers-vouched-for-each-other.md)
 - **Partly fixed:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
 - **Partly fixed:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Partly fixed:** [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
@@ -255,7 +256,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
-- **Partly fixed:** [Sites that joined together vouched for each other, and were ready without their answers](newcomers-vouched-for-each-other.md)
 - **Partly fixed:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [A refused expulsion advised expelling the last living site](advice-was-to-expel-a-living-site.md)

@@ -1,18 +1,28 @@
 # Sites that joined together vouched for each other, and were ready without their answers
 
-**Partly fixed.** Owed answer. It was found by an independent tester of the core.
+**Partly fixed.** Lost data. It was found by an independent tester of the core.
 
 **How it showed.** Five sites joined three that held 86 MB of answers, on lines of 5 Mbit/s. One was ready with 24 of 100 answers, and an old site with an empty disk was ready with none.
+When the three old disks were then replaced in turn, each only after every site had said that it was ready, 195 of 250 answers were lost.
 
 **Cause.** A newcomer has lost nothing, so its empty offer counts in the read quorum, which is taken over the new roster. The newcomers alone were a quorum, and 20 s later a peer stopped waiting for the real holders, whose copies were still coming.
 
-**Fix.** A peer with a new, empty or older disk goes on waiting for a holder from which it is fetching copies, until that falls silent or the operator accepts a loss.
-A first version waited only while a copy came every 20 s. The bug still showed with it on those slow lines, where many copies travel at once.
+**Fix.** A disk that began empty records that until it has held its share, through restarts and while it is full. Unless the site is a founder, its offers then say that it is a newcomer.
+A peer with a new, empty or older disk needs a second quorum, among the replicas as they would be without the newcomers. It also goes on waiting for a holder from which it is fetching copies, until that falls silent or the operator accepts a loss.
+A replica that asks for an offer is now given its ranges even if the holder suspects it. That gap was found by reading, and one attempt to provoke it in the simulator failed, so no test shows it.
 
-**Test.** `CatchingUpOnAnswersTest.sitesThatJoinTogetherAreNotReadyWhileTheirAnswersAreStillComing`, which fails without the fix. `norWhileThoseWhoHoldTheirAnswersAreAway` shows what is open.
+A silent member may be a newcomer too, so many sites that join while a few of them are down may never have the second quorum. After half a minute a newcomer therefore settles for the members that reply.
+In a pact of up to 64, one of those must be an established member, from which it has fetched everything. In a larger one, all the members that it asks may be newcomers. A site that knows that it lost its disk never settles.
 
-**Cost.** Reasoned: such a peer is ready only when the copying has ended. A member that sends it copies very slowly, or keeps making up answers for it, can draw that out until the operator runs `muster site accept-loss`, or the member is expelled.
+**Test.** In `CatchingUpOnAnswersTest`, `sitesThatJoinTogetherAreNotReadyWhileTheirAnswersAreStillComing`, `norWhileThoseWhoHoldTheirAnswersAreAway` and `norAfterARestartInTheMiddleOfTheCopying` fail without the fix.
+`manyThatJoinTogetherGetReadyThoughAMinorityIsDown` guards the way out, and `norDoTheySettleForAMemberThatMissedAnAnswer` shows what is open. With the fix, replacing the disks in turn lost none of the 250 answers.
 
-**Still open.** If more sites join at once than the pact had, and the earlier members fall silent or a newcomer restarts while the answers are being copied, a site can be ready without its copies. It then gives a 503 for such an answer while its holders are away. Repair brings the copies when they return.
+**Cost.** Reasoned: such a peer is ready only when the copying has ended, and half a minute later if many newcomers are silent. While no established member of a small pact is in reach, a newcomer is not ready.
+A member that sends it copies very slowly, or keeps making up answers for it, can draw that out until the operator runs `muster site accept-loss`, or the member is expelled. An offer and the saved state each gained a field.
 
-**Left to try.** A disk that has never finished catching up could count in no quorum, like one that was lost. That has not been tried. It changes the first start of every pact, whose founders are all new.
+**Still open.** If more sites join at once than the pact had, and every holder of an answer is away for half a minute, the newcomers can be ready without it. That takes an earlier member that missed the answer, or a pact of more than 64.
+They give a 503 for that ID, and repair brings the copies when a holder returns. If the holders' disks are replaced before that, the answer is lost. Sites that join in such numbers that none of the 32 members nearest to an answer is an earlier one need not wait for its holders at all.
+
+**Attempt to break it.** The first fix only waited for copies that were coming. A second developer restarted a newcomer during the copying while the holders were away, and a newcomer was ready without its answers. That led to the second quorum.
+
+**Left to try.** A newcomer that has settled could be ready, and yet count as a newcomer until it has the second quorum. That has not been tried. Wiped sites would then wait for their operators as long as the silent members are neither back nor expelled.
