@@ -55,6 +55,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A new source took files that had been written since its start for old archives](new-source-took-new-files-for-old.md)
 - [An nfdump record lost its reply if that was as large as the request](nfdump-equal-reply-dropped.md)
 - [nfdump's records after a summary vanished without being counted](nfdump-rows-after-a-summary-vanished.md)
+- [A pact's only member that was copied back was counted without its later batches](only-member-that-was-copied-back-was-counted.md)
 - [One failed reading made a peer forget a sound copy, and its resignation left that behind](passing-read-error-forgot-copies.md)
 - [A power cut amid `copytruncate` lost lines, or stored them twice](power-cut-amid-copytruncate.md)
 - [Rotated files were not read while the live file was empty](quiet-log-held-back-its-rotations.md)
@@ -63,6 +64,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A site that was restored with an earlier key, and admitted again with it, was counted without its later batches](restored-earlier-key-hid-later-batches.md)
 - [After a restore or an upgrade, a clock that was ahead could still delete all the logs](restored-store-believed-a-wrong-clock.md)
 - [Files that were rotated while the peer was down were lost, and an old archive was read again](rotated-files-lost-or-read-again.md)
+- [A second firewall's followed lines were left out if they began with the first one's packets](second-firewall-lost-lines-to-an-excused-landmark.md)
 - [A backup that had stalled replaced the archive of a later one](stalled-backup-replaced-a-later-one.md)
 - [A disk that was restored while its peer ran was never noticed](store-went-back-while-peer-ran.md)
 - [A resignation took the last sound copies, since its successor vouched for files that it had not read](successor-vouched-for-unread-copies.md)
@@ -101,6 +103,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A blocklist's line with several networks kept only the first](blocklist-line-kept-one-network.md)
 - [A blocklist that was replaced by a file of the same size and time was never reloaded](blocklist-of-equal-size-and-time-was-not-reloaded.md)
 - [A window that extended an extended window lost its PARTITION BY](chained-windows-lost-their-partition.md)
+- [A computed constant as a key of `ROLLUP` gave other rows than PostgreSQL 15](computed-constant-in-a-rollup-differed-from-postgresql.md)
 - [The console sorted intervals as text](console-sorted-intervals-as-text.md)
 - [The console sorted some values otherwise than SQL, and could not ask with a saved list of numbers](console-sorted-otherwise-than-sql.md)
 - [A correlated subquery counted 0, or its outer row vanished, if it read an inexact measure](correlated-subquery-lost-its-outer-row.md)
@@ -128,6 +131,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Questions about the manifest were answered in DuckDB's dialect](manifest-queried-in-another-dialect.md)
 - [An imported NetFlow version 9 flow counted again if its start by uptime moved](moved-uptime-was-imported-again.md)
 - [Roots, powers and logarithms of numerics gave wrong whole numbers and rows](numeric-roots-had-too-few-digits.md)
+- [A parameter's offset counted beside `localtimestamp`, or a date plus an interval](offset-counted-beside-a-time-without-a-zone.md)
 - [After an upgrade, an ASA's connections that had been open at a restart were stored again](old-asa-connections-imported-again.md)
 - [A founder that had moved, or sites that were restored together, answered as the whole pact](older-roster-passed-for-the-whole-pact.md)
 - [Following both ufw.log and kern.log stored every packet twice](one-hosts-two-files-counted-twice.md)
@@ -157,6 +161,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [Repeated messages counted once, and three other forms of log gave wrong rows](syslog-wrappers-were-misread.md)
 - [A table that was given twice lost its first file](table-given-twice-lost-its-first-file.md)
 - [The text of a numeric or a `timestamptz` differed from PostgreSQL's](text-of-a-value-differed.md)
+- [A parameter that was first read as text took the type of an outer cast](text-parameter-took-the-type-of-an-outer-cast.md)
 - [The time picker changed the buckets of a rate, and kept its divisor](time-picker-changed-the-buckets-of-a-rate.md)
 - [An import of CSV ignored its time zone unless it had a mapping](time-zone-ignored-without-a-mapping.md)
 - [A `timestamptz` parameter was converted the wrong way by AT TIME ZONE](timestamptz-parameter-converted-backwards.md)
@@ -287,6 +292,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [While questions overlapped without a pause, the limit on size was not applied again](size-limit-waits-for-overlapping-questions.md)
 - [One analyst who read slowly kept every other from getting a large answer](slow-reader-kept-the-room-for-replies.md)
 - [The soak took the history of answers for a leak of files](soak-took-the-history-for-a-leak.md)
+- [A stall of the disk that holds the key stopped the writes to the state's disk](stalled-key-disk-stopped-all-writes.md)
 - [A stand-in aggregator waited for a site that its cell already knew to be mute](stand-in-waits-for-a-mute-site.md)
 - [After a site's restart, a standing question missed changes for an hour](standing-question-silent-after-a-return.md)
 - [A peer that had just started on a busy machine replied over a second after the deadline](starting-peer-replied-late.md)
