@@ -57,7 +57,6 @@ class CatchingUpOnAnswersTest {
   }
 
   @Test
-  @ExpectedFailure("newcomers-vouched-for-each-other")
   void norWhileThoseWhoHoldTheirAnswersAreAway() {
     AnswerPact trial = new AnswerPact(3);
     List<Site> founders = List.copyOf(trial.pact.sites());
@@ -73,6 +72,73 @@ class CatchingUpOnAnswersTest {
     outage.cancel();
 
     assertThat(trial.world.runUntil(25_000, newcomer.stack()::isReady)).isFalse();
+  }
+
+  /** A newcomer restarts in the middle of the copying, and the holders go away for a while. */
+  @Test
+  void norAfterARestartInTheMiddleOfTheCopying() {
+    AnswerPact trial = new AnswerPact(3);
+    List<Site> founders = List.copyOf(trial.pact.sites());
+    trial.store(founders.getFirst(), 300);
+    trial.world.network().setRoundTrips(800, 800);
+    List<Site> newcomers = Stream.generate(trial.pact::admit).limit(5).toList();
+    Site restarted = newcomers.getLast();
+    for (Site site : newcomers) {
+      assertThat(
+              trial.world.runUntil(
+                  60_000, () -> site.stack().readiness() == Readiness.AWAITING_ANSWERS))
+          .isTrue();
+    }
+    trial.world.runFor(5_000);
+    assertThat(restarted.counters().get("answer_copies")).isBetween(1L, 299L);
+    List<Cancellable> outages =
+        founders.stream().map(site -> trial.faults.strike(site, Outage.CRASH)).toList();
+    trial.faults.strike(restarted, Outage.CRASH).cancel();
+
+    assertThat(
+            trial.world.runUntil(
+                90_000, () -> newcomers.stream().anyMatch(site -> site.stack().isReady())))
+        .isFalse();
+    outages.forEach(Cancellable::cancel);
+    assertThat(trial.world.runUntil(120_000, restarted.stack()::isReady)).isTrue();
+    assertThat(restarted.counters().get("answer_copies")).isEqualTo(300);
+  }
+
+  @Test
+  @ExpectedFailure("newcomers-vouched-for-each-other")
+  void norDoTheySettleForAMemberThatMissedAnAnswer() {
+    AnswerPact trial = new AnswerPact(3);
+    List<Site> holders = List.copyOf(trial.pact.sites().subList(0, 2));
+    trial.pact.sites().getLast().answersDisk().setFull(true);
+    trial.store(holders.getFirst(), 1);
+    for (int joiner = 0; joiner < 5; joiner++) {
+      trial.pact.admit().answersDisk().setFull(true);
+    }
+    trial.world.runFor(30_000);
+    holders.forEach(holder -> trial.faults.strike(holder, Outage.CRASH));
+    Site newcomer = trial.pact.sites().getLast();
+    Cancellable outage = trial.faults.strike(newcomer, Outage.CRASH);
+    newcomer.answersDisk().setFull(false);
+    outage.cancel();
+
+    assertThat(trial.world.runUntil(60_000, newcomer.stack()::isReady)).isFalse();
+  }
+
+  @Test
+  void manyThatJoinTogetherGetReadyThoughAMinorityIsDown() {
+    AnswerPact trial = new AnswerPact(3);
+    String id = trial.store(trial.pact.sites().getFirst(), 1).getFirst();
+    List<Site> unfilled = Stream.generate(trial.pact::admit).limit(8).toList();
+    unfilled.forEach(site -> site.answersDisk().setFull(true));
+    trial.world.runFor(10_000);
+    unfilled.subList(0, 4).forEach(site -> trial.faults.strike(site, Outage.CRASH));
+    List<Site> running = Stream.generate(trial.pact::admit).limit(5).toList();
+
+    for (Site site : running) {
+      trial.world.runUntil(60_000, site.stack()::isReady);
+      assertThat(site.stack().readiness()).isEqualTo(Readiness.READY);
+      assertThat(trial.holdersOf(id)).contains(site);
+    }
   }
 
   @Test
