@@ -87,6 +87,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
+- **Partly fixed:** [Whether a parameter's offset counts is judged by the statement's words](parameter-with-an-offset-is-judged-by-words.md)
 - **Partly fixed:** [Some rare whole lines are taken for cut or malformed ones](rare-whole-lines-are-misread.md)
 - **Partly fixed:** [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
 - **Partly fixed:** [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)

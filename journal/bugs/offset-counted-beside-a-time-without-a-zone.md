@@ -11,4 +11,4 @@ Muster converted it to UTC, and counted 7 rows for 3.
 
 **Test.** Two cases of `PostgresServerTest.anOffsetCountsWhereAParameterIsATimestamptz`.
 
-**Cost.** The rule goes by the statement's words, so it also rejects some that were answered rightly, such as `date_trunc('day', ts::date) + INTERVAL '1 day' > $1` with an offset. That was seen in the same comparison.
+**Cost.** The rule goes by the statement's words, so it also rejects some that were answered rightly, such as `date_trunc('day', ts::date) + INTERVAL '1 day' > $1` with an offset. That was seen in the same comparison. [What is left of that](parameter-with-an-offset-is-judged-by-words.md) has a file of its own.

@@ -2,6 +2,7 @@ package org.muster.peer.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.engine.LocalPact;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.api.Caller;
@@ -53,6 +55,7 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.sql.Planner;
 
 /** Real clients against the real server, with a scripted pact behind it. */
 @SuppressWarnings("NullAway.Init")
@@ -384,6 +387,14 @@ class PostgresServerTest {
           0    | ts >= $1 AND ts AT TIME ZONE 'UTC' < now()              | CAST('2027-01-04 14:00:00+01' AS timestamptz)
           0    | $1 <= flows.ts AND ts::timestamp < now()                | CAST('2027-01-04 14:00:00+01' AS timestamptz)
           0    | ts BETWEEN '2027-01-01' AND $1 OR ts::timestamp < now() | CAST('2027-01-04 14:00:00+01' AS timestamptz)
+          0    | ts BETWEEN current_date - INTERVAL '7 days' AND $1        | CAST('2027-01-04 14:00:00+01' AS timestamptz)
+          0    | ts NOT BETWEEN (now() - INTERVAL '1 day')::date AND $1    | CAST('2027-01-04 14:00:00+01' AS timestamptz)
+          0    | localtimestamp BETWEEN ts AND $1                          | AND '2027-01-04 14:00:00+01'
+          0    | ts BETWEEN current_date AND now() AND $1 < localtimestamp | AND '2027-01-04 14:00:00+01' <
+          0    | CAST(ts AS date) + INTERVAL '1 day' > $1                  | > '2027-01-04 14:00:00+01'
+          0    | date(ts) + INTERVAL '1 day' > $1                          | > '2027-01-04 14:00:00+01'
+          0    | DATE '2027-01-04' + INTERVAL '1 day' > $1                 | > '2027-01-04 14:00:00+01'
+          0    | ts::date + (ts - date_trunc('day', ts)) > $1              | > '2027-01-04 14:00:00+01'
           1114 | ts > $1                           | CAST('2027-01-04 14:00:00' AS timestamp)
           """)
   void anOffsetCountsWhereAParameterIsATimestamptz(int type, String condition, String expected)
@@ -491,6 +502,51 @@ class PostgresServerTest {
         "2");
     assertThat(pact.asked.getLast().sql())
         .containsIgnoringWhitespaces("dst_port / CAST('8' AS numeric)");
+  }
+
+  @Test
+  void aColumnNamedDateDoesNotKeepAnOffsetFromCounting() throws IOException {
+    assertOffsetCounts(
+        "SELECT date_bin(INTERVAL '5 minutes', ts, '2020-01-01') AS date FROM flows"
+            + " WHERE ts + INTERVAL '1 hour' >= $1 ORDER BY date");
+  }
+
+  @Test
+  @ExpectedFailure("parameter-with-an-offset-is-judged-by-words")
+  void anOffsetCountsWhereADateAndAnIntervalHaveNothingToDoWithIt() throws IOException {
+    assertOffsetCounts("SELECT ts::date FROM flows WHERE ts + INTERVAL '1 hour' >= $1");
+  }
+
+  @Test
+  @ExpectedFailure("parameter-with-an-offset-is-judged-by-words")
+  void anOffsetCountsInATextThatIsCastToTimestamptz() throws IOException {
+    assertTextCanBeCastToTimestamptz("2027-01-04 14:00+01");
+  }
+
+  @Test
+  @ExpectedFailure("parameter-with-an-offset-is-judged-by-words")
+  void anOffsetDoesNotCountBesideAComputedIntervalPlusADate() throws IOException {
+    executeWithUntyped(
+        "SELECT 1 FROM flows WHERE (ts - date_trunc('day', ts)) + ts::date > $1",
+        "2027-01-04 14:00+01");
+    assertThat(pact.asked.getLast().sql()).doesNotContain("timestamptz");
+  }
+
+  @Test
+  void aTextInUtcCanBeCastToTimestamptz() throws IOException {
+    assertTextCanBeCastToTimestamptz("2027-01-04 13:00+00");
+  }
+
+  private void assertTextCanBeCastToTimestamptz(String time) throws IOException {
+    executeWithUntyped(
+        "SELECT count(*) FROM flows WHERE ts > coalesce($1, '2020-01-01')::timestamptz", time);
+    String sql = pact.asked.getLast().sql();
+    assertThatCode(() -> new Planner().plan(sql, Instant.EPOCH)).doesNotThrowAnyException();
+  }
+
+  private void assertOffsetCounts(String sql) throws IOException {
+    executeWithUntyped(sql, "2027-01-04 14:00+01");
+    assertThat(pact.asked.getLast().sql()).contains("CAST('2027-01-04 14:00+01' AS timestamptz)");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.ValueType;
+import org.muster.sql.syntax.Lexeme.Kind;
 
 /**
  * Deals with a parameter such as {@code 2027-01-04 14:00+01}. Drivers send times without a type,
@@ -24,7 +25,7 @@ final class TimeOffsets {
   /** These are matched against the words and symbols around a parameter, which is written as $. */
   private static final Pattern BESIDE_STORED_TIME =
       Pattern.compile(
-          "\\b(ts|added_at) (([<>=!] ?)+|(not )?between (\\S+ and )?)\\$(?! (:|at ))"
+          "\\b(ts|added_at) (([<>=!] ?)+|(not )?between )\\$(?! (:|at ))"
               + "|\\$ ([<>=!] ?)+(\\S+ \\. )?(ts|added_at)\\b(?! (:|at ))");
 
   /** Without one of these, or a subquery, nothing but a table can have a column named ts. */
@@ -76,19 +77,63 @@ final class TimeOffsets {
 
   /** In PostgreSQL, that gives a time without a zone. */
   private static boolean mayAddIntervalToDate(SqlText statement) {
-    return Stream.of("date", "current_date").anyMatch(word -> statement.find(word) >= 0)
-        && Stream.of("interval", "make_interval").anyMatch(word -> statement.find(word) >= 0);
+    boolean hasInterval = statement.find("interval") >= 0 || statement.find("make_interval") >= 0;
+    return IntStream.range(0, statement.size())
+        .filter(index -> givesDate(statement, index))
+        .anyMatch(
+            index ->
+                hasInterval
+                    || statement.has(index + 1, "+", "(")
+                    || statement.has(index + 1, "-", "("));
+  }
+
+  /** The word date is also a common name for a column. */
+  private static boolean givesDate(SqlText statement, int index) {
+    if (!statement.has(index, "date")) {
+      return statement.has(index, "current_date");
+    }
+    return statement.has(index - 1, ":")
+        || statement.has(index - 2, "pg_catalog", ".")
+        || statement.kind(index + 1) == Kind.STRING
+        || statement.has(index + 1, "(")
+        || (statement.has(index - 1, "as")
+            && Stream.of(")", "[", "array").anyMatch(next -> statement.has(index + 1, next)));
   }
 
   /** Whether its first use compares it with a table's column, whose name nothing else has taken. */
   private static boolean isBesideStoredTime(SqlText statement, int number) {
     int use = FirstUse.of(statement, number);
+    int start = startOfComparand(statement, use);
     String nearby =
-        IntStream.rangeClosed(use - NEARBY_TOKENS, use + NEARBY_TOKENS)
+        IntStream.concat(
+                IntStream.range(start - NEARBY_TOKENS, start),
+                IntStream.rangeClosed(use, use + NEARBY_TOKENS))
             .mapToObj(index -> index == use ? "$" : statement.value(index))
             .collect(Collectors.joining(" "));
     return BESIDE_STORED_TIME.matcher(nearby).find()
         && Stream.of("ts", "added_at").allMatch(name -> statement.find("as", name) < 0);
+  }
+
+  /** That is the parameter itself, or the lower bound of a BETWEEN whose upper bound it is. */
+  private static int startOfComparand(SqlText statement, int use) {
+    if (!statement.has(use - 1, "and")) {
+      return use;
+    }
+    int depth = statement.token(use).depth();
+    for (int index = use - 2; index >= 0; index--) {
+      if (statement.token(index).depth() > depth) {
+        continue;
+      }
+      if (statement.has(index, "between")) {
+        return index + 1;
+      }
+      if (statement.has(index, "and")
+          || statement.has(index, "when")
+          || statement.token(index).depth() < depth) {
+        break;
+      }
+    }
+    return use;
   }
 
   /** The type of a parameter that is first read as a time, if the statement makes that plain. */
