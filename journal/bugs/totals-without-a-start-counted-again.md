@@ -116,7 +116,8 @@ merged: 10,020 of 20,020 bytes were stored, or 21,000 of 20,000. `aConnectionOnT
 `ImportedFlowsTest.aCaptureMayBeRotatedBetweenTheFirstReportsOfTwoInterfaces` have these cases. The older rule for a report that says that its flow
 goes on has the same fault, and remains.
 The rules for a changed ID and for a second command were kept, since they prevent a silent excess. Their price is a needless report
-(`twoFlowsWithoutAStartThatDifferInTheirIdsAreNotAmbiguous`, an expected failure) or refusal, both of which the tester's histories showed.
+(`twoFlowsWithoutAStartThatDifferInTheirIdsAreNotAmbiguous`, an expected failure) or refusal
+(`ImportedFlowsTest.aCaptureMayBeRotatedBetweenFirstReportsThatAreOverHalfAMinuteApart`, likewise), both of which the tester's histories showed.
 
 An input that changes within half a minute of a flow's first report gives the very datagrams of a connection that comes in on two interfaces
 (`anotherInputAfterOneReportIsAnotherFlowUnlessItComesLate`). 04c164d5 had the first right, and silently halved the second, which is everyday traffic

@@ -2,6 +2,7 @@ package org.muster.ingest.files;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
@@ -285,6 +286,16 @@ class ImportedFlowsTest {
     load(files[0]);
     load(files[1], files[2], files[3], files[4], files[5]);
     assertThat(bytes()).isEqualTo(6_000);
+  }
+
+  @Test
+  @ExpectedFailure("totals-without-a-start-counted-again")
+  void aCaptureMayBeRotatedBetweenFirstReportsThatAreOverHalfAMinuteApart() throws Exception {
+    int[] elements = {INTERFACE, START_SECONDS, END_SECONDS, TOTAL_BYTES};
+    load(record(60_000, elements, 1, BOOT_SECONDS, BOOT_SECONDS + 60, 1_000));
+    byte[] second = record(95_000, elements, 2, BOOT_SECONDS, BOOT_SECONDS + 95, 1_350);
+    assertThatCode(() -> load(second)).doesNotThrowAnyException();
+    assertThat(bytes()).isEqualTo(2_350);
   }
 
   @Test
