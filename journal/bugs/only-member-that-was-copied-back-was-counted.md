@@ -12,3 +12,4 @@ An image of the file system [leaves no such sign](sites-restored-together-were-c
 **Test.** `RecoveryTest.theOnlyMemberIsNotCountedUnaskedOnceItsMarksWereCopiedBack`, which fails without the fix. It also shows that a restart or a power cut raises no alarm.
 
 **Cost.** Reasoned: an only member needs one `muster site accept-loss` after it is moved, or its marks are given another owner or mode, even if it has lost nothing.
+A tester then saw that [a hard link, or a `chown` that changes nothing](only-member-recovers-after-its-marks-are-touched.md), is enough.

@@ -1426,6 +1426,18 @@ class RecoveryTest {
     }
   }
 
+  /** A hard link to the marks, or a chown that changes nothing, gives them new stamps. */
+  @Test
+  @ExpectedFailure("only-member-recovers-after-its-marks-are-touched")
+  void theOnlyMemberIsIntactIfOnlyTheStampsOfItsMarksHaveChanged() {
+    roster = SeededPact.of(1).roster();
+    Site site = startPact();
+    site.ingest();
+    world.runFor(1_000);
+    site.host.keyDisk().restoreCopies(site.host.keyDisk().backUp());
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
   /** A site is recovering exactly when a batch that it acknowledged is gone, and never counted. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
