@@ -142,6 +142,39 @@ class CatchingUpOnAnswersTest {
   }
 
   @Test
+  @ExpectedFailure("once-full-newcomer-never-counts")
+  void aSiteThatJoinedWithAFullDiskCountsOnceItHasItsAnswers() {
+    assertOnceFullNewcomerCounts(false);
+  }
+
+  @Test
+  void aSiteThatJoinedWithAFullDiskCountsAfterARestart() {
+    assertOnceFullNewcomerCounts(true);
+  }
+
+  /** One founder dies while the newcomer's disk is full, and another later loses its own. */
+  private static void assertOnceFullNewcomerCounts(boolean restarts) {
+    AnswerPact trial = new AnswerPact(3);
+    List<Site> founders = List.copyOf(trial.pact.sites());
+    String id = trial.store(founders.getFirst(), 1).getFirst();
+    trial.world.runFor(10_000);
+    Site newcomer = trial.pact.admit();
+    newcomer.answersDisk().setFull(true);
+    assertThat(trial.world.runUntil(60_000, newcomer.stack()::isReady)).isTrue();
+    trial.faults.strike(founders.getLast(), Outage.CRASH);
+    newcomer.answersDisk().setFull(false);
+    trial.world.runFor(300_000);
+    assertThat(trial.holdersOf(id)).contains(newcomer);
+
+    Site wiped = founders.getFirst();
+    wipe(trial, wiped);
+    if (restarts) {
+      trial.faults.strike(newcomer, Outage.CRASH).cancel();
+    }
+    assertThat(trial.world.runUntil(90_000, wiped.stack()::isReady)).isTrue();
+  }
+
+  @Test
   void silentReplicasAreWaitedFor() {
     AnswerPact trial = new AnswerPact(48);
     String id = trial.store(trial.pact.sites().getFirst(), 1).getFirst();
