@@ -264,6 +264,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Open:** [A pact's only member is `recovering` after its marks are linked or given to their own owner](only-member-recovers-after-its-marks-are-touched.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- **Partly fixed:** [The last member of a pact was `recovering` if it started together with a newcomer](last-member-was-told-it-lost-logs.md)
 - **Partly fixed:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [A refused expulsion advised expelling the last living site](advice-was-to-expel-a-living-site.md)
@@ -277,7 +278,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A question was refused at once, just after a long partition had healed](healed-partition-was-refused-early.md)
 - [One huge frame made a relay drop the frames of every site](huge-frame-stopped-a-relay.md)
 - [The ID of a large answer could not be fetched over a thin link, though every replica was up](large-answer-could-not-be-fetched.md)
-- [The last member of a pact was `recovering` if it started together with a newcomer](last-member-was-told-it-lost-logs.md)
 - [A hung aggregator whose backup crashed cost its whole cell](lost-backup-was-not-replaced.md)
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)

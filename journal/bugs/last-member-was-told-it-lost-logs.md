@@ -1,6 +1,6 @@
 # The last member of a pact was `recovering` if it started together with a newcomer
 
-**Fixed.** Owed answer. It was found by an independent tester of the core.
+**Partly fixed.** Owed answer. It was found by an independent tester of the core.
 
 **How it showed.** One of two founders resigned. The other was stopped, and started together with a newcomer. It had lost nothing, and answers left it out until its operator accepted a loss.
 
@@ -8,6 +8,11 @@
 
 **Fix.** An intact site clears the record within two seconds of finding itself the only member.
 
-**Test.** `RecoveryTest.theLastMemberIsNotBlamedForStartingTogetherWithANewcomer`, which fails without the fix.
+**Test.** `RecoveryTest.theLastMemberIsNotBlamedForStartingTogetherWithANewcomer`, which fails without the fix. `theLastMemberIsNotBlamedThoughItWasKilledAsSoonAsItWasAlone` shows what is open.
 
 **Cost.** Reasoned: an image of a last member from the time when it was alone is now treated like one of a sole founder. It is no longer held merely because no later member has a note of it.
+
+**Attempt to break it.** An independent tester killed the last member right after the resignation, and started it together with a newcomer. It was `recovering` in two runs of two, since a timer clears the record, and not the change of the roster.
+Killed 6 s later, it was not. No fix for this was attempted.
+
+**Still open.** A pact's last member can be `recovering` though it has lost nothing, if it stops before it has been alone for two seconds, and next starts together with a newcomer. `muster site accept-loss` ends that.

@@ -1401,6 +1401,20 @@ class RecoveryTest {
   }
 
   @Test
+  @ExpectedFailure("last-member-was-told-it-lost-logs")
+  void theLastMemberIsNotBlamedThoughItWasKilledAsSoonAsItWasAlone() {
+    SeededPact pact = SeededPact.of(2);
+    roster = pact.roster();
+    Site last = startPact();
+    last.ingest();
+    last.host.crash();
+    expelOneByOne(last.witnesses());
+    roster = roster.with(List.of(pact.admit(SeededPact.plainDetails(2))));
+    sites.computeIfAbsent(SeededPact.siteName(2), Site::new);
+    assertThat(last.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
   void theOnlyMemberNeedsNoWitness() {
     roster = SeededPact.of(1).roster();
     assertThat(startPact().ingest()).isZero();
