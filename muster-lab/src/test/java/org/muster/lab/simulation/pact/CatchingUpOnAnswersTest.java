@@ -175,6 +175,31 @@ class CatchingUpOnAnswersTest {
   }
 
   @Test
+  @ExpectedFailure("newcomer-waits-for-members-that-check-their-disks")
+  void aSiteCanJoinTwoOfThreeMembersThatHaveRestarted() {
+    assertCanJoinTwoOfThree(true);
+  }
+
+  @Test
+  void aSiteCanJoinTwoOfThreeMembers() {
+    assertCanJoinTwoOfThree(false);
+  }
+
+  private static void assertCanJoinTwoOfThree(boolean haveRestarted) {
+    AnswerPact trial = new AnswerPact(3);
+    List<Site> founders = List.copyOf(trial.pact.sites());
+    trial.store(founders.getFirst(), 8);
+    trial.world.runFor(10_000);
+    trial.faults.strike(founders.getLast(), Outage.CRASH);
+    if (haveRestarted) {
+      founders.subList(0, 2).forEach(site -> trial.faults.strike(site, Outage.CRASH).cancel());
+    }
+    Site newcomer = trial.pact.admit();
+
+    assertThat(trial.world.runUntil(90_000, newcomer.stack()::isReady)).isTrue();
+  }
+
+  @Test
   void silentReplicasAreWaitedFor() {
     AnswerPact trial = new AnswerPact(48);
     String id = trial.store(trial.pact.sites().getFirst(), 1).getFirst();
