@@ -87,6 +87,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - **Partly fixed:** [IPFIX flows with uptimes got wrong times after a restart of the peer or of the exporter](ipfix-boot-time-was-forgotten-or-stale.md)
 - **Partly fixed:** [A minority expelled sites across a cut, and the other side answered without its newcomer](minority-expelled-across-a-cut.md)
 - **Partly fixed:** [Files that overlap, or that were joined from stored ones, were stored again](overlapping-imports-stored-twice.md)
+- **Partly fixed:** [Whether a parameter's offset counts is judged by the statement's words](parameter-with-an-offset-is-judged-by-words.md)
 - **Partly fixed:** [Some rare whole lines are taken for cut or malformed ones](rare-whole-lines-are-misread.md)
 - **Partly fixed:** [Raw NetFlow files of two routers shared their running totals](raw-files-of-two-routers-shared-totals.md)
 - **Partly fixed:** [An import put lines into the wrong one of the two hours at the end of summer time](repeated-hour-misplaced-in-imports.md)
@@ -259,8 +260,12 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 - **Open:** [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
+- **Open:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
+- **Open:** [A site that joined with a full disk can stay a newcomer after it has every answer](once-full-newcomer-never-counts.md)
+- **Open:** [A pact's only member is `recovering` after its marks are linked or given to their own owner](only-member-recovers-after-its-marks-are-touched.md)
 - **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
+- **Partly fixed:** [The last member of a pact was `recovering` if it started together with a newcomer](last-member-was-told-it-lost-logs.md)
 - **Partly fixed:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - [`muster token add` could make every other token invalid](added-token-locked-everyone-out.md)
 - [A refused expulsion advised expelling the last living site](advice-was-to-expel-a-living-site.md)
@@ -274,7 +279,6 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 - [A question was refused at once, just after a long partition had healed](healed-partition-was-refused-early.md)
 - [One huge frame made a relay drop the frames of every site](huge-frame-stopped-a-relay.md)
 - [The ID of a large answer could not be fetched over a thin link, though every replica was up](large-answer-could-not-be-fetched.md)
-- [The last member of a pact was `recovering` if it started together with a newcomer](last-member-was-told-it-lost-logs.md)
 - [A hung aggregator whose backup crashed cost its whole cell](lost-backup-was-not-replaced.md)
 - [One missed probe cost a running site its place in an answer](missed-probe-cost-a-running-site.md)
 - [A move or a resignation from a restored folder was silently void](move-from-a-restored-folder-was-void.md)

@@ -1401,6 +1401,20 @@ class RecoveryTest {
   }
 
   @Test
+  @ExpectedFailure("last-member-was-told-it-lost-logs")
+  void theLastMemberIsNotBlamedThoughItWasKilledAsSoonAsItWasAlone() {
+    SeededPact pact = SeededPact.of(2);
+    roster = pact.roster();
+    Site last = startPact();
+    last.ingest();
+    last.host.crash();
+    expelOneByOne(last.witnesses());
+    roster = roster.with(List.of(pact.admit(SeededPact.plainDetails(2))));
+    sites.computeIfAbsent(SeededPact.siteName(2), Site::new);
+    assertThat(last.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
   void theOnlyMemberNeedsNoWitness() {
     roster = SeededPact.of(1).roster();
     assertThat(startPact().ingest()).isZero();
@@ -1424,6 +1438,18 @@ class RecoveryTest {
       assertThat(site.accept()).isTrue();
       assertThat(site.restart()).isEqualTo(INTACT);
     }
+  }
+
+  /** A hard link to the marks, or a chown that changes nothing, gives them new stamps. */
+  @Test
+  @ExpectedFailure("only-member-recovers-after-its-marks-are-touched")
+  void theOnlyMemberIsIntactIfOnlyTheStampsOfItsMarksHaveChanged() {
+    roster = SeededPact.of(1).roster();
+    Site site = startPact();
+    site.ingest();
+    world.runFor(1_000);
+    site.host.keyDisk().restoreCopies(site.host.keyDisk().backUp());
+    assertThat(site.restart()).isEqualTo(INTACT);
   }
 
   /** A site is recovering exactly when a batch that it acknowledged is gone, and never counted. */
