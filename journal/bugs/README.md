@@ -258,6 +258,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 ## Answers that were owed
 
+- **Open:** [Sites with all their batches stay `recovering` after five neighbours lose their disks](five-neighbours-lost-their-disks.md)
 - **Open:** [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - **Open:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
