@@ -21,3 +21,6 @@ A statement may have a million characters and a site's budget is 4 MB an hour, s
 
 **Attempt to break it**, by an independent tester of the store, on 658110ae. Nested comments, hints, odd line ends and emoji were logged rightly, and 700 kB of
 short comments took about as long to answer as one long comment. When the middle was cut, a comment at the end was shown as the question's filter.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, a long list, a long text of two-byte characters and a long nested comment were
+asked. The first two ended in the mark of the cut, and the third was only shortened.

@@ -17,3 +17,6 @@ Saved and standing questions that were lost look just like those that their owne
 **Attempt to break it**, by an independent tester, on 5192752f, before the mends above. Repeated backups of a running and a stopped site were written, and one
 after the loss of the audit log was refused. But once the site had answered one question in the hour of the archive's last entry, the backup replaced the only
 copy.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, backups were written into an empty file, after the log was compressed, and after a
+restore. One was refused after the log was deleted under the running peer, which had since written to it again.

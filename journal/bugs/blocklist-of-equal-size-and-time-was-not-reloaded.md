@@ -14,3 +14,6 @@
 
 **Attempt to break it**, by an independent tester of the connectors, before the mends above. On 658110ae, one of 61 lists was rewritten in place, swapped by a
 link, and changed while the peer was killed, always with the same size and time. Each was reloaded, and a change of mode did no harm.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, a list of equal size and time was rewritten, swapped by a link and changed while
+the peer was down. Each was reloaded.

@@ -12,3 +12,6 @@ The SQL reference promises PostgreSQL's rows, and says that a grouping set canno
 **Test.** Two cases in `regressions.test`, which `SqlFilesTest` runs.
 
 **Cost.** Such a key is also rejected outside `EXCEPT`, where the rows agreed in the cases that were compared.
+
+**Attempt to break it**, by an independent tester of the last mends. On acaf6396, thirteen grouping sets with constants, also from subqueries and unions, were
+compared with PostgreSQL and 3c3d73b1. None gave wrong rows or was newly rejected.

@@ -51,3 +51,6 @@ the inner time, and a FortiGate's line without `rcvdpkt` that has a further unqu
 **Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, wholly relayed logs were exact, imported and followed.
 After one direct line of the same firewall, all 999 later relayed lines got the inner time or gave no row, and were counted as truncated, where 3c3d73b1 was
 exact.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, logs with one direct line and 999 relayed ones were imported and followed. Every
+row had its right time again.

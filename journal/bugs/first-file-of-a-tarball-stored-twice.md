@@ -18,3 +18,6 @@ and the import is refused until the operator decides. A first fix excused any on
 **Attempt to break it**, by an independent tester of the connectors, before the mends above. On 658110ae, tarballs of two to four files were imported before and
 after their files, and one file was followed, and only a first file of one line was stored twice. But a second firewall's followed file that began with the same
 packets as an imported one lost up to 200 lines, with a report, where 3c3d73b1 was exact.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, GNU, pax and ustar tarballs, and logs that begin with a hole of zeros or a cut
+line, were imported and followed before and after their clean copies, once across a kill. No row was doubled or lost.

@@ -49,3 +49,6 @@ upgrade. Only their new lines were added. Another mapping was not tried.
 **Another attempt**, by an independent tester of the connectors, before the mends above. On 658110ae, a mapped table that f9e5d496 had imported was known after
 the upgrade. Another router's scans of the same seconds and the next hour's table of the same tunnels were both refused, as the cost says, where 3c3d73b1 stored
 them.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, another router's table and the next hour's were stored after a mapped table of the
+earlier release, and the old file was known again.

@@ -33,3 +33,6 @@ one whose uptime had wrapped, and after 50 idle minutes. A flow that had been id
 
 **Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, the real softflowd was restarted while it exported IPFIX,
 and every flow was dated within 4 ms. A restart without a pause falsely raised source_failing with "dated wrongly", where 3c3d73b1 was quiet.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, the real softflowd was restarted with and without a pause. Its rows were dated
+within 2 ms, and nothing was falsely reported.

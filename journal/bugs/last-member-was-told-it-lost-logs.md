@@ -16,3 +16,9 @@
 Killed 6 s later, it was not. No fix for this was attempted.
 
 **Still open.** A pact's last member can be `recovering` though it has lost nothing, if it stops before it has been alone for two seconds, and next starts together with a newcomer. `muster site accept-loss` ends that.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, the finder's script was run again. The last member, started together with a
+newcomer, was not recovering.
+
+**Another attempt**, by an independent tester of catching up, on adfba3ea. The fix held when the last member was stopped five seconds after the resignation, and
+an image from its time alone was still found out once its new witness returned. Killed right after the resignation, it was still told that it had lost logs.

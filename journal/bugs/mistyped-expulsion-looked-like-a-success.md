@@ -11,3 +11,5 @@
 **Test.** `VanishedSitesIT`, which fails without the fix.
 
 **Cost.** The reply of `POST /v1/roster` has one more field for each site, `unknown`.
+
+**Attempt to break it**, by an independent tester of the last mends. On acaf6396, the expulsion of a mistyped name said that no such site is known.

@@ -26,3 +26,7 @@ They give a 503 for that ID, and repair brings the copies when a holder returns.
 **Attempt to break it.** The first fix only waited for copies that were coming. A second developer restarted a newcomer during the copying while the holders were away, and a newcomer was ready without its answers. That led to the second quorum.
 
 **Left to try.** A newcomer that has settled could be ready, and yet count as a newcomer until it has the second quorum. That has not been tried. Wiped sites would then wait for their operators as long as the silent members are neither back nor expelled.
+
+**Another attempt**, by an independent tester of catching up, on adfba3ea. A tester tried joins beside dead, expelled and wiped founders, restarts while
+joining, and a rolling upgrade with joins, and no answer was lost. Two regressions showed: a site that joined with a full disk stayed a newcomer after a holder
+died, which kept a wiped site from getting ready, and a newcomer was not ready while the only members in reach still checked their disks.

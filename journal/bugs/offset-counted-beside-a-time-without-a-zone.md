@@ -12,3 +12,7 @@ Muster converted it to UTC, and counted 7 rows for 3.
 **Test.** Two cases of `PostgresServerTest.anOffsetCountsWhereAParameterIsATimestamptz`.
 
 **Cost.** The rule goes by the statement's words, so it also rejects some that were answered rightly, such as `date_trunc('day', ts::date) + INTERVAL '1 day' > $1` with an offset. That was seen in the same comparison. [What is left of that](parameter-with-an-offset-is-judged-by-words.md) has a file of its own.
+
+**Attempt to break it**, by an independent tester of the last mends. On acaf6396, 25 comparisons with an offset were checked against PostgreSQL, and ts::date +
+(ts - date_trunc('day', ts)) > $1 still counted 7 for 3. Plain ones such as ts BETWEEN current_date - INTERVAL '7 days' AND $1 are now rejected, where 3c3d73b1
+was right.

@@ -13,3 +13,7 @@ An image of the file system [leaves no such sign](sites-restored-together-were-c
 
 **Cost.** Reasoned: an only member needs one `muster site accept-loss` after it is moved, or its marks are given another owner or mode, even if it has lost nothing.
 A tester then saw that [a hard link, or a `chown` that changes nothing](only-member-recovers-after-its-marks-are-touched.md), is enough.
+
+**Attempt to break it**, by an independent tester of the last mends. On acaf6396, an only member was recovering after rsync -a of a live copy and after cp -a
+over its folder, and was counted after kills, a rename and the restore of a current backup. It was also recovering, with nothing lost, after cp -al or a chown
+to the same owner, where 3c3d73b1 answered.

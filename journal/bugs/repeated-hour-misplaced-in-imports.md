@@ -46,3 +46,6 @@ hour in one command, which 04c164d5 had placed rightly.
 **Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, hourly and half-hourly files of one host and of several
 were placed rightly and quietly if they had kept their times. Without those, a central log's file of the second hour was dated an hour early, and reported, if
 its first line was of a host that had been silent in the first, where 3c3d73b1 was exact.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, hourly and half-hourly files of one host and of a central log, with and without
+their own times, were all dated rightly.

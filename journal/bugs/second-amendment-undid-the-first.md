@@ -16,3 +16,6 @@ Either the removed steward was in office again, or the new amendment had no effe
 **Attempt to break it**, by an independent tester, on 5192752f, before the mends above. A rival number 1 was refused, and three amendments in turn, publishing
 again and an admission from the export alone all worked. But an amendment 2 that was written on top of a rival number 1 was published, and put the removed
 steward back in office.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, a sound chain was published out of order and again, and an amendment that was
+written beside stale rivals and the export was accepted. The third of a rival chain was refused.

@@ -11,3 +11,6 @@
 **Test.** `OverlappingImportsTest.anotherFirewallThatBeginsWithTheSamePacketsIsStored`, which fails without the fix. Imports and followers share that comparison.
 
 **Cost.** One more field in a log's progress, which the other file describes.
+
+**Attempt to break it**, by an independent tester of the last mends. On acaf6396, a second firewall's log with the same packets was imported and followed,
+plain, in a tarball and behind a hole of zeros. All of its lines were stored.

@@ -11,3 +11,6 @@
 **Test.** `TripwireTest.aWriteToTheStateDoesNotWaitForTheDiskOfTheMarks`.
 
 **Cost.** Reasoned: one more thread while the peer writes. The tripwire does not show writes that came while its disk was stalled, if the peer is killed before the stall ends.
+
+**Attempt to break it**, by an independent tester of the last mends. On acaf6396, the marks' disk was frozen under writes and another site was killed. All three
+questions during the stall were answered exactly.

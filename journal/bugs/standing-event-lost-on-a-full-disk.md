@@ -19,3 +19,6 @@ A first version made the reserves' folder at the start, so a peer that was upgra
 **Attempt to break it**, by an independent tester of the store, on 658110ae. On a full ext4 disk, events for a dead webhook survived two kills, a backup and a
 restore, each was posted once, and a deleted question's did not come back. A question without a webhook lost its events while its `problem` said that they were
 in the reserve, and the first start of this version on a full disk failed, since it could not make the reserve's folder.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, a question without a webhook had 19 events, and five more on a full ext4 disk.
+After two kills its list of 20 was the same, in order and without repeats.

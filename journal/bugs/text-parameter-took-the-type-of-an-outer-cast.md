@@ -13,3 +13,7 @@ A repeated `$1::text::timestamptz` or `coalesce($1, '')::timestamptz` was reject
 
 **Cost.** The message for a constant text that cannot be cast begins with "the text cannot be cast". A time with an offset is now rejected in `(SELECT $1)::timestamptz`, `coalesce($1, NULL)::timestamptz` and
 a constant `CASE` that is cast so, as the same literal is. That was seen in the comparison.
+
+**Attempt to break it**, by an independent tester of the last mends. On acaf6396, thirteen ways of reading a parameter as text before a cast gave no other rows
+than PostgreSQL. A time with an offset is now rejected in coalesce($1, '2020-01-01')::timestamptz and when a WITH query passes it on to such a cast, where
+3c3d73b1 was right.

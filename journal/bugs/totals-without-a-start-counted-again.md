@@ -149,3 +149,7 @@ had imported were silently stored again after the upgrade, while those of f9e5d4
 **Another attempt**, by an independent tester of the connectors, before the mends above. On b5c96270, twenty histories of single and parallel flows went through
 the collector and imports, and single flows were exact. A connection on two inputs or VLANs whose first report was lost or imported by an earlier command was
 halved (10,020 of 20,020 bytes) or counted again (21,000 of 20,000) and called ambiguous, where 3c3d73b1 was exact.
+
+**Another attempt**, by an independent tester of the last mends. On acaf6396, connections on two VLANs, or on two inputs that give no reason, were exact again
+after a lost first report. A capture that was rotated between two inputs' first reports, 35 seconds apart, was refused, and two parallel flows with IDs were
+falsely called ambiguous, where 3c3d73b1 was exact and quiet.
