@@ -11,6 +11,8 @@ An image of the file system [leaves no such sign](sites-restored-together-were-c
 
 **Test.** `RecoveryTest.theOnlyMemberIsNotCountedUnaskedOnceItsMarksWereCopiedBack`, which fails without the fix. It also shows that a restart or a power cut raises no alarm.
 
+`TornLogIT` failed with this fix, and was wrong. It imitated a loss of power by putting back a copy of all the marks, which no loss of power does. It now sets back only the mark that the last batch wrote, and demands what it did before.
+
 **Cost.** Reasoned: an only member needs one `muster site accept-loss` after it is moved, or its marks are given another owner or mode, even if it has lost nothing.
 A tester then saw that [a hard link, or a `chown` that changes nothing](only-member-recovers-after-its-marks-are-touched.md), is enough.
 

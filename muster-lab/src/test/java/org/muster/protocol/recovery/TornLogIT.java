@@ -1,7 +1,6 @@
 package org.muster.protocol.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.muster.lab.testpact.Launcher.run;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -9,7 +8,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,19 +32,20 @@ class TornLogIT {
       Path log = Path.of(site.stateDir(), "logs", "logs.duckdb.wal");
       Path note = log.resolveSibling("confirmed");
       Path marks = Path.of(site.pidFile()).resolveSibling(site.site() + ".key.marks");
+      Path markedNote = marks.resolve("unwitnessed-note");
       for (int batch = 0; batch < 5; batch++) {
         ingest(site, 200);
       }
       site.process().pause();
       long synced = Files.size(log);
       byte[] earlierNote = Files.readAllBytes(note);
-      shell("cp", "-aT", marks.toString(), folder.resolve("marks").toString());
+      byte[] earlierMark = Files.readAllBytes(markedNote);
       site.process().resume();
       ingest(site, 2000);
       site.process().kill();
 
       // As if the power had gone before the last batch's sync: the log has its new length and lacks
-      // one of its new pages. The note and the marks follow the sync, so they are as they were.
+      // one of its new pages. The note and the mark follow the sync, so they are as they were.
       try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw")) {
         long place = (synced / PAGE + 2) * PAGE;
         byte[] page = new byte[PAGE];
@@ -57,8 +56,7 @@ class TornLogIT {
         file.write(new byte[PAGE]);
       }
       Files.write(note, earlierNote);
-      shell("rm", "-r", marks.toString());
-      shell("mv", folder.resolve("marks").toString(), marks.toString());
+      Files.write(markedNote, earlierMark);
       pact.start(List.of(site));
 
       Answer answer = site.client().ask(Question.of("SELECT count(*) FROM flows"));
@@ -76,9 +74,5 @@ class TornLogIT {
                         .formatted(row % 250 + 1, 1024 + row))
             .collect(Collectors.joining("", HEADER, ""));
     site.client().ingest("flows", BodyPublishers.ofString(csv), UUID.randomUUID().toString());
-  }
-
-  private static void shell(String... command) throws Exception {
-    assertThat(run(Map.of(), List.of(command)).exit()).isZero();
   }
 }
