@@ -260,6 +260,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../READ
 
 - **Open:** [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
+- **Open:** [Many sites that lost their disks together wait for members that are gone for good](many-wiped-sites-wait-for-destroyed-ones.md)
 - **Open:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
 - **Open:** [A site that joined with a full disk can stay a newcomer after it has every answer](once-full-newcomer-never-counts.md)
 - **Open:** [A pact's only member is `recovering` after its marks are linked or given to their own owner](only-member-recovers-after-its-marks-are-touched.md)

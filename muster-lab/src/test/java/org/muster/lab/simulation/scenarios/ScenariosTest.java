@@ -10,6 +10,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.testing.ExpectedFailure;
 
 /** Each scenario at a size that suits the test suite. A broken promise throws. */
 class ScenariosTest {
@@ -20,6 +21,14 @@ class ScenariosTest {
     assertThat(sweep.failures()).extracting(Throwable::getMessage).isEmpty();
     assertThat(sweep.reports().stream().mapToInt(ScenarioReport::answers).sum())
         .isGreaterThan(5_000);
+  }
+
+  /** With this seed, three of 32 sites are destroyed, and nine others lose their disks. */
+  @Test
+  @Execution(CONCURRENT)
+  @ExpectedFailure("many-wiped-sites-wait-for-destroyed-ones")
+  void aHealedPactGetsReadyAfterTwelveDisksWereLost() {
+    assertThat(Scenario.MIXED.run(Setup.of(593), _ -> {}).answers()).isPositive();
   }
 
   @Test
