@@ -110,6 +110,7 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [overload-runs.md](overload-runs.md): the overload drill, with the cores and the speed that it really got
 - [outside-check.md](outside-check.md): the promises, checked from outside
 - [checks-of-the-promises.md](checks-of-the-promises.md): an independent check of 86 promises on 34 real processes, with every run
+- [the-86-promises.md](the-86-promises.md): which of those promises hold after the fixes, and which known issue breaks each of the others
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): the speed before and after the fixes for the review
 - [packages.md](packages.md): folders that follow a query, what they cost, and what was public without need
 - [modules.md](modules.md): twelve Maven modules, and a release without test machinery

@@ -40,6 +40,14 @@ From here on the pact had eight cores that nothing else used.
 | 05121071 | 4862 | 823 | 6,886 | 124 | | 54 | none |
 | 29cbc3e3, on shared cores | 5519 | 841 | 5,825 | 117 | | 55 | none |
 | 3f012d34, on shared cores | 7730 | 806 | 6,544 | 135 | | 54 | none |
+| 3c3d73b1, on five cores | 6841 | 345 | | | | 54 | none |
+| adfba3ea | 2381 | 847 | 6,032 | 125 | | 55 | none |
+| adfba3ea | 5046 | 811 | 6,504 | 128 | | 54 | none |
+| adfba3ea | 9173 | 1,063 | 7,388 | 126 | | 49 | **six**, because [the check left a site cut off](#the-check-left-a-site-cut-off) |
+| adfba3ea | 3858 | 887 | 6,329 | 128 | | 54 | none |
+| 8c31cc26, the last change to the program | 9173 | 892 | 5,899 | 128 | | 55 | none |
+
+[Another entry](the-86-promises.md) gives the state of each promise after these runs.
 
 A tester with a load and a checker of their own compared 976 more answers on cb597307, and all were exact. That load had wiped and restored disks, new keys, expulsions, 72 split cells
 and 5 GB of spills. One of its three runs failed, for a 422 at a site that had just resigned, and one at a site that had been expelled; the documents name only the second.
@@ -47,6 +55,10 @@ By reading the code, that tester also found two ways to leave a ready member unn
 
 On 04c164d5 another tester compared 1,760 answers under kills, pauses, power cuts, frozen and full disks, lost machines and bad links, and all were exact. In one run a peer [ended by itself](bugs/peer-aborted-without-descriptors.md).
 A second independent check passed on seed 9914. On seed 7351 it **failed** its rule on deadlines, when the whole machine stood still; that seed was not run again. It passed on seed 6173 at 3f012d34.
+
+On 3c3d73b1 a third tester compared 1,302 answers in pacts of 16 to 83 sites, with split cells and 1 GB of spills, and all were exact. By reading, that tester found [a way to lose answers](bugs/newcomers-vouched-for-each-other.md).
+A fourth sent 132 ruinous questions and 287 signed plans to peers with 3g. None died or passed its memory, and all batches were stored. Four questions [ran far past their deadlines](bugs/binding-parameters-had-no-deadline.md), which has been fixed.
+A fifth, on the PostgreSQL catalogue, kept to its documented 6 s but ignored a shorter `statement_timeout`.
 
 ### Further episodes
 
@@ -87,12 +99,16 @@ Another independent check knows Muster only by its API. It runs 60 processes and
 | 317e61d2 | 733 | 80 to 185 | 734 of 735 questions | 204 | all seven of its checks held |
 | cb597307 | 1290 | cores of its own | 485 of 487 questions | 204 | all seven held |
 | between a7edb4e0 and a27610ec | 4455 | mostly cores of its own | 512 of 512 questions | 204 | all seven held |
+| adfba3ea | 2817 | about 90 | 1,311 of 1,313 questions | 204 | all seven held |
+| adfba3ea | 6590 | about 100 | 1,387 of 1,390 questions | 204 | all seven held |
 
 ### The review's own scripts
 
 Most bugs of the review came with a script. The 27 for wrong answers passed on 8349419e. Of the other 81, 77 passed on 67a9c0ce. Two of the rest showed new bugs, in
 [the store's functions](bugs/functions-were-added-again-for-each-connection.md) and in [relays](bugs/relay-was-taken-for-a-healed-cut.md). One showed what is left of
 [the burst's bug](bugs/burst-on-an-idle-pact-got-no-429.md), and one could not set up, because a site was slow to start.
+
+On adfba3ea, 107 of all 108 passed. The other imitates a torn write by damaging a batch that had been acknowledged. The peer now reports that loss, so the script gives no verdict. `TornLogIT` takes its place.
 
 ## What broke
 
@@ -130,6 +146,12 @@ so their window reached back to older logs. The recorded batches have 155,406 ro
 In seed 5381, one of 900 replies named a site without a policy as `declined`. That site's log has an I/O error of its audit log at the moment of a loss of power. The check imitates one
 by shutting the file system down and killing the peer, and a site that cannot write its audit log [must decline](bugs/audit-log-lost-in-power-cut.md).
 So the peer seems to have got a question between the two steps. That is inferred from the times, and was not reproduced.
+
+### The check left a site cut off
+
+In the first run of seed 9173, two threads of the check changed its list of cuts at once, and one of them failed. Its cut of one site was never lifted, but was recorded as over, so the judge took that site for sound.
+All 16 breaches concern that site. An independent reader judged the record again with the cut in it. Nine breaches went, and the other seven are right reports that the site was missing at the end.
+Every answer was exact. The same seed was then run again with the check unchanged, which did not meet that race.
 
 ## What held, at a cost
 

@@ -178,3 +178,26 @@ and far fewer than it needs. No run had a wrong answer or lost a batch. `holes`,
 **A fault of `checks/limits`.** Its fourth failure was that one site kept an old record after "eight days of running". An earlier part had given that site a clock that was a year slow.
 That sets retention's time back, on purpose, and a site makes that up only after it has run for the retention's age. The check added eight days to the time that was set back.
 It now adds them to a time that is no earlier than its own start, and expects the same as before.
+
+
+## The last runs
+
+These had more cores, though other work still shared most of them, at a load of 45 to 110. The program of adfba3ea and of 8c31cc26 differs only in how the PostgreSQL port reads a time with an offset.
+
+| commit | command | cores | result |
+| --- | --- | --- | --- |
+| 3c3d73b1 | `chaos soak --seconds 2700` | 9 | passed: 15,491 answers |
+| 1f8e9d23 | `chaos soak --seconds 3600` | 4 | passed: 20,763 answers, and 341.5 and then 343.5 MB resident |
+| 1f8e9d23 | `chaos founders` and `chaos churn` | 11 | passed |
+| adfba3ea | `chaos holes`, `outbound`, `skew`, `churn` and `founders` | 17 | passed |
+| 8c31cc26 | `chaos overload` | 4 | **failed** on time: 42 of 2,704 misses were no prompt 429. Every answer was exact, and the rate of answers held |
+| 8c31cc26 | `checks/standing` | 5 | passed |
+| 8c31cc26 | `checks/run --heals` | 6 | passed, which is no sign that [its bug](bugs/flood-outlasted-itself-behind-a-cut.md) is gone |
+| 8c31cc26 | `checks/contract` and `checks/sql` | 6 | passed |
+| adfba3ea | `simulate hostile-member`, seeds 1 to 1,000, and 200 at eight sites | | passed |
+| adfba3ea | `simulate mixed`, seeds 1 to 500 | | **failed** on [seed 282](bugs/many-wiped-sites-wait-for-destroyed-ones.md) |
+| adfba3ea | `simulate mixed`, from seed 501, stopped before seed 750 | | **failed** on [seed 578](bugs/five-neighbours-lost-their-disks.md) and [seed 593](bugs/many-wiped-sites-wait-for-destroyed-ones.md) |
+
+In all three seeds, sites wait for their operators after many disks were lost. A sweep of 10,000 seeds has not run since the fixes, and at that rate it would find about 40 such failures.
+The failure of `overload` was not traced. It looks like what is left of [the burst's bug](bugs/burst-on-an-idle-pact-got-no-429.md).
+`chaos large` and `checks/lists` have not run since the fixes. `checks/limits` and `checks/run --heavy` have not run again since they failed above.
