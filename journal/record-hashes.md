@@ -104,6 +104,18 @@ are left out of that. Two unrelated exports with different time fields pay for i
 `FollowerBenchmark -Dzones=N` adds zones whose shifts fall among the stored hashes. With one and 40 million hashes it followed 57,300 lines a second, and
 with two and 100 million, 46,500. These are single runs under another load than those above, so they do not show what the change itself costs.
 
+## Other years
+
+A line without a year [can be dated a year off](bugs/lines-in-another-year-stored-again.md), and unlike in another zone, an equal line may then be a new event.
+`time_settings` also gives the years in use, so a site that keeps a week searches nothing more, but for empty periods at New Year.
+
+| option | why not |
+| --- | --- |
+| Put the year in the hash | Every copy that has lost its date is stored again, and `--replace` cannot correct a year |
+| Judge as in one year | A client that polls every 64 seconds repeats one of last year's lines in 64, so ordinary logs would be held |
+| Two logs are of two years if each has any line that the other lacks | One edited line would double a whole copy |
+| **Ask that of each equal line's neighbours** (`Anniversaries`) | Chosen. A log of nothing but a timer's lines is held in its second year |
+
 ## What is held, and what cannot be told
 
 `FileHistoriesTest` generates histories of two firewalls with different clocks, in which a third of the packets are retries. The ordinary ones must

@@ -14,7 +14,7 @@ those zones would have given it. If tables have been read with other time fields
 [The options](../record-hashes.md#other-zones-and-mappings) are compared with the design. What is found is judged as in one zone, so a piece that
 other lines lead up to is held. The import says that the site has it with other values.
 
-A line without a year that is read so much later that it gets another year is still taken for that year's, in those two places.
+[Another year](lines-in-another-year-stored-again.md) had the same effect.
 
 **Test.** In `CorrectedImportsTest`, `theEndOfAStoredFileIsKnownInAnotherZoneFarIntoAJoinedOne`, `aFewStoredLinesAreKnownInAnotherZoneAmidALaterBatch` and
 `theEndOfAStoredTableIsKnownUnderAnotherMappingFarIntoAJoinedOne`; and `ChangedFilesTest.theEndOfAnImportedFileIsFollowedInAnotherZone`.

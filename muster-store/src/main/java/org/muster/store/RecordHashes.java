@@ -95,14 +95,14 @@ public final class RecordHashes {
   }
 
   /**
-   * Notes how records up to some time were dated, and returns the other ways in which records of
-   * their scope have been.
+   * Notes how some records were dated, and returns all the ways in which records of their scope
+   * have been.
    *
    * @param scope names the logs that may be copies of each other
    */
-  public List<TimeSettings> enterSettings(long scope, TimeSettings settings, long newestSeconds)
-      throws SQLException {
-    return TimeSettingsTable.enter(connection, scope, settings, newestSeconds);
+  public TimeSettings.Used enterSettings(
+      long scope, TimeSettings settings, List<RecordHash> records) throws SQLException {
+    return TimeSettingsTable.enter(connection, scope, settings, records);
   }
 
   /** Finds the records of other logs that were stored with any of these contents. */

@@ -1,9 +1,16 @@
 package org.muster.store;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.muster.core.schema.IpAddress;
 
 /**
@@ -14,31 +21,51 @@ import org.muster.core.schema.IpAddress;
 final class TimeSettingsTable implements SideTable {
   private static final long DAY_SECONDS = 86_400;
 
-  private record Use(TimeSettings settings, long lastDay) {}
-
-  /** Remembers the settings as long as a record of that time, and returns the scope's others. */
-  static List<TimeSettings> enter(
-      Connection connection, long scope, TimeSettings settings, long seconds) throws SQLException {
-    long day = Math.floorDiv(seconds, DAY_SECONDS);
-    List<Use> uses =
-        Sql.list(
-            connection,
-            "SELECT time_zone, fields, max(last_day) FROM time_settings WHERE scope = ? GROUP BY ALL",
-            row ->
-                new Use(
-                    new TimeSettings(ZoneId.of(row.getString(1)), row.getString(2)),
-                    row.getLong(3)),
-            scope);
-    if (uses.stream().noneMatch(use -> use.settings().equals(settings) && use.lastDay() >= day)) {
-      Sql.update(
-          connection,
-          "INSERT INTO time_settings VALUES (?, ?, ?, ?)",
-          scope,
-          settings.zone().getId(),
-          settings.fields(),
-          day);
+  private record Use(TimeSettings settings, long lastDay) {
+    int year() {
+      return LocalDate.ofEpochDay(lastDay).getYear();
     }
-    return uses.stream().map(Use::settings).filter(other -> !other.equals(settings)).toList();
+
+    boolean covers(Use other) {
+      return settings.equals(other.settings) && lastDay >= other.lastDay && year() == other.year();
+    }
+  }
+
+  /** Remembers the settings and each year as long as the records, and returns all the scope's. */
+  static TimeSettings.Used enter(
+      Connection connection, long scope, TimeSettings settings, List<RecordHash> records)
+      throws SQLException {
+    List<Use> uses = new ArrayList<>(uses(connection, scope));
+    SortedSet<Long> days = new TreeSet<>();
+    records.forEach(record -> days.add(Math.floorDiv(record.seconds(), DAY_SECONDS)));
+    for (long day : days.reversed()) {
+      Use use = new Use(settings, day);
+      if (uses.stream().noneMatch(known -> known.covers(use))) {
+        uses.add(use);
+        Sql.update(
+            connection,
+            "INSERT INTO time_settings VALUES (?, ?, ?, ?)",
+            scope,
+            settings.zone().getId(),
+            settings.fields(),
+            day);
+      }
+    }
+    return new TimeSettings.Used(
+        ImmutableSet.copyOf(Lists.transform(uses, Use::settings)),
+        ImmutableSortedSet.copyOf(Lists.transform(uses, Use::year)));
+  }
+
+  private static List<Use> uses(Connection connection, long scope) throws SQLException {
+    return Sql.list(
+        connection,
+        """
+        SELECT time_zone, fields, max(last_day) FROM time_settings WHERE scope = ?
+        GROUP BY time_zone, fields, year(DATE '1970-01-01' + last_day::INTEGER)""",
+        row ->
+            new Use(
+                new TimeSettings(ZoneId.of(row.getString(1)), row.getString(2)), row.getLong(3)),
+        scope);
   }
 
   @Override

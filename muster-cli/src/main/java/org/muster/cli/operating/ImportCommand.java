@@ -197,7 +197,7 @@ public final class ImportCommand implements Callable<Integer> {
       faults.add(
           String.format(
               Locale.ROOT,
-              "The site has %,d of these records with other values, as from another --time-zone or --map, and has kept those. To correct them, add --replace.",
+              "The site has %,d of these records with other values, as from another --time-zone or --map or in another year, and has kept those. To correct them, add --replace. If they are other events, add --device.",
               importer.changedRecords()));
     }
     if (importer.firstRow().isPresent()) {

@@ -32,7 +32,7 @@ import org.muster.store.RecordHashes;
  *   <li>Any other repeat is held.
  * </ol>
  *
- * <p>Rules 2 to 4 do not apply between two followed sources. See journal/record-hashes.md.
+ * <p>Rules 2 to 4 do not apply between two followed sources. A follower holds a copy that may be an event of another year, where an import tells its operator that the values differ. See journal/record-hashes.md.
  */
 final class Judgement {
   /** So many of a file's records before the offer must agree too, if it is to be a copy. */
@@ -162,7 +162,10 @@ final class Judgement {
 
   private void accept(Alignment run, BitSet verdict) {
     for (Pair pair : run.equal) {
-      verdict.set(pair.index());
+      boolean mayBeNew =
+          offer.reader().follows()
+              && Anniversaries.mayBe(offer.records().get(pair.index()), pair.theirs());
+      (mayBeNew ? doubts : verdict).set(pair.index());
       if (pair.theirs().fate() != Fate.SKIPPED) {
         originals.put(pair.theirs(), pair.index());
       }
@@ -227,6 +230,7 @@ final class Judgement {
     RotationSeam seam = new RotationSeam(file, Lists.transform(shared, records::get), other);
     return !offer.reader().otherSources().contains(other.source())
         && shared.stream().allMatch(i -> offer.records().get(i).mayBeRetried())
+        && other.matches().stream().noneMatch(theirs -> matches.mayBeOfAnotherYear(offer, theirs))
         && (offer.reader().keptLogs().contains(other.name())
             ? seam.followsKeptLog()
             : seam.adjoins());

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.muster.store.RecordHash;
 import org.muster.store.RecordHash.Fate;
@@ -43,6 +44,11 @@ final class Matches {
     if (!found.isEmpty()) {
       IntStream.range(0, offered.size()).forEach(i -> indexesByHash.put(offered.get(i).hash(), i));
       found.removeIf(theirs -> isAnotherDevices(offer, theirs));
+      Predicate<RecordHash> ofAnotherYear =
+          theirs -> mayBeOfAnotherYear(offer, theirs);
+      if (found.stream().anyMatch(ofAnotherYear)) {
+        found.removeAll(new Anniversaries(offered, site).among(found, ofAnotherYear));
+      }
       found.forEach(theirs -> (theirs.fate() == Fate.NEW ? stored : held).add(theirs.hash()));
       site.repeats(indexesByHash.keySet(), offer.log(), periods).stream()
           .filter(earlier -> earlier.number() < offered.getFirst().number())
@@ -62,6 +68,10 @@ final class Matches {
     return indexesByHash.get(hash);
   }
 
+  boolean mayBeOfAnotherYear(Offer offer, RecordHash theirs) {
+    return Anniversaries.mayBe(equalRecord(offer, theirs), theirs);
+  }
+
   /**
    * Takes one of the site's records as the original of a repeat. Returns false if none is left.
    *
@@ -73,11 +83,11 @@ final class Matches {
   }
 
   /**
-   * Searching everything takes long, so most searches are by time, in each zone in which such logs
+   * Searching everything takes long, so most searches are by time, in each zone and year in which such logs
    * have been read. Another mapping may have given a table's record any time, but only in an
    * import.
    *
-   * <p>A file that does not state its year or its times is dated by the clock, which no setting
+   * <p>A file that does not state its times is dated by the clock, which no setting
    * shows. A follower finds such a file by its records' numbers. An import searches everything
    * where its file begins, or meets the beginning of such a log, and for as long as that lasts.
    */
@@ -85,10 +95,8 @@ final class Matches {
       Offer offer, List<RecordHash> offered, List<Range<Long>> ownPeriods, RecordHashes site)
       throws SQLException {
     List<Long> hashes = Lists.transform(offered, RecordHash::hash);
-    List<TimeSettings> others =
-        site.enterSettings(
-            offer.scope(), offer.timeSettings(), ownPeriods.getLast().upperEndpoint());
-    List<Range<Long>> periods = ZoneShifts.widen(offer, ownPeriods, others);
+    TimeSettings.Used used = site.enterSettings(offer.scope(), offer.timeSettings(), offered);
+    List<Range<Long>> periods = TimeShifts.widen(offer, ownPeriods, used);
     if (offer.reader().follows()) {
       Range<Long> numbers = Range.closed(offered.getFirst().number(), offered.getLast().number());
       return site.originals(
@@ -97,7 +105,7 @@ final class Matches {
           periods,
           offer.reader().mayHaveOtherTimes() ? List.of(numbers) : List.of());
     }
-    if (others.stream().anyMatch(offer.timeSettings()::readsOtherFieldsThan)) {
+    if (used.settings().stream().anyMatch(offer.timeSettings()::readsOtherFieldsThan)) {
       return site.importedOriginals(hashes, offer.log());
     }
     if (!offer.reader().mayHaveOtherTimes()) {
@@ -116,7 +124,11 @@ final class Matches {
   private boolean isAnotherDevices(Offer offer, RecordHash theirs) {
     return theirs.host() == 0
         && offer.reader().otherSources().contains(theirs.source())
-        && offer.records().get(indexesOf(theirs.hash()).getFirst()).mayBeRetried();
+        && equalRecord(offer, theirs).mayBeRetried();
+  }
+
+  private FileRecord equalRecord(Offer offer, RecordHash theirs) {
+    return offer.records().get(indexesOf(theirs.hash()).getFirst());
   }
 
   /** Returns periods that cover the records, split at the longest breaks. */
