@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.core.schema.TableDefinition;
 import com.google.common.base.Throwables;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -37,8 +38,7 @@ public final class Compaction {
    */
   private static final long MOST_ADDRESSES_PER_MEGABYTE = 6_000;
 
-  private static final String COUNT_ADDRESSES =
-      "SELECT approx_count_distinct(hash(src_ip_high, src_ip_low)) + approx_count_distinct(hash(dst_ip_high, dst_ip_low)) ";
+  
 
   private static final long MINUTE_MICROS = 60_000_000;
 
@@ -108,11 +108,16 @@ public final class Compaction {
       OptionalLong next =
           Database.number(connection, "SELECT rowid " + all + " LIMIT 1 OFFSET " + rows);
       String first = next.isPresent() ? all + " AND rowid < " + next.getAsLong() : all;
-      if (Database.number(connection, COUNT_ADDRESSES + first).orElse(0)
+      if (Database.number(connection, countAddresses(step.table()) + first).orElse(0)
           <= MOST_ADDRESSES_PER_MEGABYTE * megabytes) {
         return first;
       }
     }
+  }
+
+  private static String countAddresses(Table table) {
+    TableDefinition.Endpoints ends = StoredTables.endpoints(table);
+    return "SELECT approx_count_distinct(hash(%1$s_high, %1$s_low)) + approx_count_distinct(hash(%2$s_high, %2$s_low)) ".formatted(ends.source(), ends.destination());
   }
 
   private static long move(Table table, String rows, Connection connection) throws SQLException {

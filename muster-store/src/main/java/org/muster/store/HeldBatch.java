@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.core.schema.Schema;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +38,7 @@ public final class HeldBatch {
   HeldBatch(Table table, long sequence) {
     this.table = table;
     this.sequence = sequence;
-    whole = table != Table.BLOCKLIST;
+    whole = Schema.definition(table).isLog();
   }
 
   public int rows() {

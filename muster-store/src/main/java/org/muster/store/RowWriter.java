@@ -1,5 +1,9 @@
 package org.muster.store;
 
+import org.muster.core.schema.IpNetwork;
+import org.muster.core.plan.Type.Kind;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -38,6 +42,15 @@ final class RowWriter {
   private final ByteBuffer unhashed = ByteBuffer.allocate(1024);
   private final long retainedFromMillis;
   private final long farAheadMillis;
+  private final List<Kind> kinds;
+  private final int firstAdded;
+
+  // Places among a row's values, which are negative where the table has no such column.
+  private final int timeColumn;
+  private final int sourceColumn;
+  private final int destinationColumn;
+  private final int directionColumn;
+
   private boolean hashingNulls;
   private long rows;
   private long oldestMillis = Head.NEVER;
@@ -57,55 +70,31 @@ final class RowWriter {
     this.sequence = held.sequence();
     this.held = held;
     this.networks = networks;
+    TableDefinition table = Schema.definition(held.table());
+    kinds = Schema.ingestedColumns(held.table()).stream().map(column -> column.getType().getKind()).toList();
+    firstAdded = StoredTables.columnsBeforeBatch(held.table());
+    timeColumn = table.storedTime().orElse(-1);
+    sourceColumn = table.endpoints().map(ends -> table.position(ends.source()) - 1).orElse(-1);
+    destinationColumn = table.endpoints().map(ends -> table.position(ends.destination()) - 1).orElse(-1);
+    directionColumn = table.position("direction") - 1;
   }
 
   void write(Row row) throws SQLException {
     appender.beginRow();
     hashingNulls = true;
-    switch (row) {
-      case Flow flow -> {
-        recordTime(flow.timeMillis());
-        integer(flow.durationMillis());
-        address(flow.source());
-        address(flow.destination());
-        integer(flow.sourcePort());
-        integer(flow.destinationPort());
-        integer(flow.protocol());
-        bigint(flow.packets());
-        bigint(flow.bytes());
-        integer(flow.tcpFlags());
-        appender.append(sequence);
-        Direction direction = orWorkedOut(flow.direction(), flow.source(), flow.destination());
-        beginAddedColumns(direction != null || flow.reply() != null || flow.sampling() != null);
-        text(direction == null ? null : direction.toString());
-        bool(flow.reply());
-        integer(flow.sampling());
-      }
-      case FirewallEvent event -> {
-        recordTime(event.timeMillis());
-        address(event.source());
-        address(event.destination());
-        integer(event.sourcePort());
-        integer(event.destinationPort());
-        integer(event.protocol());
-        text(event.action());
-        text(event.rule());
-        appender.append(sequence);
-        Direction direction = orWorkedOut(event.direction(), event.source(), event.destination());
-        beginAddedColumns(direction != null);
-        text(direction == null ? null : direction.toString());
-      }
-      case BlockedNetwork blocked -> {
-        address(blocked.network().address());
-        tinyint(blocked.network().bits());
-        text(blocked.reason());
-        if (blocked.addedAtMillis() == null) {
-          absent();
-        } else {
-          time(blocked.addedAtMillis());
-        }
-        appender.append(sequence);
-      }
+    List<@Nullable Object> values = row.values();
+    workOutDirection(values);
+    for (int column = 0; column < firstAdded; column++) {
+      value(column, values.get(column));
+    }
+    appender.append(sequence);
+    boolean anyAdded = false;
+    for (int column = firstAdded; column < values.size(); column++) {
+      anyAdded |= values.get(column) != null;
+    }
+    beginAddedColumns(anyAdded);
+    for (int column = firstAdded; column < values.size(); column++) {
+      value(column, values.get(column));
     }
     appender.endRow();
     held.endRow();
@@ -138,9 +127,39 @@ final class RowWriter {
    * The direction is stored and hashed like any other value, so a snapshot keeps its content when
    * the site's networks change.
    */
-  private @Nullable Direction orWorkedOut(
-      @Nullable Direction logged, IpAddress source, IpAddress destination) {
-    return logged != null ? logged : networks.direction(source, destination);
+  private void workOutDirection(List<@Nullable Object> values) {
+    if (directionColumn >= 0
+        && sourceColumn >= 0
+        && values.get(directionColumn) == null
+        && values.get(sourceColumn) instanceof IpAddress source
+        && values.get(destinationColumn) instanceof IpAddress destination) {
+      values.set(directionColumn, networks.direction(source, destination));
+    }
+  }
+
+  private void value(int column, @Nullable Object value) throws SQLException {
+    if (value == null) {
+      absent();
+      return;
+    }
+    if (column == timeColumn) {
+      recordTime((Long) value);
+      return;
+    }
+    switch (kinds.get(column)) {
+      case INTEGER -> integer((Integer) value);
+      case BIGINT -> bigint((Long) value);
+      case TIMESTAMP -> time((Long) value);
+      case BOOLEAN -> bool((Boolean) value);
+      case TEXT -> text(value.toString());
+      case INET -> address((IpAddress) value);
+      case CIDR -> {
+        IpNetwork network = (IpNetwork) value;
+        address(network.address());
+        tinyint(network.bits());
+      }
+      default -> throw new IllegalArgumentException(kinds.get(column) + " cannot be stored");
+    }
   }
 
   /** A row that has only NULLs in the columns of format 2 has the hash that it had in format 1. */
@@ -151,14 +170,10 @@ final class RowWriter {
     }
   }
 
-  private void bool(@Nullable Boolean value) throws SQLException {
-    if (value == null) {
-      absent();
-    } else {
-      appender.append(value.booleanValue());
-      held.addNumber(value ? 1 : 0);
-      hash(value ? 1 : 0);
-    }
+  private void bool(boolean value) throws SQLException {
+    appender.append(value);
+    held.addNumber(value ? 1 : 0);
+    hash(value ? 1 : 0);
   }
 
   private void recordTime(long millis) throws SQLException {
@@ -192,14 +207,10 @@ final class RowWriter {
     hash(value);
   }
 
-  private void integer(@Nullable Integer value) throws SQLException {
-    if (value == null) {
-      absent();
-    } else {
-      appender.append(value.intValue());
-      held.addNumber(value);
-      hash(value);
-    }
+  private void integer(int value) throws SQLException {
+    appender.append(value);
+    held.addNumber(value);
+    hash(value);
   }
 
   private void bigint(long value) throws SQLException {
@@ -208,11 +219,7 @@ final class RowWriter {
     hash(value);
   }
 
-  private void text(@Nullable String value) throws SQLException {
-    if (value == null) {
-      absent();
-      return;
-    }
+  private void text(String value) throws SQLException {
     byte[] bytes = value.getBytes(UTF_8);
     appender.append(value);
     held.addText(value);

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.core.schema.TableDefinition;
 import static java.util.stream.Collectors.joining;
 
 import java.security.SecureRandom;
@@ -33,12 +34,16 @@ record Segments(Connection connection) {
         number INTEGER, table_name TEXT, first_ts TIMESTAMP, last_ts TIMESTAMP, row_count BIGINT,
         last_batch BIGINT)""";
 
-  private static final String WITH_OUTSIDE_ADDRESS =
-      Stream.of("family", "high", "low")
-          .map("if(direction = 'outbound', dst_ip_%1$s, src_ip_%1$s) AS outside_%1$s"::formatted)
-          .collect(joining(", ", "SELECT *, ", " FROM "));
+  
 
   private static final SecureRandom KEYS = new SecureRandom();
+
+  private static String withOutsideAddress(Table table) {
+    TableDefinition.Endpoints ends = StoredTables.endpoints(table);
+    return Stream.of("family", "high", "low")
+        .map(part -> "if(direction = 'outbound', %2$s_%1$s, %3$s_%1$s) AS outside_%1$s".formatted(part, ends.destination(), ends.source()))
+        .collect(joining(", ", "SELECT *, ", " FROM "));
+  }
 
   /** In the order of their earliest records. */
   List<Segment> of(Table table) throws SQLException {
@@ -104,7 +109,7 @@ record Segments(Connection connection) {
           ORDER BY place, ts)"""
             .formatted(
                 name,
-                WITH_OUTSIDE_ADDRESS,
+                withOutsideAddress(table),
                 query,
                 keyedHash(key, "outside_high, outside_low"),
                 Pages.ROWS,

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.core.schema.TableDefinition;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
@@ -26,9 +27,9 @@ import org.muster.core.schema.Schema;
  * So {@code SELECT *} does not give the order of the schema: use {@link #columns}.
  */
 final class StoredTables {
-  static final ImmutableList<Table> LOGS = ImmutableList.of(Table.FLOWS, Table.FIREWALL);
+  static final ImmutableList<Table> LOGS = Schema.tablesThat(TableDefinition::isLog);
   static final ImmutableList<Table> STORED =
-      ImmutableList.of(Table.FLOWS, Table.FIREWALL, Table.BLOCKLIST);
+      Schema.tablesThat(TableDefinition::isStored);
 
   private static final ImmutableSet<String> ADDED_IN_FORMAT_2 =
       ImmutableSet.of("direction", "reply", "sampling");
@@ -63,6 +64,16 @@ final class StoredTables {
   /** A select list of the stored columns in the order of the schema, and then {@code batch}. */
   static String columns(Table table) {
     return fields(table).stream().map(StoredField::name).collect(joining(", "));
+  }
+
+  /** How many of the schema's ingested columns lie before {@code batch}. */
+  static int columnsBeforeBatch(Table table) {
+    return (int) Schema.ingestedColumns(table).stream().filter(column -> !ADDED_IN_FORMAT_2.contains(column.getName())).count();
+  }
+
+  /** The columns by which a log is indexed. */
+  static TableDefinition.Endpoints endpoints(Table table) {
+    return Schema.definition(table).endpoints().orElseThrow();
   }
 
   /** The stored columns of those columns of the schema whose names pass a test. */

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.core.schema.TableDefinition;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -19,9 +20,9 @@ import org.muster.core.schema.Schema;
  * source is also their destination are kept apart, as {@code to_self}.
  */
 public enum Summary {
-  BY_PORT("proto", "dst_port"),
-  BY_DESTINATION("dst_ip"),
-  BY_SOURCE("src_ip");
+  BY_PORT,
+  BY_DESTINATION,
+  BY_SOURCE;
 
   /** The columns of which a summary holds sums. */
   public static final Set<String> SUMMED = Set.of("packets", "bytes");
@@ -37,22 +38,27 @@ public enum Summary {
 
   private static final int MOST_STRIPES = 64;
 
-  private static final String TO_SELF =
-      "src_ip_low = dst_ip_low AND src_ip_high = dst_ip_high AND src_ip_family = dst_ip_family";
+  
 
   /** A record with a larger count gets a row of its own, so that no sum overflows a BIGINT. */
   private static final long LARGEST_SUMMAND = 1L << 32;
 
-  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
-  private final Set<String> ownKeys;
-
-  Summary(String... ownKeys) {
-    this.ownKeys = Set.of(ownKeys);
+  /** Whether this column of the table is among the keys. */
+  public boolean hasKey(Table table, String column) {
+    return ownKeys(table).contains(column) || COMMON_KEYS.contains(column);
   }
 
-  /** Whether this column of the common schema is among the keys. */
-  public boolean hasKey(String column) {
-    return ownKeys.contains(column) || COMMON_KEYS.contains(column);
+  private Set<String> ownKeys(Table table) {
+    return switch (this) {
+      case BY_PORT -> Set.of("proto", "dst_port");
+      case BY_DESTINATION -> Set.of(StoredTables.endpoints(table).destination());
+      case BY_SOURCE -> Set.of(StoredTables.endpoints(table).source());
+    };
+  }
+
+  private static String toSelf(Table table) {
+    TableDefinition.Endpoints ends = StoredTables.endpoints(table);
+    return "%1$s_low = %2$s_low AND %1$s_high = %2$s_high AND %1$s_family = %2$s_family".formatted(ends.source(), ends.destination());
   }
 
   String tableName(Table table) {
@@ -61,7 +67,7 @@ public enum Summary {
 
   /** The query that gives the summary's rows, for a relation with a segment's columns. */
   String query(Table table, int segment, String relation) {
-    String keys = String.join(", ", StoredTables.fieldNames(table, this::hasKey)) + ", to_self";
+    String keys = String.join(", ", StoredTables.fieldNames(table, column -> hasKey(table, column))) + ", to_self";
     List<String> summed = StoredTables.fieldNames(table, SUMMED::contains);
     String sums = summed.stream().map(", sum(%1$s)::BIGINT AS %1$s"::formatted).collect(joining());
     String largest = summed.stream().map(name -> ", " + name).collect(joining());
@@ -72,7 +78,7 @@ public enum Summary {
           CASE WHEN greatest(0%s) > %d THEN place END AS alone, count(*) AS row_count,
           min(ts) AS first_ts, max(ts) AS last_ts, min(page) AS first_page, max(page) AS last_page%s
         FROM (SELECT *, row_number() OVER () AS place, %s AS to_self FROM %s) GROUP BY ALL"""
-            .formatted(keys, stripe, largest, LARGEST_SUMMAND, sums, TO_SELF, relation);
+            .formatted(keys, stripe, largest, LARGEST_SUMMAND, sums, toSelf(table), relation);
     return """
     SELECT %1$d AS segment, %2$s, sum(row_count)::BIGINT AS row_count, min(first_ts) AS ts,
       max(last_ts) AS last_ts, min(first_page) AS first_page, max(last_page) AS last_page%3$s
@@ -83,7 +89,7 @@ public enum Summary {
 
   /** The sort keys of the summary's rows, which say nothing about the order of addresses. */
   String order(Table table, String secret) {
-    String own = String.join(", ", StoredTables.fieldNames(table, ownKeys::contains));
+    String own = String.join(", ", StoredTables.fieldNames(table, ownKeys(table)::contains));
     String common = String.join(", ", StoredTables.fieldNames(table, COMMON_KEYS::contains));
     return (this == BY_PORT ? own : Segments.keyedHash(secret, own)) + ", " + common;
   }
@@ -93,9 +99,10 @@ public enum Summary {
    * batch}, {@code row_count} and {@code last_ts}.
    */
   String select(Table table, String condition) {
+    String time = Schema.definition(table).time().orElseThrow();
     List<String> held =
         StoredTables.fieldNames(
-            table, column -> hasKey(column) || SUMMED.contains(column) || column.equals("ts"));
+            table, column -> hasKey(table, column) || SUMMED.contains(column) || column.equals(time));
     return Stream.concat(StoredTables.fieldNames(table, _ -> true).stream(), Stream.of("batch"))
         .map(name -> held.contains(name) ? name : "NULL AS " + name)
         .collect(

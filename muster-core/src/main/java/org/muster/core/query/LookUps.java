@@ -1,5 +1,7 @@
 package org.muster.core.query;
 
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Call;
@@ -59,12 +61,7 @@ public final class LookUps {
     Rows dearest = inputs.stream().max(Rows::compareTo).orElse(Rows.MANY);
     Rows computed = dearest.compareTo(Rows.FEW) <= 0 ? Rows.FEW : Rows.MANY;
     return switch (relation.getKindCase()) {
-      case SCAN ->
-          switch (relation.getScan().getTable()) {
-            case SITES -> Rows.FEW;
-            case BLOCKLIST -> Rows.BLOCKLIST;
-            case FLOWS, FIREWALL, UNRECOGNIZED -> Rows.LOGS;
-          };
+      case SCAN -> rowsOf(relation.getScan().getTable());
       case SHARED ->
           relation.getShared() >= 0 && relation.getShared() < shared.size()
               ? shared.get(relation.getShared())
@@ -95,6 +92,17 @@ public final class LookUps {
       case AGGREGATE -> dearest == Rows.BLOCKLIST ? Rows.MANY : dearest;
       case SORT, WINDOW -> dearest == Rows.LISTED ? Rows.LISTED : computed;
       case RECEIVE, KIND_NOT_SET -> Rows.MANY;
+    };
+  }
+
+  private static Rows rowsOf(Table table) {
+    if (table == Table.UNRECOGNIZED) {
+      return Rows.LOGS;
+    }
+    return switch (Schema.definition(table).kind()) {
+      case ROSTER -> Rows.FEW;
+      case LIST -> Rows.BLOCKLIST;
+      case LOG -> Rows.LOGS;
     };
   }
 

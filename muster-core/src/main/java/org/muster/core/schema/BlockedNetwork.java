@@ -1,5 +1,7 @@
 package org.muster.core.schema;
 
+import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 
@@ -17,5 +19,10 @@ public record BlockedNetwork(
   @Override
   public Table table() {
     return Table.BLOCKLIST;
+  }
+
+  @Override
+  public List<@Nullable Object> values() {
+    return Arrays.asList(network, reason, addedAtMillis);
   }
 }

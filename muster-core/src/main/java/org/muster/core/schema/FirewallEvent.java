@@ -1,5 +1,7 @@
 package org.muster.core.schema;
 
+import java.util.List;
+import java.util.Arrays;
 import com.google.common.collect.ImmutableSet;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
@@ -53,5 +55,10 @@ public record FirewallEvent(
   @Override
   public Table table() {
     return Table.FIREWALL;
+  }
+
+  @Override
+  public List<@Nullable Object> values() {
+    return Arrays.asList(timeMillis, source, destination, sourcePort, destinationPort, protocol, action, rule, direction);
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.core.schema;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
@@ -132,5 +133,10 @@ public record Flow(
   @Override
   public Table table() {
     return Table.FLOWS;
+  }
+
+  @Override
+  public List<@Nullable Object> values() {
+    return Arrays.asList(timeMillis, durationMillis, source, destination, sourcePort, destinationPort, protocol, packets, bytes, tcpFlags, direction, reply, sampling);
   }
 }

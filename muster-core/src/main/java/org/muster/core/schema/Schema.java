@@ -1,5 +1,6 @@
 package org.muster.core.schema;
 
+import java.util.function.Predicate;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import java.util.Optional;
@@ -86,6 +87,10 @@ public final class Schema {
   public static ImmutableList<Column> ingestedColumns(Table table) {
     ImmutableList<Column> all = columns(table);
     return all.subList(1, all.size());
+  }
+
+  public static ImmutableList<Table> tablesThat(Predicate<TableDefinition> test) {
+    return TABLES.stream().filter(table -> test.test(definition(table))).collect(ImmutableList.toImmutableList());
   }
 
   public static String name(Table table) {

@@ -52,13 +52,22 @@ public record TableDefinition(
     return kind == Kind.LOG;
   }
 
+  public boolean isList() {
+    return kind == Kind.LIST;
+  }
+
   public boolean isStored() {
     return kind != Kind.ROSTER;
   }
 
   /** The number by which a plan names the time. */
   public Optional<Integer> timePosition() {
-    return time.map(name -> Iterables.indexOf(columns, column -> column.getName().equals(name)));
+    return time.map(this::position);
+  }
+
+  /** The number by which a plan names a column, or -1 if the table has none of that name. */
+  public int position(String name) {
+    return Iterables.indexOf(columns, column -> column.getName().equals(name));
   }
 
   /** The place of the time among the columns that a batch supplies, which lack {@code site}. */

@@ -1,5 +1,7 @@
 package org.muster.peer.policy;
 
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -202,8 +204,8 @@ final class WidespreadKeys {
   }
 
   private static Rows scan(Scan scan) throws OtherForm {
-    require(scan.getTable() != Table.SITES);
-    boolean isBlocklist = scan.getTable() == Table.BLOCKLIST;
+    TableDefinition table = Schema.definition(scan.getTable());
+    require(table.isStored());
     List<StoredColumn> stored = StoredColumn.of(scan.getTable());
     List<Role> roles = new ArrayList<>();
     for (int position : scan.getColumnsList()) {
@@ -217,8 +219,8 @@ final class WidespreadKeys {
             default -> Role.OTHER;
           });
     }
-    require(isBlocklist || Collections.frequency(roles, Role.ADDRESS) == 1);
-    return new Rows(isBlocklist ? Kind.BLOCKLIST : Kind.PER_ADDRESS, roles, false);
+    require(table.isList() || Collections.frequency(roles, Role.ADDRESS) == 1);
+    return new Rows(table.isList() ? Kind.BLOCKLIST : Kind.PER_ADDRESS, roles, false);
   }
 
   /** A filter at a site proves nothing, since the asker need not apply it to what it sends. */

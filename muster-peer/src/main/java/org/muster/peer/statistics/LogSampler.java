@@ -1,5 +1,6 @@
 package org.muster.peer.statistics;
 
+import org.muster.core.schema.TableDefinition;
 import com.google.common.collect.Iterables;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -52,10 +53,12 @@ final class LogSampler {
           try (Statement statement = reader.connection().createStatement()) {
             LogSampler sampler = new LogSampler(snapshot, reader, statement, pseudonyms);
             for (Table table :
-                Iterables.filter(Schema.TABLES, each -> Schema.definition(each).isLog())) {
+                Schema.tablesThat(TableDefinition::isLog)) {
               sampler.log(table, now).ifPresent(sample -> samples.put(table, sample));
             }
-            sampler.blocklist().ifPresent(sample -> samples.put(Table.BLOCKLIST, sample));
+            for (Table table : Schema.tablesThat(TableDefinition::isList)) {
+sampler.list(table).ifPresent(sample -> samples.put(table, sample));
+}
           }
         });
     return new SiteStatistics(samples, pseudonyms.masks());
@@ -87,10 +90,10 @@ final class LogSampler {
             .withOlderRows(older, from * 1000));
   }
 
-  private Optional<TableSample> blocklist() throws SQLException {
-    String relation = reader.rows(Table.BLOCKLIST);
+  private Optional<TableSample> list(Table table) throws SQLException {
+    String relation = reader.rows(table);
     long count = number("SELECT count(*) FROM " + relation);
-    List<long[]> rows = draw(Table.BLOCKLIST, relation, count);
+    List<long[]> rows = draw(table, relation, count);
     return rows.isEmpty()
         ? Optional.empty()
         : Optional.of(TableSample.ofList(rows, (double) count));
@@ -99,6 +102,9 @@ final class LogSampler {
   /** Each row is drawn with the same chance, so the sample has about the size that is wanted. */
   private List<long[]> draw(Table table, String relation, long count) throws SQLException {
     List<Column> columns = Schema.ingestedColumns(table);
+    TableDefinition definition = Schema.definition(table);
+    boolean hasDirection = definition.position("direction") >= 0;
+    int source = definition.endpoints().map(ends -> definition.position(ends.source())).orElse(-1);
     String sql =
         "SELECT %s FROM (SELECT * FROM %s) WHERE random() * %d < %d"
             .formatted(
@@ -109,12 +115,12 @@ final class LogSampler {
     List<long[]> rows = new ArrayList<>();
     try (ResultSet result = statement.executeQuery(sql)) {
       while (result.next()) {
-        String direction = table == Table.BLOCKLIST ? null : result.getString("direction");
+        String direction = hasDirection ? result.getString("direction") : null;
         long[] row = new long[1 + columns.size()];
         int field = 1;
         for (int position = 0; position < columns.size(); position++) {
           Column column = columns.get(position);
-          row[1 + position] = code(column, result, field, direction);
+          row[1 + position] = code(column, 1 + position == source, result, field, direction);
           field += isAddress(column) ? 3 : 1;
         }
         rows.add(row);
@@ -133,7 +139,7 @@ final class LogSampler {
     };
   }
 
-  private long code(Column column, ResultSet result, int field, @Nullable String direction)
+  private long code(Column column, boolean isSource, ResultSet result, int field, @Nullable String direction)
       throws SQLException {
     if (isAddress(column)) {
       IpAddress address =
@@ -141,7 +147,7 @@ final class LogSampler {
               result.getInt(field),
               ((Number) result.getObject(field + 1)).longValue(),
               ((Number) result.getObject(field + 2)).longValue());
-      return ValueCodes.ofAddress(address, isLocal(column, address, direction));
+      return ValueCodes.ofAddress(address, isLocal(isSource, address, direction));
     }
     return switch (result.getObject(field)) {
       case String text -> ValueCodes.ofText(text);
@@ -151,7 +157,7 @@ final class LogSampler {
   }
 
   /** Where the site has not listed its networks, the direction can tell, or else the address. */
-  private boolean isLocal(Column column, IpAddress address, @Nullable String direction) {
+  private boolean isLocal(boolean isSource, IpAddress address, @Nullable String direction) {
     if (pseudonyms.masks()) {
       return pseudonyms.replacement(address.family(), address.high(), address.low()) != null;
     }
@@ -161,7 +167,7 @@ final class LogSampler {
           && (bits >>> 24 == 10 || bits >>> 20 == 0xac1 || bits >>> 16 == 0xc0a8);
     }
     return direction.equals("internal")
-        || direction.equals(column.getName().equals("src_ip") ? "outbound" : "inbound");
+        || direction.equals(isSource ? "outbound" : "inbound");
   }
 
   private static boolean isAddress(Column column) {

@@ -1,5 +1,6 @@
 package org.muster.sql.cost;
 
+import org.muster.core.plan.Type;
 import java.util.List;
 import org.muster.core.plan.Column;
 
@@ -35,10 +36,12 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
 
   /** One site's logs cannot show how sites differ, so that comes from what the column means. */
   static SampledColumn stored(Column column, long[] codes) {
+    Type.Kind kind = column.getType().getKind();
+    if (kind == Type.Kind.INET || kind == Type.Kind.CIDR) {
+      return new SampledColumn(codes, Meaning.ADDRESS, kind == Type.Kind.INET ? 0.9 : 0.6, UNBOUNDED);
+    }
     return switch (column.getName()) {
       case "site" -> SITE;
-      case "src_ip", "dst_ip" -> new SampledColumn(codes, Meaning.ADDRESS, 0.9, UNBOUNDED);
-      case "network" -> new SampledColumn(codes, Meaning.ADDRESS, 0.6, UNBOUNDED);
       case "src_port", "dst_port" -> new SampledColumn(codes, Meaning.NUMBER, 0.3, 65_536);
       case "bytes", "packets", "duration_ms", "added_at" ->
           new SampledColumn(codes, Meaning.NUMBER, 0.5, UNBOUNDED);

@@ -1,5 +1,8 @@
 package org.muster.sql.cost;
 
+import com.google.common.collect.Maps;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -16,6 +19,9 @@ public record SiteStatistics(Map<Table, TableSample> samples, boolean masksHosts
   /** Of a site without logs. */
   public static final SiteStatistics NONE = new SiteStatistics(ImmutableMap.of(), false);
 
+  /** The log by whose rate a site's size is judged. */
+  private static final Table YARDSTICK = Table.FLOWS;
+
   /** The mean site of the pact for which Muster was designed logs this many flows in 15 minutes. */
   private static final double TYPICAL_FLOWS = 450_000;
 
@@ -25,11 +31,15 @@ public record SiteStatistics(Map<Table, TableSample> samples, boolean masksHosts
   private static final double MEAN_TO_SMALLEST = 10;
 
   private static final ImmutableMap<Table, TableSample> TYPICAL =
-      ImmutableMap.of(
-          Table.FLOWS, TableSample.typical(Table.FLOWS, TYPICAL_FLOWS),
-          Table.FIREWALL, TableSample.typical(Table.FIREWALL, TYPICAL_FLOWS / 5),
-          Table.BLOCKLIST, TableSample.typical(Table.BLOCKLIST, 20_000),
-          Table.SITES, TableSample.typical(Table.SITES, 1));
+      Maps.toMap(Schema.TABLES, table -> TableSample.typical(table, typicalRows(table)));
+
+  private static double typicalRows(Table table) {
+    return switch (Schema.definition(table).kind()) {
+      case LOG -> table == YARDSTICK ? TYPICAL_FLOWS : TYPICAL_FLOWS / 5;
+      case LIST -> 20_000;
+      case ROSTER -> 1;
+    };
+  }
 
   TableSample sample(Table table) {
     return samples.getOrDefault(table, requireNonNull(TYPICAL.get(table)));
@@ -41,15 +51,16 @@ public record SiteStatistics(Map<Table, TableSample> samples, boolean masksHosts
    * be in such a pact, and otherwise to be of the mean size.
    */
   double meanToOwn(Table table, Outlook outlook) {
-    if (table == Table.SITES) {
+    TableDefinition definition = Schema.definition(table);
+    if (!definition.isStored()) {
       return 1;
     }
     if (!samples.containsKey(table)) {
       return outlook.isHopeful() ? 0 : 1;
     }
-    double ratio = TYPICAL_FLOWS / sample(Table.FLOWS).population;
+    double ratio = TYPICAL_FLOWS / sample(YARDSTICK).population;
     boolean fits =
-        table != Table.BLOCKLIST && ratio >= 1 / LARGEST_TO_MEAN && ratio <= MEAN_TO_SMALLEST;
+        definition.isLog() && ratio >= 1 / LARGEST_TO_MEAN && ratio <= MEAN_TO_SMALLEST;
     return switch (outlook) {
       case EXPECTED -> fits ? ratio : 1;
       case BEST_IN_LARGE_PACT -> fits ? Math.min(ratio, 2) : 1 / LARGEST_TO_MEAN;

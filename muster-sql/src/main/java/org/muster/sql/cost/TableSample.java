@@ -1,5 +1,6 @@
 package org.muster.sql.cost;
 
+import org.muster.core.schema.TableDefinition;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ public final class TableSample {
   }
 
   /**
-   * A sample of flows or firewall rows. A flood is left out, since it says nothing of other sites.
+   * A sample of a log. A flood is left out, since it says nothing of other sites.
    *
    * @param rows at least one, with {@link ValueCodes} for the columns of the schema
    * @param population how many rows the site logs in {@link #SPAN}
@@ -100,9 +101,12 @@ public final class TableSample {
   }
 
   private static List<long[]> withoutFlood(Table table, List<long[]> rows) {
-    List<Column> schema = Schema.columns(table);
-    int source = Iterables.indexOf(schema, column -> column.getName().equals("src_ip"));
-    int destination = Iterables.indexOf(schema, column -> column.getName().equals("dst_ip"));
+    TableDefinition definition = Schema.definition(table);
+    if (definition.endpoints().isEmpty()) {
+      return rows;
+    }
+    int source = definition.position(definition.endpoints().get().source());
+    int destination = definition.position(definition.endpoints().get().destination());
     Map<Long, List<Long>> sourcesOf = new HashMap<>();
     for (long[] row : rows) {
       sourcesOf.computeIfAbsent(row[destination], _ -> new ArrayList<>()).add(row[source]);

@@ -213,7 +213,7 @@ record JoinPlacer(Shipping shipping, Node.Join join, PlacedTree left, PlacedTree
           !rows.contains(
               part ->
                   part instanceof Node.Shared
-                      || (part instanceof Node.Scan scan && scan.table() != Table.BLOCKLIST));
+                      || (part instanceof Node.Scan scan && !scan.definition().isList()));
       rows = onlyLists && !rows.outputs().isEmpty() ? rows : distinct;
     }
     return Shipping.sendMerged(side.with(rows.filter(List.of(test))), route, merge);

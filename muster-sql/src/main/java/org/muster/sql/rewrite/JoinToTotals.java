@@ -60,7 +60,7 @@ final class JoinToTotals implements Rule {
               || !rows.contains(
                   part ->
                       part instanceof Node.Shared
-                          || (part instanceof Node.Scan scan && scan.table() != Table.SITES));
+                          || (part instanceof Node.Scan scan && scan.definition().isStored()));
     };
   }
 }

@@ -207,7 +207,7 @@ final class PushAggregateThroughJoin implements Rule {
     /** A site's own list has few repeats, so grouping it costs more than it saves. */
     private boolean isBlocklistAtHome(Node.Join join) {
       return !input.contains(
-              part -> part instanceof Node.Scan scan && scan.table() != Table.BLOCKLIST)
+              part -> part instanceof Node.Scan scan && !scan.definition().isList())
           && Home.runs(join);
     }
   }

@@ -1,5 +1,7 @@
 package org.muster.sql.tree;
 
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
@@ -22,6 +24,10 @@ public sealed interface Node {
 
   /** Reads a table; each column is given with its position in the common schema. */
   record Scan(Table table, Map<Variable, Integer> columns) implements Node {
+    public TableDefinition definition() {
+      return Schema.definition(table);
+    }
+
     @Override
     public List<Variable> outputs() {
       return List.copyOf(columns.keySet());

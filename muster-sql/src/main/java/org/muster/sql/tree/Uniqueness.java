@@ -16,7 +16,7 @@ public final class Uniqueness {
   public static boolean holds(Node node, Set<Variable> columns) {
     return switch (node) {
       case Node.Scan scan ->
-          scan.table() == Table.SITES
+          !scan.definition().isStored()
               && !Collections.disjoint(Home.siteColumns(scan).orElseThrow(), columns);
       case Node.Values values -> values.rows().size() <= 1;
       case Node.ListScan _ -> false;

@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb.sql;
 
+import org.muster.core.plan.Table;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import java.util.ArrayList;
@@ -96,14 +97,14 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
     if (scan.definition().endpoints().isEmpty()) {
       return Optional.empty();
     }
-    if (scan.seeksOneAddressOnBothSides()) {
-      Predicate<String> inBoth =
-          name -> Summary.BY_SOURCE.hasKey(name) && Summary.BY_DESTINATION.hasKey(name);
+    Table table = scan.definition().table();
+    if (scan.seeksOneAddressOnBothSides()) { Predicate<String> inBoth =
+          name -> Summary.BY_SOURCE.hasKey(table, name) && Summary.BY_DESTINATION.hasKey(table, name);
       return Optional.of(Summary.BY_SOURCE).filter(_ -> isExactWith(inBoth));
     }
     return Arrays.stream(Summary.values())
-        .filter(summary -> scan.soughtColumns().stream().allMatch(summary::hasKey))
-        .filter(summary -> isExactWith(summary::hasKey))
+        .filter(summary -> scan.soughtColumns().stream().allMatch(name -> summary.hasKey(table, name)))
+        .filter(summary -> isExactWith(name -> summary.hasKey(table, name)))
         .findFirst();
   }
 
