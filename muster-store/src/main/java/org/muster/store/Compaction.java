@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.schema.TableDefinition;
 import com.google.common.base.Throwables;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -13,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /**
  * Moves older rows out of the tables that batches are appended to, into sorted {@link Segments}.
@@ -37,8 +37,6 @@ public final class Compaction {
    * own.
    */
   private static final long MOST_ADDRESSES_PER_MEGABYTE = 6_000;
-
-  
 
   private static final long MINUTE_MICROS = 60_000_000;
 
@@ -117,7 +115,8 @@ public final class Compaction {
 
   private static String countAddresses(Table table) {
     TableDefinition.Endpoints ends = StoredTables.endpoints(table);
-    return "SELECT approx_count_distinct(hash(%1$s_high, %1$s_low)) + approx_count_distinct(hash(%2$s_high, %2$s_low)) ".formatted(ends.source(), ends.destination());
+    return "SELECT approx_count_distinct(hash(%1$s_high, %1$s_low)) + approx_count_distinct(hash(%2$s_high, %2$s_low)) "
+        .formatted(ends.source(), ends.destination());
   }
 
   private static long move(Table table, String rows, Connection connection) throws SQLException {

@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.schema.Schema;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
 
 /**
  * A batch of log records as it was stored, so that a reader need not ask the database for it. Its

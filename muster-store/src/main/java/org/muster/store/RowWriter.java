@@ -1,9 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.schema.IpNetwork;
-import org.muster.core.plan.Type.Kind;
-import org.muster.core.schema.Schema;
-import org.muster.core.schema.TableDefinition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -15,13 +11,13 @@ import java.sql.SQLException;
 import java.util.List;
 import org.duckdb.DuckDBAppender;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.schema.BlockedNetwork;
-import org.muster.core.schema.Direction;
-import org.muster.core.schema.FirewallEvent;
-import org.muster.core.schema.Flow;
+import org.muster.core.plan.Type.Kind;
 import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Row;
+import org.muster.core.schema.Schema;
 import org.muster.core.schema.SiteNetworks;
+import org.muster.core.schema.TableDefinition;
 
 /** Appends one batch's rows, and hashes each value as it goes, so that none can be left out. */
 final class RowWriter {
@@ -71,11 +67,15 @@ final class RowWriter {
     this.held = held;
     this.networks = networks;
     TableDefinition table = Schema.definition(held.table());
-    kinds = Schema.ingestedColumns(held.table()).stream().map(column -> column.getType().getKind()).toList();
+    kinds =
+        Schema.ingestedColumns(held.table()).stream()
+            .map(column -> column.getType().getKind())
+            .toList();
     firstAdded = StoredTables.columnsBeforeBatch(held.table());
     timeColumn = table.storedTime().orElse(-1);
     sourceColumn = table.endpoints().map(ends -> table.position(ends.source()) - 1).orElse(-1);
-    destinationColumn = table.endpoints().map(ends -> table.position(ends.destination()) - 1).orElse(-1);
+    destinationColumn =
+        table.endpoints().map(ends -> table.position(ends.destination()) - 1).orElse(-1);
     directionColumn = table.position("direction") - 1;
   }
 

@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.schema.TableDefinition;
 import static java.util.stream.Collectors.joining;
 
 import java.security.SecureRandom;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /**
  * Lists, writes and drops segments, on one connection. The caller must have begun a transaction, so
@@ -34,14 +34,15 @@ record Segments(Connection connection) {
         number INTEGER, table_name TEXT, first_ts TIMESTAMP, last_ts TIMESTAMP, row_count BIGINT,
         last_batch BIGINT)""";
 
-  
-
   private static final SecureRandom KEYS = new SecureRandom();
 
   private static String withOutsideAddress(Table table) {
     TableDefinition.Endpoints ends = StoredTables.endpoints(table);
     return Stream.of("family", "high", "low")
-        .map(part -> "if(direction = 'outbound', %2$s_%1$s, %3$s_%1$s) AS outside_%1$s".formatted(part, ends.destination(), ends.source()))
+        .map(
+            part ->
+                "if(direction = 'outbound', %2$s_%1$s, %3$s_%1$s) AS outside_%1$s"
+                    .formatted(part, ends.destination(), ends.source()))
         .collect(joining(", ", "SELECT *, ", " FROM "));
   }
 

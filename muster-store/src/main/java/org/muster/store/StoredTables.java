@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.schema.TableDefinition;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
@@ -17,6 +16,7 @@ import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /**
  * How the common schema lies in DuckDB. There is no {@code site} column, each row has the number of
@@ -28,8 +28,7 @@ import org.muster.core.schema.Schema;
  */
 final class StoredTables {
   static final ImmutableList<Table> LOGS = Schema.tablesThat(TableDefinition::isLog);
-  static final ImmutableList<Table> STORED =
-      Schema.tablesThat(TableDefinition::isStored);
+  static final ImmutableList<Table> STORED = Schema.tablesThat(TableDefinition::isStored);
 
   private static final ImmutableSet<String> ADDED_IN_FORMAT_2 =
       ImmutableSet.of("direction", "reply", "sampling");
@@ -68,7 +67,10 @@ final class StoredTables {
 
   /** How many of the schema's ingested columns lie before {@code batch}. */
   static int columnsBeforeBatch(Table table) {
-    return (int) Schema.ingestedColumns(table).stream().filter(column -> !ADDED_IN_FORMAT_2.contains(column.getName())).count();
+    return (int)
+        Schema.ingestedColumns(table).stream()
+            .filter(column -> !ADDED_IN_FORMAT_2.contains(column.getName()))
+            .count();
   }
 
   /** The columns by which a log is indexed. */

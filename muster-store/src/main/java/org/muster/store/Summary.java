@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.schema.TableDefinition;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /**
  * A table of hourly totals for the rows of a log table's segments.
@@ -38,8 +38,6 @@ public enum Summary {
 
   private static final int MOST_STRIPES = 64;
 
-  
-
   /** A record with a larger count gets a row of its own, so that no sum overflows a BIGINT. */
   private static final long LARGEST_SUMMAND = 1L << 32;
 
@@ -58,7 +56,8 @@ public enum Summary {
 
   private static String toSelf(Table table) {
     TableDefinition.Endpoints ends = StoredTables.endpoints(table);
-    return "%1$s_low = %2$s_low AND %1$s_high = %2$s_high AND %1$s_family = %2$s_family".formatted(ends.source(), ends.destination());
+    return "%1$s_low = %2$s_low AND %1$s_high = %2$s_high AND %1$s_family = %2$s_family"
+        .formatted(ends.source(), ends.destination());
   }
 
   String tableName(Table table) {
@@ -67,7 +66,9 @@ public enum Summary {
 
   /** The query that gives the summary's rows, for a relation with a segment's columns. */
   String query(Table table, int segment, String relation) {
-    String keys = String.join(", ", StoredTables.fieldNames(table, column -> hasKey(table, column))) + ", to_self";
+    String keys =
+        String.join(", ", StoredTables.fieldNames(table, column -> hasKey(table, column)))
+            + ", to_self";
     List<String> summed = StoredTables.fieldNames(table, SUMMED::contains);
     String sums = summed.stream().map(", sum(%1$s)::BIGINT AS %1$s"::formatted).collect(joining());
     String largest = summed.stream().map(name -> ", " + name).collect(joining());
@@ -102,7 +103,8 @@ public enum Summary {
     String time = Schema.definition(table).time().orElseThrow();
     List<String> held =
         StoredTables.fieldNames(
-            table, column -> hasKey(table, column) || SUMMED.contains(column) || column.equals(time));
+            table,
+            column -> hasKey(table, column) || SUMMED.contains(column) || column.equals(time));
     return Stream.concat(StoredTables.fieldNames(table, _ -> true).stream(), Stream.of("batch"))
         .map(name -> held.contains(name) ? name : "NULL AS " + name)
         .collect(

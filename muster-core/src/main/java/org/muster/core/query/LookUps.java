@@ -1,7 +1,5 @@
 package org.muster.core.query;
 
-import org.muster.core.plan.Table;
-import org.muster.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Call;
@@ -12,7 +10,9 @@ import org.muster.core.plan.Literal;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
+import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
 
 /**
  * Recognizes a look-up: a plan that reads the logs only for addresses or small networks that it

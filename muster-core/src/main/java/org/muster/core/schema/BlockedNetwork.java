@@ -1,7 +1,7 @@
 package org.muster.core.schema;
 
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 

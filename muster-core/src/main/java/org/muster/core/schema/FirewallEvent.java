@@ -1,8 +1,8 @@
 package org.muster.core.schema;
 
-import java.util.List;
-import java.util.Arrays;
 import com.google.common.collect.ImmutableSet;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 
@@ -59,6 +59,15 @@ public record FirewallEvent(
 
   @Override
   public List<@Nullable Object> values() {
-    return Arrays.asList(timeMillis, source, destination, sourcePort, destinationPort, protocol, action, rule, direction);
+    return Arrays.asList(
+        timeMillis,
+        source,
+        destination,
+        sourcePort,
+        destinationPort,
+        protocol,
+        action,
+        rule,
+        direction);
   }
 }

@@ -137,6 +137,19 @@ public record Flow(
 
   @Override
   public List<@Nullable Object> values() {
-    return Arrays.asList(timeMillis, durationMillis, source, destination, sourcePort, destinationPort, protocol, packets, bytes, tcpFlags, direction, reply, sampling);
+    return Arrays.asList(
+        timeMillis,
+        durationMillis,
+        source,
+        destination,
+        sourcePort,
+        destinationPort,
+        protocol,
+        packets,
+        bytes,
+        tcpFlags,
+        direction,
+        reply,
+        sampling);
   }
 }

@@ -1,7 +1,7 @@
 package org.muster.core.schema;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 
 /** One row that a site can ingest. */

@@ -1,9 +1,9 @@
 package org.muster.core.schema;
 
-import java.util.function.Predicate;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
@@ -90,7 +90,9 @@ public final class Schema {
   }
 
   public static ImmutableList<Table> tablesThat(Predicate<TableDefinition> test) {
-    return TABLES.stream().filter(table -> test.test(definition(table))).collect(ImmutableList.toImmutableList());
+    return TABLES.stream()
+        .filter(table -> test.test(definition(table)))
+        .collect(ImmutableList.toImmutableList());
   }
 
   public static String name(Table table) {

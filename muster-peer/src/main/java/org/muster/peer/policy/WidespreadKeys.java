@@ -1,7 +1,5 @@
 package org.muster.peer.policy;
 
-import org.muster.core.schema.Schema;
-import org.muster.core.schema.TableDefinition;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,10 +18,11 @@ import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
-import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.checks.ContributionBounds;
 import org.muster.core.plan.checks.RelationBounds;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /**
  * Decides whether a plan's result is made only from totals for addresses that at least ten sites

@@ -1,7 +1,5 @@
 package org.muster.peer.statistics;
 
-import org.muster.core.schema.TableDefinition;
-import com.google.common.collect.Iterables;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -19,6 +17,7 @@ import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.cost.TableSample;
 import org.muster.sql.cost.ValueCodes;
@@ -52,13 +51,12 @@ final class LogSampler {
         reader -> {
           try (Statement statement = reader.connection().createStatement()) {
             LogSampler sampler = new LogSampler(snapshot, reader, statement, pseudonyms);
-            for (Table table :
-                Schema.tablesThat(TableDefinition::isLog)) {
+            for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
               sampler.log(table, now).ifPresent(sample -> samples.put(table, sample));
             }
             for (Table table : Schema.tablesThat(TableDefinition::isList)) {
-sampler.list(table).ifPresent(sample -> samples.put(table, sample));
-}
+              sampler.list(table).ifPresent(sample -> samples.put(table, sample));
+            }
           }
         });
     return new SiteStatistics(samples, pseudonyms.masks());
@@ -139,7 +137,8 @@ sampler.list(table).ifPresent(sample -> samples.put(table, sample));
     };
   }
 
-  private long code(Column column, boolean isSource, ResultSet result, int field, @Nullable String direction)
+  private long code(
+      Column column, boolean isSource, ResultSet result, int field, @Nullable String direction)
       throws SQLException {
     if (isAddress(column)) {
       IpAddress address =
@@ -166,8 +165,7 @@ sampler.list(table).ifPresent(sample -> samples.put(table, sample));
       return address.family() == 4
           && (bits >>> 24 == 10 || bits >>> 20 == 0xac1 || bits >>> 16 == 0xc0a8);
     }
-    return direction.equals("internal")
-        || direction.equals(isSource ? "outbound" : "inbound");
+    return direction.equals("internal") || direction.equals(isSource ? "outbound" : "inbound");
   }
 
   private static boolean isAddress(Column column) {

@@ -1,8 +1,8 @@
 package org.muster.sql.cost;
 
-import org.muster.core.plan.Type;
 import java.util.List;
 import org.muster.core.plan.Column;
+import org.muster.core.plan.Type;
 
 /**
  * One column of a sample, and how its values differ between sites.
@@ -38,7 +38,8 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
   static SampledColumn stored(Column column, long[] codes) {
     Type.Kind kind = column.getType().getKind();
     if (kind == Type.Kind.INET || kind == Type.Kind.CIDR) {
-      return new SampledColumn(codes, Meaning.ADDRESS, kind == Type.Kind.INET ? 0.9 : 0.6, UNBOUNDED);
+      return new SampledColumn(
+          codes, Meaning.ADDRESS, kind == Type.Kind.INET ? 0.9 : 0.6, UNBOUNDED);
     }
     return switch (column.getName()) {
       case "site" -> SITE;

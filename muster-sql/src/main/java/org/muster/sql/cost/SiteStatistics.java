@@ -1,13 +1,13 @@
 package org.muster.sql.cost;
 
-import com.google.common.collect.Maps;
-import org.muster.core.schema.Schema;
-import org.muster.core.schema.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.util.Map;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /**
  * What the asking site knows of the pact's data: samples of its own tables.
@@ -59,8 +59,7 @@ public record SiteStatistics(Map<Table, TableSample> samples, boolean masksHosts
       return outlook.isHopeful() ? 0 : 1;
     }
     double ratio = TYPICAL_FLOWS / sample(YARDSTICK).population;
-    boolean fits =
-        definition.isLog() && ratio >= 1 / LARGEST_TO_MEAN && ratio <= MEAN_TO_SMALLEST;
+    boolean fits = definition.isLog() && ratio >= 1 / LARGEST_TO_MEAN && ratio <= MEAN_TO_SMALLEST;
     return switch (outlook) {
       case EXPECTED -> fits ? ratio : 1;
       case BEST_IN_LARGE_PACT -> fits ? Math.min(ratio, 2) : 1 / LARGEST_TO_MEAN;

@@ -1,7 +1,5 @@
 package org.muster.sql.cost;
 
-import org.muster.core.schema.TableDefinition;
-import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,9 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /** Rows drawn at random from one table of one site, and how many rows they stand for. */
 public final class TableSample {

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Prefixes;
-import org.muster.core.plan.Table;
 import org.muster.sql.distribute.PlacedTree.Where;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;

@@ -3,7 +3,6 @@ package org.muster.sql.rewrite;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.muster.core.plan.Table;
 import org.muster.sql.tree.Aggregation;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.Uniqueness;

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
-import org.muster.core.plan.Table;
 import org.muster.sql.tree.Aggregation;
 import org.muster.sql.tree.Aggregation.Kind;
 import org.muster.sql.tree.Constant;
@@ -206,8 +205,7 @@ final class PushAggregateThroughJoin implements Rule {
 
     /** A site's own list has few repeats, so grouping it costs more than it saves. */
     private boolean isBlocklistAtHome(Node.Join join) {
-      return !input.contains(
-              part -> part instanceof Node.Scan scan && !scan.definition().isList())
+      return !input.contains(part -> part instanceof Node.Scan scan && !scan.definition().isList())
           && Home.runs(join);
     }
   }

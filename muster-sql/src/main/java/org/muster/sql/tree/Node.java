@@ -1,7 +1,5 @@
 package org.muster.sql.tree;
 
-import org.muster.core.schema.Schema;
-import org.muster.core.schema.TableDefinition;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
@@ -16,6 +14,8 @@ import org.muster.core.plan.Exchange.Distribution;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /** A relational operator. Maps in a node keep their order, and are not changed once it is built. */
 public sealed interface Node {

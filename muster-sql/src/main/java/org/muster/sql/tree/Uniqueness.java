@@ -6,7 +6,6 @@ import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Set;
-import org.muster.core.plan.Table;
 
 /** Deduces which columns tell rows apart, and how few rows there are. */
 public final class Uniqueness {

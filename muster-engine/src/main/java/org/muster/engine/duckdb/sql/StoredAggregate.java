@@ -1,6 +1,5 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.core.plan.Table;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.SortKey;
+import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.store.Period;
 import org.muster.store.Summary;
@@ -98,12 +98,15 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
       return Optional.empty();
     }
     Table table = scan.definition().table();
-    if (scan.seeksOneAddressOnBothSides()) { Predicate<String> inBoth =
-          name -> Summary.BY_SOURCE.hasKey(table, name) && Summary.BY_DESTINATION.hasKey(table, name);
+    if (scan.seeksOneAddressOnBothSides()) {
+      Predicate<String> inBoth =
+          name ->
+              Summary.BY_SOURCE.hasKey(table, name) && Summary.BY_DESTINATION.hasKey(table, name);
       return Optional.of(Summary.BY_SOURCE).filter(_ -> isExactWith(inBoth));
     }
     return Arrays.stream(Summary.values())
-        .filter(summary -> scan.soughtColumns().stream().allMatch(name -> summary.hasKey(table, name)))
+        .filter(
+            summary -> scan.soughtColumns().stream().allMatch(name -> summary.hasKey(table, name)))
         .filter(summary -> isExactWith(name -> summary.hasKey(table, name)))
         .findFirst();
   }
