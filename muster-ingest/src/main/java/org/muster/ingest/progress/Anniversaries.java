@@ -49,7 +49,8 @@ final class Anniversaries {
 
   /** Returns whether a record and an equal stored one may be events of two years. */
   static boolean mayBe(FileRecord ours, RecordHash theirs) {
-    return ours.mayBeRetried() && Math.abs(ours.writtenSeconds() - theirs.seconds()) > HALF_A_YEAR.toSeconds();
+    return ours.mayBeRetried()
+        && Math.abs(ours.writtenSeconds() - theirs.seconds()) > HALF_A_YEAR.toSeconds();
   }
 
   /**

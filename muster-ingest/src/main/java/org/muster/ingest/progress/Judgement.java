@@ -32,7 +32,9 @@ import org.muster.store.RecordHashes;
  *   <li>Any other repeat is held.
  * </ol>
  *
- * <p>Rules 2 to 4 do not apply between two followed sources. A follower holds a copy that may be an event of another year, where an import tells its operator that the values differ. See journal/record-hashes.md.
+ * <p>Rules 2 to 4 do not apply between two followed sources. A follower holds a copy that may be an
+ * event of another year, where an import tells its operator that the values differ. See
+ * journal/record-hashes.md.
  */
 final class Judgement {
   /** So many of a file's records before the offer must agree too, if it is to be a copy. */

@@ -44,8 +44,7 @@ final class Matches {
     if (!found.isEmpty()) {
       IntStream.range(0, offered.size()).forEach(i -> indexesByHash.put(offered.get(i).hash(), i));
       found.removeIf(theirs -> isAnotherDevices(offer, theirs));
-      Predicate<RecordHash> ofAnotherYear =
-          theirs -> mayBeOfAnotherYear(offer, theirs);
+      Predicate<RecordHash> ofAnotherYear = theirs -> mayBeOfAnotherYear(offer, theirs);
       if (found.stream().anyMatch(ofAnotherYear)) {
         found.removeAll(new Anniversaries(offered, site).among(found, ofAnotherYear));
       }
@@ -83,13 +82,13 @@ final class Matches {
   }
 
   /**
-   * Searching everything takes long, so most searches are by time, in each zone and year in which such logs
-   * have been read. Another mapping may have given a table's record any time, but only in an
-   * import.
+   * Searching everything takes long, so most searches are by time, in each zone and year in which
+   * such logs have been read. Another mapping may have given a table's record any time, but only in
+   * an import.
    *
-   * <p>A file that does not state its times is dated by the clock, which no setting
-   * shows. A follower finds such a file by its records' numbers. An import searches everything
-   * where its file begins, or meets the beginning of such a log, and for as long as that lasts.
+   * <p>A file that does not state its times is dated by the clock, which no setting shows. A
+   * follower finds such a file by its records' numbers. An import searches everything where its
+   * file begins, or meets the beginning of such a log, and for as long as that lasts.
    */
   private static List<RecordHash> search(
       Offer offer, List<RecordHash> offered, List<Range<Long>> ownPeriods, RecordHashes site)
