@@ -35,6 +35,15 @@ public final class BlocklistParser extends LineParser {
       Pattern.compile(
           "(?i)[^,;\t]++[,;\t]\\h*+(?:prefix|(?:prefix|mask)?[ _-]?(?:len|length|bits))\\h*+(?:[,;\t].*+)?");
 
+  /** A header that leaves open what a number in the second column means. */
+  private static final Pattern SECOND_MAY_BE_LENGTHS =
+      Pattern.compile(
+          "(?i)[^,;\t]++(?:[,;\t]\\h*+(?:cidr|subnet|(?:net)?mask)?\\h*+(?:[,;\t].*+)?)?");
+
+  /** An address, and a column whose number may be a count or a prefix length. */
+  private static final Pattern NUMBERED =
+      Pattern.compile("(?<address>[\\p{XDigit}.:]++)[\\h,]++(?<number>\\d{1,3}+)(?:[\\h,].*+)?");
+
   private static final CharMatcher COMMENT = CharMatcher.anyOf("#;");
 
   /** A semicolon that parts a spreadsheet's cells, so that the address after it is no remark. */
@@ -61,6 +70,9 @@ public final class BlocklistParser extends LineParser {
 
   private final String listName;
 
+  /** Whether a header has said what the second column holds. */
+  private volatile boolean secondColumnIsNamed;
+
   /** Makes a parser. The list's name becomes the reason of every entry that gives none. */
   public BlocklistParser(String listName) {
     this.listName = listName;
@@ -81,6 +93,7 @@ public final class BlocklistParser extends LineParser {
       return;
     }
     if (HEADER.matcher(entry).matches() || Cells.declaredSeparator(line).isPresent()) {
+      secondColumnIsNamed |= Cells.declaredSeparator(line).isEmpty() && !SECOND_MAY_BE_LENGTHS.matcher(QUOTES.removeFrom(line)).matches();
       if (COLUMN_OF_LENGTHS.matcher(QUOTES.removeFrom(line)).matches()) {
         throw new MalformedException(
             DropReason.BAD_SYNTAX,
@@ -89,6 +102,23 @@ public final class BlocklistParser extends LineParser {
       parsed.skipped();
     } else {
       emit(networks(entry), comment < 0 ? "" : remark(line, comment), parsed);
+      checkNoPrefixLength(QUOTES.removeFrom(line).replace(';', ','));
+    }
+  }
+
+  /** The address itself is listed under either reading, so it is kept. */
+  private void checkNoPrefixLength(String columns) {
+    Matcher numbered = NUMBERED.matcher(columns);
+    if (secondColumnIsNamed || !numbered.matches()) {
+      return;
+    }
+    IpAddress address = IpAddress.parse(numbered.group("address"));
+    int number = Integer.parseInt(numbered.group("number"));
+    if (number < address.width() && address.mask(number).equals(address)) {
+      throw new MalformedException(
+          DropReason.AMBIGUOUS,
+          "kept as one address; if %d is a prefix length write %s/%d, and if not add a header such as ip,count"
+              .formatted(number, address, number));
     }
   }
 

@@ -99,6 +99,31 @@ class SavedTextTest {
   }
 
   @Test
+  void aNumberThatMayBeAPrefixLengthIsReported() throws IOException {
+    for (String text :
+        List.of(
+            "192.0.2.0,24\n",
+            "192.0.2.0\t24\tspam\n",
+            "\"192.0.2.0\";\"24\"\n",
+            "2001:db8:: 32\n",
+            "network,cidr\n192.0.2.0,24\n")) {
+      Findings found = read(LogFormat.BLOCKLIST, Findings.OPTIONS, text.getBytes(UTF_8));
+      assertThat(found.rows).as(text).hasSize(1);
+      assertThat(found.problems).as(text).singleElement().asString().contains("prefix length");
+    }
+  }
+
+  @Test
+  void aNumberThatMustBeACountIsNot() throws IOException {
+    for (String text :
+        List.of("192.0.2.7\t24\n", "192.0.2.7,32\n", "192.0.2.0 /24\n", "ip,count\n192.0.2.0,24\n")) {
+      Findings found = read(LogFormat.BLOCKLIST, Findings.OPTIONS, text.getBytes(UTF_8));
+      assertThat(found.rows).as(text).hasSize(1);
+      assertThat(found.problems).as(text).isEmpty();
+    }
+  }
+
+  @Test
   void jsonLinesKeepEveryValue() throws IOException {
     String line =
         """

@@ -91,6 +91,25 @@ class SavedWorkIT {
   }
 
   @Test
+  void aSavedCoverageAndDeadlineOutlastAReload() throws IOException {
+    JsonNode before =
+        call(
+            "PUT",
+            "saved",
+            "{'question': {'sql': 'SELECT 4711', 'min_coverage': 0.97, 'deadline_ms': 45000}}");
+    open("SELECT 4711");
+    browser.click("#ask");
+    browser.see("#view", "711");
+    browser.reload();
+    browser.see("#view", "711");
+    assertThat(browser.value("#coverage")).isEqualTo("97");
+
+    browser.click("#save");
+    confirm();
+    assertThat(call("GET", "saved", "").get("question")).isEqualTo(before.get("question"));
+  }
+
+  @Test
   void aRecipeStartsFromTheDefaultTermsAndWithoutTheLastAnswer() throws IOException {
     call(
         "PUT",

@@ -42,8 +42,8 @@ export async function call(path, options = {}) {
 export const get = async (path, signal) => parse(await (await call(path, { signal })).text());
 
 /** Returns null if there is no such thing. */
-export const getIfAny = (path) =>
-  get(path).catch((error) => (error.details?.code === "not_found" ? null : Promise.reject(error)));
+export const getIfAny = (path, signal) =>
+  get(path, signal).catch((error) => (error.details?.code === "not_found" ? null : Promise.reject(error)));
 
 export const send = async (method, path, body) => (await call(path, { method, body: JSON.stringify(body) })).json();
 

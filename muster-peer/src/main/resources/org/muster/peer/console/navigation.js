@@ -12,11 +12,14 @@ export const savedLink = (name) => `#${new URLSearchParams({ saved: name })}`;
 /** Returns the text of the present entry's unanswered question, if it has one. */
 export const draft = () => history.state?.sql;
 
+/** Returns the name of the saved question that the present entry came from, if it did. */
+export const savedOrigin = () => history.state?.saved;
+
 /** Records a question that has no answer yet. It replaces another of that kind, and never an answer. */
-export function enterDraft(sql) {
-  if (location.hash) history.pushState({ sql }, "", "/");
-  else history.replaceState({ sql }, "", "/");
+export function enterDraft(sql, saved = "") {
+  if (location.hash) history.pushState({ sql, saved }, "", "/");
+  else history.replaceState({ sql, saved }, "", "/");
 }
 
 /** Turns the present draft's entry into that of its answer. */
-export const enterAnswer = (id) => history.replaceState(null, "", answerLink(id));
+export const enterAnswer = (id) => history.replaceState({ saved: savedOrigin() }, "", answerLink(id));

@@ -307,7 +307,7 @@ class PostgresServerTest {
             "|net|share|muster_missing|id\n",
             "|203.0.113.0/24|0.6666666666666666|c|answer-1\n",
             "site|reason\nc|late\n(1 row)",
-            "a|t||01|4|2027-01-04 12:59:58.12+00||f\n",
+            "a|t||01|4|2027-01-04 12:59:58.12+00||f||0|0\n",
             "|2001:db8::1|203.0.113.0/24\n",
             "MU002",
             "muster_coverage() can only stand by itself");

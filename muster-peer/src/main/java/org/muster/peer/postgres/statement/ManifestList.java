@@ -22,7 +22,10 @@ final class ManifestList {
           new AttachedList.Column("sequence", "bigint"),
           new AttachedList.Column("newest_record", "timestamp"),
           new AttachedList.Column("retained_from", "timestamp"),
-          new AttachedList.Column("masked", "boolean"));
+          new AttachedList.Column("masked", "boolean"),
+          new AttachedList.Column("oldest_record", "timestamp"),
+          new AttachedList.Column("held_records", "bigint"),
+          new AttachedList.Column("gaps", "bigint"));
 
   static final AttachedList EMPTY = AttachedList.of(NAME, COLUMNS, List.of());
 
@@ -40,10 +43,13 @@ final class ManifestList {
               Long.toString(site.sequence()),
               site.newestRecord(),
               site.retainedFrom(),
-              Boolean.toString(site.masked())));
+              Boolean.toString(site.masked()),
+              site.oldestRecord(),
+              Long.toString(site.heldRecords()),
+              Integer.toString(site.gaps().size())));
     }
     for (Answer.Missing site : manifest.missing()) {
-      rows.add(row(site.site(), "false", site.reason(), null, null, null, null, null));
+      rows.add(row(site.site(), "false", site.reason()));
     }
     try {
       return AttachedList.of(NAME, COLUMNS, rows);
@@ -52,7 +58,8 @@ final class ManifestList {
     }
   }
 
+  /** The columns that are not given are NULL. */
   private static List<@Nullable String> row(@Nullable String... values) {
-    return Arrays.asList(values);
+    return Arrays.asList(Arrays.copyOf(values, COLUMNS.size()));
   }
 }

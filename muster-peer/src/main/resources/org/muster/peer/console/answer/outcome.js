@@ -111,13 +111,23 @@ function rowsAndChart(answer) {
 
 function manifestTable({ covered, missing }) {
   const row = (site, ...rest) => [site, describeSite(site).kind, describeSite(site).region, ...rest];
-  const timestamp = (name) => ({ name, type: "timestamp" });
+  const times = ["oldest record", "newest record", "retained from"].map((name) => ({ name, type: "timestamp" }));
   return table(
-    ["site", "kind", "region", "state", "sequence", timestamp("newest record"), timestamp("retained from"), "snapshot"],
+    ["site", "kind", "region", "state", "sequence", ...times, "held records", "gaps", "snapshot"],
     [
-      ...missing.map((entry) => row(entry.site, `MISSING: ${whyMissing(entry)}`, "", "", "", "")),
-      ...covered.map(({ site, masked, sequence, newest_record, retained_from, snapshot }) =>
-        row(site, masked ? "covered, masked" : "covered", sequence, newest_record, retained_from, snapshot),
+      ...missing.map((entry) => row(entry.site, `MISSING: ${whyMissing(entry)}`, ...Array(7).fill(""))),
+      ...covered.map((entry) =>
+        row(
+          entry.site,
+          entry.masked ? "covered, masked" : "covered",
+          entry.sequence,
+          entry.oldest_record,
+          entry.newest_record,
+          entry.retained_from,
+          entry.held_records ?? 0,
+          entry.gaps?.length ?? 0,
+          entry.snapshot,
+        ),
       ),
     ],
   );

@@ -2,10 +2,10 @@
 
 import { drawMap, fillMap, fillMapWithAllBut, learnMembers } from "../answer/map.js";
 import { hideOutcome, showAnswer, showRefusal, showVerdict } from "../answer/outcome.js";
-import { ask, fetchAnswer, get, savedQuestionPath } from "../api.js";
+import { ask, fetchAnswer, get, getIfAny, savedQuestionPath } from "../api.js";
 import { button, byId, element, emit, on, paragraph } from "../dom.js";
 import { share } from "../format.js";
-import { draft, enterAnswer, enterDraft, fragment } from "../navigation.js";
+import { draft, enterAnswer, enterDraft, fragment, savedOrigin } from "../navigation.js";
 import { showDialog } from "../widgets.js";
 import { editor } from "./editor.js";
 import { attachSaved, listsNamedIn } from "./lists.js";
@@ -24,7 +24,7 @@ export function startAsking() {
   };
   byId("cancel").onclick = cancel;
   byId("explain").onclick = explain;
-  byId("editor").addEventListener("focusout", () => location.hash || enterDraft(editor.text()));
+  byId("editor").addEventListener("focusout", () => location.hash || enterDraft(editor.text(), openedName()));
   document.onkeydown = ({ key, ctrlKey, metaKey, defaultPrevented }) => {
     if (byId("dialog").open || byId("menu").matches(":popover-open")) return;
     if (key === "Enter" && (ctrlKey || metaKey)) byId("question").requestSubmit();
@@ -69,6 +69,7 @@ export async function followLocation() {
   const place = fragment();
   hideOutcome();
   try {
+    await reopenOrigin(signal);
     if (place.has("answer")) {
       showVerdict("", "Fetching …");
       const answer = await fetchAnswer(place.get("answer"), signal);
@@ -83,6 +84,15 @@ export async function followLocation() {
   } catch (error) {
     if (!signal.aborted) showVerdict("failed", "This link cannot be opened", paragraph("", messageOf(error)));
   }
+}
+
+/** After a reload or a step back, an entry that came from a saved question has that question's terms again. */
+async function reopenOrigin(signal) {
+  const name = savedOrigin();
+  if (!name || name === opened?.name) return;
+  opened = await getIfAny(savedQuestionPath(name), signal);
+  const terms = Object.entries(opened?.question ?? {}).filter(([key]) => key !== "sql" && key !== "tables");
+  setTerms(Object.fromEntries(terms));
 }
 
 function loadQuestion({ sql, tables, ...terms }) {
@@ -121,7 +131,7 @@ async function askPact(terms = {}) {
   };
 
   showVerdict("", "Asking …");
-  enterDraft(question.sql);
+  enterDraft(question.sql, openedName());
   byId("cancel").hidden = false;
   try {
     learnMembers((await get("/v1/members", signal)).members);
