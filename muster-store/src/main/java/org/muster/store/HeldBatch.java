@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Schema;
 
 /**
  * A batch of log records as it was stored, so that a reader need not ask the database for it. Its
@@ -37,7 +38,7 @@ public final class HeldBatch {
   HeldBatch(Table table, long sequence) {
     this.table = table;
     this.sequence = sequence;
-    whole = table != Table.BLOCKLIST;
+    whole = Schema.definition(table).isLog();
   }
 
   public int rows() {

@@ -1,6 +1,8 @@
 package org.muster.core.schema;
 
 import com.google.common.collect.ImmutableSet;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 
@@ -53,5 +55,19 @@ public record FirewallEvent(
   @Override
   public Table table() {
     return Table.FIREWALL;
+  }
+
+  @Override
+  public List<@Nullable Object> values() {
+    return Arrays.asList(
+        timeMillis,
+        source,
+        destination,
+        sourcePort,
+        destinationPort,
+        protocol,
+        action,
+        rule,
+        direction);
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Set;
-import org.muster.core.plan.Table;
 
 /** Deduces which columns tell rows apart, and how few rows there are. */
 public final class Uniqueness {
@@ -16,7 +15,7 @@ public final class Uniqueness {
   public static boolean holds(Node node, Set<Variable> columns) {
     return switch (node) {
       case Node.Scan scan ->
-          scan.table() == Table.SITES
+          !scan.definition().isStored()
               && !Collections.disjoint(Home.siteColumns(scan).orElseThrow(), columns);
       case Node.Values values -> values.rows().size() <= 1;
       case Node.ListScan _ -> false;
