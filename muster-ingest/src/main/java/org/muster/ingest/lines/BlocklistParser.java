@@ -93,7 +93,9 @@ public final class BlocklistParser extends LineParser {
       return;
     }
     if (HEADER.matcher(entry).matches() || Cells.declaredSeparator(line).isPresent()) {
-      secondColumnIsNamed |= Cells.declaredSeparator(line).isEmpty() && !SECOND_MAY_BE_LENGTHS.matcher(QUOTES.removeFrom(line)).matches();
+      secondColumnIsNamed |=
+          Cells.declaredSeparator(line).isEmpty()
+              && !SECOND_MAY_BE_LENGTHS.matcher(QUOTES.removeFrom(line)).matches();
       if (COLUMN_OF_LENGTHS.matcher(QUOTES.removeFrom(line)).matches()) {
         throw new MalformedException(
             DropReason.BAD_SYNTAX,

@@ -116,7 +116,8 @@ class SavedTextTest {
   @Test
   void aNumberThatMustBeACountIsNot() throws IOException {
     for (String text :
-        List.of("192.0.2.7\t24\n", "192.0.2.7,32\n", "192.0.2.0 /24\n", "ip,count\n192.0.2.0,24\n")) {
+        List.of(
+            "192.0.2.7\t24\n", "192.0.2.7,32\n", "192.0.2.0 /24\n", "ip,count\n192.0.2.0,24\n")) {
       Findings found = read(LogFormat.BLOCKLIST, Findings.OPTIONS, text.getBytes(UTF_8));
       assertThat(found.rows).as(text).hasSize(1);
       assertThat(found.problems).as(text).isEmpty();
