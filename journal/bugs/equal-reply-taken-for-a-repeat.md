@@ -11,7 +11,11 @@ request, until the template had shown a larger one, and each restart of the peer
 equal counts are replies too. Before that, a smaller count in IPFIX is held as `possible_reply`, and is released by the first larger one. Its request is true
 in either meaning, so it is stored at once.
 
-**The limit.** Before its template has shown a reply, a record with equal counts has two histories:
+A later record also settles the equal counts before it. An import reads each file ahead for one. A collector keeps the first 1,000 such replies of each of
+32 templates in memory, and stores them when it comes. They are not held, since a FortiGate's would stay in every manifest. Doing that in an import too
+was rejected: the replies would belong to the record that proves them, and overlapping captures would store them twice.
+
+**The limit.** If no such record comes in the same file, or before a restart and within those bounds, a record with equal counts has two histories:
 
 1. nProbe sees a ping of 84 bytes, and its reply of 84.
 2. A FortiGate sees a ping of 84 bytes and no reply, and repeats its count.
@@ -23,5 +27,6 @@ leave. Before the template has shown a reply it is stored as the second, with it
 **Cost.** Nothing can prove IANA's meaning either, so such a device's lower counts stay held until the operator drops them. If it ever reports more out than in,
 as after adding a tunnel's header, its template is taken for one with replies. A flow that the operator stores from `missing_options` lacks a reply that was only possible.
 
-**Test.** In `ElementsTest`, `anEqualReplyBeforeAnyOtherIsTakenForARepeat` and `inIpfixALoneReplyBeforeAnyOtherIsTakenForAFlowThatLeft` pin the limit.
-`inIpfixASmallerReplyIsHeldUntilMoreLeavesThanCame` and `aTemplateThatHasShownAReplyGivesEqualOnesTooAlsoAfterARestart` show the fix.
+**Test.** In `ElementsTest`, `anEqualReplyIsTakenForARepeatIfThePeerRestartsBeforeAnyOther` and `inIpfixALoneReplyBeforeAnyOtherIsTakenForAFlowThatLeft` pin the limit.
+`inIpfixASmallerReplyIsHeldUntilMoreLeavesThanCame` and `aTemplateThatHasShownAReplyGivesEqualOnesTooAlsoAfterARestart` show the fix, with
+`aCollectorAddsEarlierEqualRepliesOnceTheirTemplateShowsAnother` and `OverlappingImportsTest.anEqualReplyIsStoredOnceIfALaterRecordShowsThatItsTemplateHasReplies`.

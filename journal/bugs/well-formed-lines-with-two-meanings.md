@@ -6,10 +6,13 @@
 | --- | --- | --- |
 | A relay forwards two lines of a host | That host's log is cut twice after its name, and goes on each time | the first, so both lines get the earlier header's time |
 | A FortiGate logs a short session that ends in `sentbyte=12` | A relay cuts `sentbyte=1234` below 900 characters, and has cut no other message yet | the first |
-| A log in local time has lines before and in the first of the two equal hours, and is then silent for over an hour | It is silent for over an hour first, and those lines are of the second | the first; and the reverse at the other end |
-| An ASA's interface `t` sees `db:2001:db8::1` | Its interface `t:db` sees `2001:db8::1` | the first |
+| A file in local time is rotated in the first of the two equal hours, and loses its time of change | It is silent for over an hour, and its last lines are of the second | the first; and the reverse at a file's start. A follower that is catching up cannot see ahead, and does the same |
+| An ASA's interface `t` sees `2001:2001:db8::1` | Its interface `t:2001` sees `2001:db8::1` | the first |
 
 Holding any of these would hold ordinary logs. The batch can be withdrawn.
+
+Two wider cases were once listed here, and are now held. One is an imported log that has lines before and after that hour and never steps back, and so was
+silent for an hour either way. The other is an ASA's `t:db:2001:db8::1`, whose first reading is an address that no one has been assigned.
 
 **Test.** `LineParsersTest.aHeaderThatARelayHasKeptIsNoCut` and `aShortSessionOfAFortiGateMayLackItsLastCounters`, a line of `parses`, and
 `RepeatedHourTest.aCopiedLogsLineIsPlacedOrHeld` pin them.

@@ -13,6 +13,9 @@ public enum HoldCause {
 
   TWO_HEADERS("Each line has two syslog headers, so it was either relayed or joined to a cut one."),
 
+  INTERFACE_OR_ADDRESS(
+      "An IPv6 address is either unassigned, or begins with the end of an interface's name. Stored, it loses that group."),
+
   POSSIBLY_CUT("Each record may have lost the end of its last value."),
 
   RUNNING_TOTAL("These totals may continue flows that have been counted already."),

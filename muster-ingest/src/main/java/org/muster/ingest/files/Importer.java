@@ -56,6 +56,9 @@ public final class Importer implements RecordSink {
     public void remark(Remark remark) {}
 
     @Override
+    public void runningTotal(RunningTotal total) {}
+
+    @Override
     public void skipped() {}
 
     @Override
@@ -66,6 +69,10 @@ public final class Importer implements RecordSink {
   private final Site site;
   private final Consumer<String> problems;
   private final LogFiles reader;
+
+  /** Reads NetFlow ahead of the reader, since a later record may show what earlier ones mean. */
+  private final LogFiles scout = new LogFiles(LogFormat.NETFLOW, new Discarding());
+
 
   private final RecordTally tally = new RecordTally();
   private final ImportedBlocklist blocklist = new ImportedBlocklist();
@@ -134,6 +141,7 @@ public final class Importer implements RecordSink {
   /** Says which router sent the raw NetFlow messages, which do not say so themselves. */
   public void nameExporter(IpAddress address) {
     reader.nameExporter(address.toString());
+    scout.nameExporter(address.toString());
   }
 
   /** Returns the counts so far. They may be read while the import runs. */
@@ -334,6 +342,10 @@ public final class Importer implements RecordSink {
       if (Files.isRegularFile(path)) {
         Compression.check(path);
       }
+      if (format == LogFormat.NETFLOW) {
+        readAhead(path, options, scout);
+        reader.learnRepliesFrom(scout);
+      }
       log = newLog(format.kindOfLog(), about.getDevice().isEmpty() ? formerRows(path, options) : 0);
       supplements = newLog("supplements", 0);
       lateRecords = newLog(format.kindOfLog(), 0);
@@ -359,11 +371,17 @@ public final class Importer implements RecordSink {
     return rows;
   }
 
-  /** Parses a file ahead of its import, unless it is a pipe. */
   private void reread(Path path, LineOptions options, RecordSink sink) {
+    LogFiles again = new LogFiles(format, sink);
+    again.learnRepliesFrom(scout);
+    readAhead(path, options, again);
+  }
+
+  /** Parses a file ahead of its import, unless it is a pipe. */
+  private static void readAhead(Path path, LineOptions options, LogFiles parser) {
     if (Files.isRegularFile(path)) {
       try (InputStream in = Files.newInputStream(path)) {
-        new LogFiles(format, sink).read(path, in, options);
+        parser.read(path, in, options);
       } catch (IOException brokenFile) {
         // The import meets the same fault, and reports it.
       }

@@ -83,6 +83,10 @@ public final class LogFiles {
     }
   }
 
+  void learnRepliesFrom(LogFiles other) {
+    netflow.learnRepliesFrom(other.netflow);
+  }
+
   void nameExporter(String address) {
     exporter = address;
   }

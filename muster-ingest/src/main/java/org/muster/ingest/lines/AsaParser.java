@@ -3,6 +3,7 @@ package org.muster.ingest.lines;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.net.InetAddresses;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +15,7 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.NamedNumbers;
 import org.muster.ingest.Protocols;
+import org.muster.store.HoldCause;
 
 /**
  * The syslog of Cisco's ASA, and the same messages from FTD, PIX and FWSM.
@@ -43,6 +45,13 @@ public final class AsaParser extends LineParser {
   private static final String INTERFACE =
       "[^\\s:]{1,100}+:(?:(?!\\p{XDigit}{1,4}+:)[^\\s:/]{1,100}+:"
           + "|\\p{XDigit}{1,4}+:(?=\\d{1,3}+\\.)){0,3}+";
+
+  /** The first group of a global, unique local or link-local address. */
+  private static final String UNICAST = "(?i:[23]\\p{XDigit}{3}|f[cd]\\p{XDigit}{2}|fe80):";
+
+  /** A group with which no assigned address begins, before one with which some do. */
+  private static final Pattern DOUBTFUL_GROUP =
+      Pattern.compile("(?!%1$s|(?i:ff)\\p{XDigit}{2})\\p{XDigit}{1,4}:(?=%1$s)".formatted(UNICAST));
 
   private static final String PROTOCOL = "(?:protocol )?(?<protocol>\\w{1,20}+)";
   private static final String SOURCE =
@@ -127,13 +136,13 @@ public final class AsaParser extends LineParser {
     String text = line.substring(tag.end());
     switch (number) {
       case "302013", "302015" -> {
-        Fields built = match(BUILT, number, text);
+        Fields built = match(BUILT, number, text, parsed);
         beganByFirst.put(Connection.of(built), built.text("way").equals("in"));
         parsed.skipped();
       }
-      case "302014", "302016" -> parsed.row(flow(line, parsed, match(TEARDOWN, number, text)));
+      case "302014", "302016" -> parsed.row(flow(line, parsed, match(TEARDOWN, number, text, parsed)));
       case "106100", "106102", "106103" -> {
-        Fields hit = match(ACCESS_LIST, number, text);
+        Fields hit = match(ACCESS_LIST, number, text, parsed);
         parsed.row(
             event(line, parsed, hit, hit.text("verdict").equals("denied") ? "deny" : "allow"));
       }
@@ -142,7 +151,7 @@ public final class AsaParser extends LineParser {
         if (denial == null) {
           parsed.skipped();
         } else {
-          parsed.row(event(line, parsed, match(denial, number, text), "deny"));
+          parsed.row(event(line, parsed, match(denial, number, text, parsed), "deny"));
         }
       }
     }
@@ -193,7 +202,7 @@ public final class AsaParser extends LineParser {
         message.find("rule"));
   }
 
-  private static Fields match(Pattern pattern, String number, String text) {
+  private static Fields match(Pattern pattern, String number, String text, ParsedRecord parsed) {
     Matcher matcher = pattern.matcher(text);
     if (!matcher.lookingAt()) {
       throw new MalformedException(
@@ -202,9 +211,24 @@ public final class AsaParser extends LineParser {
     Fields groups = Fields.of(matcher);
     return name -> {
       String value = groups.find(name);
+      boolean isAddress = name.equals("source") || name.equals("destination");
+      if (isAddress && value != null && text.startsWith(":", matcher.start(name) - 1)) {
+        return addressAfterInterface(value, parsed);
+      }
       boolean isPort = name.equals("from") || name.equals("to");
       return isPort && value != null ? Integer.toString(PORTS.number(value)) : value;
     };
+  }
+
+  private static String addressAfterInterface(String value, ParsedRecord parsed) {
+    Matcher group = DOUBTFUL_GROUP.matcher(value);
+    if (!group.lookingAt() || !InetAddresses.isInetAddress(value.substring(group.end()))) {
+      return value;
+    }
+    if (InetAddresses.isInetAddress(value)) {
+      parsed.doubt(HoldCause.INTERFACE_OR_ADDRESS, "");
+    }
+    return value.substring(group.end());
   }
 
   /** Compiles a form with a protocol, a source and a destination. An @ stands for an interface. */

@@ -45,6 +45,10 @@ public final class ImportedTimes {
       this.shift = shift;
       last = first;
     }
+
+    boolean isEnclosed() {
+      return before != 0 && after != 0;
+    }
   }
 
   private final LineOptions options;
@@ -139,7 +143,10 @@ public final class ImportedTimes {
     return millis;
   }
 
-  /** Without a step back, a run goes with the one side from which no hour's silence parts it. */
+  /**
+   * A log that goes through the night without a step back was silent for an hour, either before the
+   * run or after it. At a file's edge, a run goes with the side from which no such silence parts it.
+   */
   private Hour hourOfLines(Run run) {
     long laterEnd = run.last + run.shift;
     long changed = options.clock().millis();
@@ -155,7 +162,7 @@ public final class ImportedTimes {
     boolean first = follows(run.first, run.before, run.shift);
     boolean second =
         run.after == 0 ? areNear(laterEnd, changed) : follows(run.after, laterEnd, run.shift);
-    if (first == second) {
+    if (first == second || run.isEnclosed()) {
       return Hour.UNKNOWN;
     }
     return first ? Hour.FIRST : Hour.SECOND;
@@ -163,8 +170,7 @@ public final class ImportedTimes {
 
   /** A table's order counts only if it is in order throughout, and passes through both hours. */
   private Hour hourOfRows(Run run) {
-    boolean enclosed = run.before != 0 && run.after != 0;
-    return survey().inOrder && enclosed && (run.stepsBack || areNear(run.before, run.after))
+    return survey().inOrder && run.isEnclosed() && (run.stepsBack || areNear(run.before, run.after))
         ? Hour.AS_THE_ORDER_SAYS
         : Hour.UNKNOWN;
   }

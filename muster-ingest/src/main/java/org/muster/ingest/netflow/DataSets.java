@@ -125,7 +125,7 @@ final class DataSets {
     if (meaning.isRunningTotal()) {
       sink.runningTotal(TotalReports.of(message, record, bytes.get(), meaning, applied));
       if (applied.awaited() == null) {
-        replies.remarkOn(reply, meaning.flow(), record, raw).ifPresent(sink::remark);
+        replies.passOn(reply, meaning.flow(), record, raw, sink);
       }
     } else {
       pass(meaning, reply, applied, raw, sink, awaiting);
@@ -143,7 +143,7 @@ final class DataSets {
     if (awaited == null) {
       meaning.rows().forEach(sink::row);
       if (!meaning.denied()) {
-        replies.remarkOn(reply, meaning.flow(), record, raw).ifPresent(sink::remark);
+        replies.passOn(reply, meaning.flow(), record, raw, sink);
       }
     } else {
       awaiting.accept(

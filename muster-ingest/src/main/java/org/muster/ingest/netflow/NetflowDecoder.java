@@ -72,7 +72,7 @@ public final class NetflowDecoder {
   private final @Nullable Consumer<String> collector;
   private final ExporterTemplates templates = new ExporterTemplates();
   private final Announcements announcements = new Announcements();
-  private final Replies replies = new Replies();
+  private final Replies replies;
   private final Numbering numbering;
   private final DataSets dataSets;
   private final WaitingSets waiting;
@@ -101,6 +101,7 @@ public final class NetflowDecoder {
   public NetflowDecoder(RecordSink sink, @Nullable Consumer<String> collector) {
     this.sink = sink;
     this.collector = collector;
+    replies = new Replies(collector != null);
     Consumer<Gap> gaps = collector == null ? _ -> {} : sink::remark;
     numbering =
         new Numbering(
@@ -187,6 +188,11 @@ public final class NetflowDecoder {
     announcements.restore(saved);
     numbering.restore(saved);
     replies.restore(saved);
+  }
+
+  /** Takes over which templates another decoder has found to have replies. */
+  public void learnRepliesFrom(NetflowDecoder other) {
+    replies.learnFrom(other.replies);
   }
 
   /** Returns the running totals that state format 3 has saved with the templates. */

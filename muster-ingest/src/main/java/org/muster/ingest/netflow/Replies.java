@@ -1,15 +1,16 @@
 package org.muster.ingest.netflow;
 
 import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.muster.core.schema.Flow;
+import org.muster.ingest.RecordSink;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
-import org.muster.store.Remark;
 import org.muster.store.Settlement;
 
 /**
@@ -19,8 +20,14 @@ import org.muster.store.Settlement;
  * which nProbe disregards.
  */
 final class Replies {
+  /** A FortiGate never shows a reply, so what is kept in wait for one must be bounded. */
+  private static final int MOST_EQUAL_REPLIES = 1_000;
+
+  private static final int MOST_WAITING_TEMPLATES = 32;
+
   enum Presence {
     NONE,
+    EQUAL_OR_REPEATED,
     POSSIBLE,
     CERTAIN
   }
@@ -41,7 +48,20 @@ final class Replies {
   /** For each template that has proved to have replies, how many it has given in this process. */
   private final Cache<Long, Long> proved = Numbering.bounded();
 
+  /** For each template that has not, the first replies that it gave if its counts are no repeat. */
+  private final Cache<Long, List<Flow>> equalReplies =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_WAITING_TEMPLATES).build();
+
+  private final boolean isLive;
   private long changes;
+
+  /**
+   * @param isLive equal replies may be added later. A file's must stay with their own records,
+   *     which another import may have stored, so a file is read ahead instead
+   */
+  Replies(boolean isLive) {
+    this.isLive = isLive;
+  }
 
   Reading read(Exporter exporter, Template template, DataRecord record) {
     if (!Counters.haveOutCounts(record)) {
@@ -60,26 +80,53 @@ final class Replies {
     if (proved.getIfPresent(key) != null) {
       return new Reading(Presence.CERTAIN, key);
     }
+    if (!differ) {
+      return isLive ? new Reading(Presence.EQUAL_OR_REPEATED, key) : Reading.NO_REPLY;
+    }
     // Counts that stand alone make the record's own row, so they cannot be a further one.
-    return differ && !onlyOut ? new Reading(Presence.POSSIBLE, key) : Reading.NO_REPLY;
+    return onlyOut ? Reading.NO_REPLY : new Reading(Presence.POSSIBLE, key);
   }
 
-  /** Returns a possible reply as a record to hold, or the evidence that releases such records. */
-  Optional<Remark> remarkOn(
-      Reading reading, Flow request, DataRecord record, Supplier<String> raw) {
-    if (reading.presence() == Presence.NONE) {
-      return Optional.empty();
+  /** Holds or keeps a reply that is in doubt, or releases those that the record proves. */
+  void passOn(
+      Reading reading, Flow request, DataRecord record, Supplier<String> raw, RecordSink sink) {
+    long template = reading.template();
+    switch (reading.presence()) {
+      case NONE -> {}
+      case EQUAL_OR_REPEATED -> {
+        List<Flow> kept = equalReplies.asMap().computeIfAbsent(template, _ -> new ArrayList<>());
+        if (kept.size() < MOST_EQUAL_REPLIES) {
+          kept.add(replyTo(request, record));
+        }
+      }
+      case POSSIBLE ->
+          sink.remark(
+              new HeldRecord(
+                  HoldCause.POSSIBLE_REPLY,
+                  Long.toHexString(template),
+                  raw.get(),
+                  List.of(replyTo(request, record))));
+      case CERTAIN -> release(template, sink);
     }
-    String subject = Long.toHexString(reading.template());
-    if (reading.isCertain()) {
-      // It is said again now and then, since a full queue or a crash may have lost it.
-      return LongMath.isPowerOfTwo(proved.asMap().merge(reading.template(), 1L, Long::sum))
-          ? Optional.of(Settlement.store(HoldCause.POSSIBLE_REPLY, subject))
-          : Optional.empty();
+  }
+
+  private void release(long template, RecordSink sink) {
+    List<Flow> kept = equalReplies.asMap().remove(template);
+    if (kept != null) {
+      kept.forEach(sink::row);
     }
-    Flow reply = Counters.of(record, true).deltas().rowsOf(request, null).getLast();
-    return Optional.of(
-        new HeldRecord(HoldCause.POSSIBLE_REPLY, subject, raw.get(), List.of(reply)));
+    // It is said again now and then, since a full queue or a crash may have lost it.
+    if (LongMath.isPowerOfTwo(proved.asMap().merge(template, 1L, Long::sum))) {
+      sink.remark(Settlement.store(HoldCause.POSSIBLE_REPLY, Long.toHexString(template)));
+    }
+  }
+
+  private static Flow replyTo(Flow request, DataRecord record) {
+    return Counters.of(record, true).deltas().rowsOf(request, null).getLast();
+  }
+
+  void learnFrom(Replies other) {
+    other.proved.asMap().keySet().forEach(template -> proved.asMap().putIfAbsent(template, 0L));
   }
 
   long changes() {

@@ -2,10 +2,13 @@ package org.muster.ingest.files;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.ingest.Exports.flowSets;
+import static org.muster.ingest.Exports.ipfix;
 import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.storeHeld;
 import static org.muster.store.SampleRows.count;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -254,6 +257,18 @@ class OverlappingImportsTest {
     long before = count(store, Table.FLOWS);
     load(file);
     assertThat(count(store, Table.FLOWS)).isEqualTo(copies * before);
+  }
+
+  @Test
+  void anEqualReplyIsStoredOnceIfALaterRecordShowsThatItsTemplateHasReplies() throws Exception {
+    format = LogFormat.NETFLOW;
+    byte[] ping = ipfix(1_799_000_000, 0, 0, flowSets(Map.of(1, 84, 23, 84)));
+    byte[] download = ipfix(1_799_000_001, 1, 0, flowSets(Map.of(1, 900, 23, 5_000)));
+    Path file = Files.write(folder.resolve("flows"), Bytes.concat(ping, download));
+    load(file);
+    load(file);
+    assertThat(count(store, Table.FLOWS)).isEqualTo(4);
+    assertThat(held(store)).isZero();
   }
 
   @Test

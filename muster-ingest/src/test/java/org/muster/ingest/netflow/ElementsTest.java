@@ -126,12 +126,25 @@ class ElementsTest {
 
   /** See journal/bugs/equal-reply-taken-for-a-repeat.md. */
   @Test
-  void anEqualReplyBeforeAnyOtherIsTakenForARepeat() {
+  void anEqualReplyIsTakenForARepeatIfThePeerRestartsBeforeAnyOther() {
+    decoder = new NetflowDecoder(found, _ -> {});
     sendOutCounts(900);
     decode(version9(NOON, 0, 0, version9FlowSets(Map.of(1, 900, 23, 900))));
     assertThat(found.remarks).isEmpty();
+    restart();
     sendOutCounts(5_000);
     assertThat(counts()).isEqualTo("0/900 0/900 0/900 back 0/5000");
+  }
+
+  @Test
+  void aCollectorAddsEarlierEqualRepliesOnceTheirTemplateShowsAnother() {
+    decoder = new NetflowDecoder(found, _ -> {});
+    sendOutCounts(900);
+    decode(version9(NOON, 0, 0, version9FlowSets(Map.of(1, 70, 23, 70))));
+    assertThat(counts()).isEqualTo("0/900 0/70");
+    assertThat(found.held).isEmpty();
+    sendOutCounts(5_000, 6_000);
+    assertThat(counts()).isEqualTo("0/900 0/70 0/900 back 0/5000 back 0/900 0/900 back 0/6000");
   }
 
   @Test
