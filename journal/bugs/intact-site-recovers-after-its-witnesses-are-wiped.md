@@ -1,15 +1,26 @@
 # A site that has lost nothing can stay `recovering` after its witnesses are wiped
 
-**Open.** Owed answer. `simulate mixed` found it, with seeds 652, 723 and 766.
+**Open.** Owed answer. `simulate mixed` found it, with seeds 652, 723 and 766. One cause is mended. No peer can mend the other, but the simulator still demands that it does.
 
 **How it shows.** In pacts of 3, 15 and 8, some sites lose their disks in the first seconds. Another site, whose disk is whole, is then `recovering` for good, and questions that need every site are refused. Nothing is lost or wrong.
 
-**Cause,** read from the trace of 652 alone, and not proved. The site was cut off from one of its two witnesses, the other was wiped, and the site then crashed. So nobody remembered it, and half of its witnesses had lost their disks.
-Recovery takes that for a possible loss, as it did at 3acf31bf.
+**Cause,** traced in all three seeds. The site takes a batch whose note reaches no sound member. Half of its witnesses lose their disks, and it restarts. Its own mark then shows that every note that is left is out of date
+(batch 10 for 11, 9 for 10, and 12 for 41), so those notes cannot show that it took no later batch. `Recovery.mayHaveLostEveryTrace` holds, as it did at 3acf31bf.
 
-**Tried.** The guess that the simulator's stricter operator was the cause is wrong: all three fail with its excuse never lapsing, too.
-The operator was not taught to accept here, since it has not been shown that no peer could tell.
+**Fix, where only a link is cut.** A witness passed a note on only if the quorum needed that. So in a pact of three, one witness alone held it until the site found a way round the cut link. Now one holder always passes it to the witnesses that have not replied in 400 ms.
+That also exposes a loss which went unnoticed: an image was counted without a batch that the wiped witness alone had noted. It costs one notice, and one call for each silent witness, for a batch.
 
-**Test.** `ScenariosTest.aSiteWithAWholeDiskIsCountedAfterItsWitnessWasWiped`.
+**The two histories,** for the rest. Take a pact of S, A and B. S is cut off from both, and takes batch 11. In one history S then crashes, and A loses its disk. In the other, an image of S is made at that moment. S then reaches A, but neither reaches B.
+A notes batch 12, which is acknowledged with a full quorum. A loses its disk, and S is set back to the image. All three machines hold the same in both, so S waits in both or is counted in both.
+In the second it would be counted without a batch that a quorum had noted. Seed 652 is this history: the last note left one millisecond before its only receiver lost its disk.
 
-**Still open.** Run `muster site accept-loss` at that site.
+**Options that were rejected.**
+
+- Believe an old note if the anchor is sound, or if the mark says that its batch reached nobody. An image keeps both, so either counts S in the second history.
+- Compare the time of the wipe with that of the mark. Safety may not rest on clocks.
+- The guess that the simulator's stricter operator was the cause is wrong: all three seeds fail with its excuse never lapsing, too.
+
+**Test.** `RecoveryTest.aWitnessBehindACutLinkIsPassedEachNote`, both of whose cases fail without the fix. `aSiteThatWasCutOffWhileHalfOfItsWitnessesWereWipedCannotTell` runs the two histories.
+`ScenariosTest.aSiteWithAWholeDiskIsCountedAfterItsWitnessWasWiped` is seed 652, and still fails, as does 766. Seed 723 now passes, but only because its draws have shifted.
+
+**Still open.** Run `muster site accept-loss` at that site. The simulator's operator does so only at a site that has lost its own disk (`LostNotes`).

@@ -15,8 +15,8 @@ import org.muster.protocol.overlay.ReplyListener;
 /** Tells the witnesses about one snapshot, and reports when enough of them have it on disk. */
 final class Announcement {
   /**
-   * How long the slowest witnesses are awaited. If there is no quorum by then, those that have
-   * replied are asked to pass the note on, and the rest of the site's vicinity is told too.
+   * How long the slowest witnesses are awaited. One that has replied is then asked to pass the
+   * note on to them. If there is no quorum, all are, and the rest of the site's vicinity is told too.
    */
   private static final long GRACE_MILLIS = 400;
 
@@ -37,6 +37,7 @@ final class Announcement {
   private final List<Runnable> awaitingQuorum = new ArrayList<>();
   private final List<Runnable> awaitingAll = new ArrayList<>();
   private boolean graceIsOver;
+  private boolean hasAskedToPassOn;
   private boolean expired;
 
   /**
@@ -132,9 +133,13 @@ final class Announcement {
     review();
   }
 
-  /** A witness may reach those that this site cannot, and so complete the quorum. */
+  /**
+   * A witness may reach those that this site cannot. That may complete the quorum, or leave a note
+   * that outlasts the quorum's disks.
+   */
   private void askToPassOn(String witness) {
-    if (!isQuorum.test(holders)) {
+    if (!isQuorum.test(holders) || !(hasAskedToPassOn || holders.containsAll(witnesses))) {
+      hasAskedToPassOn = true;
       NoteRequest.Builder request = NoteRequest.newBuilder();
       witnesses.stream().filter(site -> !holders.contains(site)).forEach(request::addPassTo);
       overlay.calls().notice(witness, Witness.NOTE, request.build());

@@ -534,6 +534,55 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
 
+  /** The other witness is a quorum by itself, and then loses its disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWitnessBehindACutLinkIsPassedEachNote(boolean losesABatch) {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    Site cutOff = site.witnesses().getFirst();
+    Site holder = site.witnesses().getLast();
+    Cancellable cut = world.network().cutPair(site.name, cutOff.name);
+    Backup old = site.backUp();
+    site.ingest();
+    world.runFor(300);
+    site.host.crash();
+    if (losesABatch) {
+      site.restore(old);
+    }
+    holder.wipe();
+    holder.missesItsRoster = true;
+    mendOnceItsFramesAreLost(cut);
+    holder.boot();
+    assertThat(site.restart()).isEqualTo(losesABatch ? RECOVERING : INTACT);
+  }
+
+  /** A known limit: the two histories leave the same disks, and in one a noted batch is lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteThatWasCutOffWhileHalfOfItsWitnessesWereWipedCannotTell(boolean losesABatch) {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    Site sound = site.witnesses().getFirst();
+    Site wiped = site.witnesses().getLast();
+    Cancellable away = world.network().partition(List.of(sound.name));
+    Cancellable alone = world.network().partition(List.of(site.name));
+    site.ingest();
+    Backup image = site.backUp();
+    if (losesABatch) {
+      alone.cancel();
+      world.runFor(10_000);
+      assertThat(site.ingest()).isLessThan(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+    }
+    site.restore(image);
+    wiped.wipe();
+    wiped.missesItsRoster = true;
+    mendOnceItsFramesAreLost(away);
+    world.network().heal();
+    wiped.boot();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
   /** A known limit: so looks a loss of power at both sites. */
   @Test
   void anImageIsCountedUntilTheWitnessThatWasCutOffWithItReturns() {
