@@ -14,6 +14,8 @@ import org.muster.core.plan.Exchange.Distribution;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /** A relational operator. Maps in a node keep their order, and are not changed once it is built. */
 public sealed interface Node {
@@ -22,6 +24,10 @@ public sealed interface Node {
 
   /** Reads a table; each column is given with its position in the common schema. */
   record Scan(Table table, Map<Variable, Integer> columns) implements Node {
+    public TableDefinition definition() {
+      return Schema.definition(table);
+    }
+
     @Override
     public List<Variable> outputs() {
       return List.copyOf(columns.keySet());
