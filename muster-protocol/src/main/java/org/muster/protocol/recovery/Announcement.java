@@ -15,8 +15,8 @@ import org.muster.protocol.overlay.ReplyListener;
 /** Tells the witnesses about one snapshot, and reports when enough of them have it on disk. */
 final class Announcement {
   /**
-   * How long the slowest witnesses are awaited. One that has replied is then asked to pass the
-   * note on to them. If there is no quorum, all are, and the rest of the site's vicinity is told too.
+   * How long the slowest witnesses are awaited. One that has replied is then asked to pass the note
+   * on to them. If there is no quorum, all are, and the rest of the site's vicinity is told too.
    */
   private static final long GRACE_MILLIS = 400;
 
