@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /**
  * Moves older rows out of the tables that batches are appended to, into sorted {@link Segments}.
@@ -36,9 +37,6 @@ public final class Compaction {
    * own.
    */
   private static final long MOST_ADDRESSES_PER_MEGABYTE = 6_000;
-
-  private static final String COUNT_ADDRESSES =
-      "SELECT approx_count_distinct(hash(src_ip_high, src_ip_low)) + approx_count_distinct(hash(dst_ip_high, dst_ip_low)) ";
 
   private static final long MINUTE_MICROS = 60_000_000;
 
@@ -108,11 +106,17 @@ public final class Compaction {
       OptionalLong next =
           Database.number(connection, "SELECT rowid " + all + " LIMIT 1 OFFSET " + rows);
       String first = next.isPresent() ? all + " AND rowid < " + next.getAsLong() : all;
-      if (Database.number(connection, COUNT_ADDRESSES + first).orElse(0)
+      if (Database.number(connection, countAddresses(step.table()) + first).orElse(0)
           <= MOST_ADDRESSES_PER_MEGABYTE * megabytes) {
         return first;
       }
     }
+  }
+
+  private static String countAddresses(Table table) {
+    TableDefinition.Endpoints ends = StoredTables.endpoints(table);
+    return "SELECT approx_count_distinct(hash(%1$s_high, %1$s_low)) + approx_count_distinct(hash(%2$s_high, %2$s_low)) "
+        .formatted(ends.source(), ends.destination());
   }
 
   private static long move(Table table, String rows, Connection connection) throws SQLException {

@@ -18,10 +18,11 @@ import org.muster.core.plan.Measure;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
-import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.checks.ContributionBounds;
 import org.muster.core.plan.checks.RelationBounds;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 
 /**
  * Decides whether a plan's result is made only from totals for addresses that at least ten sites
@@ -202,8 +203,8 @@ final class WidespreadKeys {
   }
 
   private static Rows scan(Scan scan) throws OtherForm {
-    require(scan.getTable() != Table.SITES);
-    boolean isBlocklist = scan.getTable() == Table.BLOCKLIST;
+    TableDefinition table = Schema.definition(scan.getTable());
+    require(table.isStored());
     List<StoredColumn> stored = StoredColumn.of(scan.getTable());
     List<Role> roles = new ArrayList<>();
     for (int position : scan.getColumnsList()) {
@@ -217,8 +218,8 @@ final class WidespreadKeys {
             default -> Role.OTHER;
           });
     }
-    require(isBlocklist || Collections.frequency(roles, Role.ADDRESS) == 1);
-    return new Rows(isBlocklist ? Kind.BLOCKLIST : Kind.PER_ADDRESS, roles, false);
+    require(table.isList() || Collections.frequency(roles, Role.ADDRESS) == 1);
+    return new Rows(table.isList() ? Kind.BLOCKLIST : Kind.PER_ADDRESS, roles, false);
   }
 
   /** A filter at a site proves nothing, since the asker need not apply it to what it sends. */
