@@ -1,11 +1,6 @@
 package org.muster.engine.run;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.Lists;
-import java.util.Optional;
-import org.muster.core.plan.RelationTrees;
-import org.muster.engine.physical.SiteRow;
-import org.muster.engine.rules.PhysicalPlanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -77,7 +72,11 @@ public final class DuckDbAlone implements AutoCloseable {
       return rows.get(number);
     }
     HeldRows merged = new HeldRows();
-    run(plan, rows, List.of(), List.of(new Target(exchange.getMerge(), exchange.getTypesList(), merged)));
+    run(
+        plan,
+        rows,
+        List.of(),
+        List.of(new Target(exchange.getMerge(), exchange.getTypesList(), merged)));
     return merged;
   }
 

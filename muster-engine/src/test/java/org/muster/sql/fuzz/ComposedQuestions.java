@@ -75,7 +75,10 @@ final class ComposedQuestions {
     List<String> measures =
         Stream.concat(
                 Stream.of(
-                    fill(words == FLOWS ? "«count(*)¦sum(bytes)¦count(DISTINCT site)»" : "count(*)")),
+                    fill(
+                        words == FLOWS
+                            ? "«count(*)¦sum(bytes)¦count(DISTINCT site)»"
+                            : "count(*)")),
                 some(MEASURE, words.measure, random.nextInt(3)).map(this::perhapsFiltered))
             .toList();
     String groups =

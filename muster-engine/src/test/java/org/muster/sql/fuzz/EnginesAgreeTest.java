@@ -103,7 +103,10 @@ final class EnginesAgreeTest {
       boolean takesHints = random.nextInt(3) == 0;
       int partitions = PARTITIONS.get(random.nextInt(PARTITIONS.size()));
       if (sql.contains(System.getProperty("fuzz.only", ""))) {
-        ask("seed %d, %d partitions: %s".formatted(seed, partitions, sql), firstPass(sql, takesHints), partitions);
+        ask(
+            "seed %d, %d partitions: %s".formatted(seed, partitions, sql),
+            firstPass(sql, takesHints),
+            partitions);
       }
       if (number % calm == 0 && upsets.hasNext()) {
         upset(upsets.next());
@@ -149,8 +152,11 @@ final class EnginesAgreeTest {
     Trace expected = reference.get();
 
     MapDifference<String, String> difference = Maps.difference(actual.steps, expected.steps);
-    assertThat(difference.areEqual()).as("%s%nthe engine, then DuckDB: %s", name, difference).isTrue();
-    outcomes.add(expected.answer.map(all -> all.rows().isEmpty() ? "empty" : "rows").orElse("failed"));
+    assertThat(difference.areEqual())
+        .as("%s%nthe engine, then DuckDB: %s", name, difference)
+        .isTrue();
+    outcomes.add(
+        expected.answer.map(all -> all.rows().isEmpty() ? "empty" : "rows").orElse("failed"));
     if (expected.answer.isEmpty()) {
       return;
     }
@@ -178,16 +184,16 @@ final class EnginesAgreeTest {
     for (int site = 0; site < RoughLogs.SITES; site++) {
       int number = site;
       Contribution.Rows before = logs.pact.contribute(site, query).getRows();
-        logs.upset(site, upset);
-        assertThat(logs.pact.contribute(site, query).hasRows()).isTrue();
-        if (upset.keepsSnapshots()) {
-          Contribution.Rows again =
-              LocalPact.value(
-                  done -> logs.pact.engine(number).replay(query, before.getSnapshot(), done));
-          assertThat(again.getBundle().equals(before.getBundle()))
-              .as("site %d replays a snapshot from before %s", site, upset)
-              .isTrue();
-        }
+      logs.upset(site, upset);
+      assertThat(logs.pact.contribute(site, query).hasRows()).isTrue();
+      if (upset.keepsSnapshots()) {
+        Contribution.Rows again =
+            LocalPact.value(
+                done -> logs.pact.engine(number).replay(query, before.getSnapshot(), done));
+        assertThat(again.getBundle().equals(before.getBundle()))
+            .as("site %d replays a snapshot from before %s", site, upset)
+            .isTrue();
+      }
     }
     ask("after " + upset, new Pass.Plain(query.getPlan()), 1);
   }
@@ -207,17 +213,20 @@ final class EnginesAgreeTest {
               for (int number : sentBySites(plan)) {
                 Batches sent = unpacked(plan, number, submissions.getLast().rows());
                 steps.put("rows " + number + " of site " + site, digest(sent));
-                steps.put("bytes " + number + " of site " + site, digest(plan, sent.list().getFirst()));
+                steps.put(
+                    "bytes " + number + " of site " + site, digest(plan, sent.list().getFirst()));
               }
             }
             Merged merged = logs.pact.merge(query, submissions);
             assertThat(merged.rejected()).isEmpty();
             seals.add(merged.rows());
             for (int number : sentBySites(plan)) {
-              steps.put("merge " + number + " of " + cell, digest(unpacked(plan, number, merged.rows())));
+              steps.put(
+                  "merge " + number + " of " + cell, digest(unpacked(plan, number, merged.rows())));
             }
           }
-          return logs.pact.finish(query, seals, Layout.newBuilder().setPartitions(partitions).build());
+          return logs.pact.finish(
+              query, seals, Layout.newBuilder().setPartitions(partitions).build());
         });
   }
 
@@ -234,12 +243,15 @@ final class EnginesAgreeTest {
               for (int number : sentBySites(plan)) {
                 HeldRows sent = sites.getLast().get(number);
                 steps.put("rows " + number + " of site " + site, digest(sent));
-                steps.put("bytes " + number + " of site " + site, digest(plan, packed(plan, number, sent)));
+                steps.put(
+                    "bytes " + number + " of site " + site,
+                    digest(plan, packed(plan, number, sent)));
               }
             }
             List<List<HeldRows>> members = cell.stream().map(sites::get).toList();
             for (int number : sentBySites(plan)) {
-              steps.put("merge " + number + " of " + cell, digest(duckDb.merge(plan, number, members)));
+              steps.put(
+                  "merge " + number + " of " + cell, digest(duckDb.merge(plan, number, members)));
             }
           }
           return duckDb.finish(plan, sites);
@@ -250,7 +262,9 @@ final class EnginesAgreeTest {
   private static Trace trace(Plan plan, Map<String, String> steps, Callable<String> answer)
       throws Exception {
     List<String> columns =
-        plan.getColumnsList().stream().map(each -> each.getName() + " " + each.getTypeName()).toList();
+        plan.getColumnsList().stream()
+            .map(each -> each.getName() + " " + each.getTypeName())
+            .toList();
     try {
       return new Trace(steps, Optional.of(ResultRows.parse(columns, answer.call())));
     } catch (QueryException failure) {

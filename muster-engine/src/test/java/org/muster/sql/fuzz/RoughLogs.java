@@ -27,9 +27,9 @@ import org.muster.testkit.synthetic.LogDesign;
 import org.muster.testkit.synthetic.SiteLogs;
 
 /**
- * Three sites with the hunt's logs, and all that can happen to logs. The first two mask their hosts,
- * and the second is flooded. The first has odd rows from the start; the others get them only later,
- * so that the paths for tidy values are taken too.
+ * Three sites with the hunt's logs, and all that can happen to logs. The first two mask their
+ * hosts, and the second is flooded. The first has odd rows from the start; the others get them only
+ * later, so that the paths for tidy values are taken too.
  */
 final class RoughLogs implements AutoCloseable {
   static final int SITES = 3;
@@ -111,7 +111,8 @@ final class RoughLogs implements AutoCloseable {
     switch (upset) {
       case LATE_ROWS -> addOddRows(site, COUNT);
       case ADDRESS_WITHDRAWN ->
-          assertThat(store.withdraw(Withdrawal.ofAddress(IpAddress.parse("45.0.0.1"))).withdrawnRows())
+          assertThat(
+                  store.withdraw(Withdrawal.ofAddress(IpAddress.parse("45.0.0.1"))).withdrawnRows())
               .isPositive();
       case NEW_BLOCKLIST ->
           append(
@@ -149,11 +150,7 @@ final class RoughLogs implements AutoCloseable {
     String columns = "ts,src_ip,dst_ip,src_port,dst_port,proto,direction,";
     String flow =
         String.join(
-            ",",
-            ENDS,
-            COUNT,
-            bytes,
-            "«¦0¦2147483647»,«¦0¦2¦18¦65535»,«¦true¦false»,«¦¦1¦1000»");
+            ",", ENDS, COUNT, bytes, "«¦0¦2147483647»,«¦0¦2¦18¦65535»,«¦true¦false»,«¦¦1¦1000»");
     append(
         site,
         Table.FLOWS,
@@ -172,7 +169,8 @@ final class RoughLogs implements AutoCloseable {
       csv.append(Instant.ofEpochMilli(dated)).append(',');
       csv.append(Template.fill(row, random)).append('\n');
     }
-    return csv.toString().replace("OWN", design.site(site).networks().getFirst().address().toString());
+    return csv.toString()
+        .replace("OWN", design.site(site).networks().getFirst().address().toString());
   }
 
   private void append(int site, Table table, String csv) throws IOException {
