@@ -76,7 +76,7 @@ final class ComposedQuestions {
         Stream.concat(
                 Stream.of(
                     fill(
-                        words == FLOWS
+                        words.equals(FLOWS)
                             ? "«count(*)¦sum(bytes)¦count(DISTINCT site)»"
                             : "count(*)")),
                 some(MEASURE, words.measure, random.nextInt(3)).map(this::perhapsFiltered))

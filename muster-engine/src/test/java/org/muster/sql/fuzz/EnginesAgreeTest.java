@@ -66,6 +66,7 @@ import org.muster.testkit.synthetic.HuntQuestions;
  * -Dfuzz.flood} sets the flood's sources, {@code -Dfuzz.megabytes} the engine's memory, and {@code
  * -Dfuzz.only} a text that the questions must contain.
  */
+@SuppressWarnings("NullAway.Init") // The logs depend on the seed, so the test itself makes them.
 final class EnginesAgreeTest {
   private static final int FLOOD_SOURCES = Integer.getInteger("fuzz.flood", 200_000);
   private static final long MEMORY_BYTES = Long.getLong("fuzz.megabytes", 450) << 20;
