@@ -162,7 +162,7 @@ public final class ImportedTimes {
     boolean first = follows(run.first, run.before, run.shift);
     boolean second =
         run.after == 0 ? areNear(laterEnd, changed) : follows(run.after, laterEnd, run.shift);
-    if (first == second || run.isEnclosed()) {
+    if (first == second || (run.isEnclosed() && !areNear(run.before, run.after))) {
       return Hour.UNKNOWN;
     }
     return first ? Hour.FIRST : Hour.SECOND;
