@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.core.query.FailureCause;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -71,8 +72,8 @@ public final class LocalEngine implements Engine {
   private static Contribution contributionOf(Computed<Contribution> computed) {
     return switch (computed) {
       case Computed.Value(Contribution contribution) -> contribution;
-      case Computed.QueryFault(String message, _) ->
-          Contribution.newBuilder().setFailure(message).build();
+      case Computed.QueryFault(String message, FailureCause cause) ->
+          Contribution.newBuilder().setFailure(message).setProblem(cause.getProblem()).build();
       case Computed.PeerFault(_) -> Contributions.absent(MissingSite.Reason.FAILED);
     };
   }

@@ -161,7 +161,7 @@ public final class LocalPact implements AutoCloseable {
   public Submission submission(int site, Query query) {
     Contribution contribution = contribute(site, query);
     if (contribution.hasFailure()) {
-      throw new QueryException(contribution.getFailure());
+      throw new QueryException(contribution.getProblem(), contribution.getFailure());
     }
     if (!contribution.hasRows()) {
       throw new AssertionError(contribution);

@@ -1,7 +1,9 @@
 package org.muster.engine.duckdb;
 
+import org.muster.core.query.Problem;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.muster.engine.rows.QueryException;
 import java.math.BigInteger;
 import java.util.function.BinaryOperator;
 import org.muster.core.schema.IpAddress;
@@ -11,14 +13,12 @@ import org.muster.core.schema.IpAddress;
  * throws {@link IllegalArgumentException}.
  */
 final class AddressNumbers {
-  private static final String OUT_OF_RANGE = "result is out of range";
-
   private AddressNumbers() {}
 
   static String add(String text, long distance) {
     IpAddress address = IpAddress.parse(text);
     BigInteger sum = number(address).add(BigInteger.valueOf(distance));
-    checkArgument(sum.signum() >= 0 && sum.bitLength() <= address.width(), OUT_OF_RANGE);
+    checkRange(sum.signum() >= 0 && sum.bitLength() <= address.width());
     return text(address.family(), sum);
   }
 
@@ -27,8 +27,14 @@ final class AddressNumbers {
     IpAddress one = IpAddress.parse(left);
     BigInteger difference = number(one).subtract(number(sameFamily(one, right)));
     long low = difference.longValue();
-    checkArgument(difference.shiftRight(Long.SIZE).longValue() == (low < 0 ? -1 : 0), OUT_OF_RANGE);
+    checkRange(difference.shiftRight(Long.SIZE).longValue() == (low < 0 ? -1 : 0));
     return low;
+  }
+
+  private static void checkRange(boolean holds) {
+    if (!holds) {
+      throw new QueryException(Problem.OUT_OF_RANGE, "result is out of range");
+    }
   }
 
   static String combine(String left, String right, BinaryOperator<BigInteger> operator) {

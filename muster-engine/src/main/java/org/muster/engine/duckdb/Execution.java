@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb;
 
+import org.muster.core.query.RaisedError;
+import org.muster.core.query.Problem;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -57,6 +59,12 @@ public final class Execution {
           "Mismatch Type",
           "Invalid type",
           "Not implemented");
+
+  private static final Map<String, Problem> PROBLEMS =
+      Map.of(
+          "Out of Range", Problem.OUT_OF_RANGE,
+          "Conversion", Problem.FAILED_CAST,
+          "Divide by Zero", Problem.DIVISION_BY_ZERO);
 
   private final String site;
   private final List<RowSource> inputs;
@@ -174,7 +182,8 @@ public final class Execution {
       String message = DuckDbErrors.reason(e);
       for (String kind : QUERY_ERRORS) {
         if (message.startsWith(kind + " Error: ")) {
-          throw new QueryException(message.substring((kind + " Error: ").length()));
+          RaisedError raised = RaisedError.parse(message.substring((kind + " Error: ").length()));
+          throw new QueryException(PROBLEMS.getOrDefault(kind, raised.problem()), raised.message());
         }
       }
       throw e;

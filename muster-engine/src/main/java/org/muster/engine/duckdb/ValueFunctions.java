@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb;
 
+import org.muster.core.query.Problem;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.DOUBLE;
 import static org.duckdb.DuckDBColumnType.INTEGER;
@@ -135,10 +136,7 @@ final class ValueFunctions {
     for (int row = 0, size = doubles.size(); row < size; row++) {
       double value = Double.longBitsToDouble(bits[row]);
       if (!Double.isFinite(value)) {
-        throw new QueryException(
-            Double.isNaN(value)
-                ? "the result is not a real number"
-                : "value out of range: overflow");
+        throw Double.isNaN(value) ? new QueryException(Problem.NOT_A_REAL_NUMBER, "the result is not a real number") : new QueryException(Problem.OUT_OF_RANGE, "value out of range: overflow");
       }
     }
     VectorMemory.write(doubles, 0, doubles.size(), result, 0);

@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import org.muster.core.query.Problem;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.io.CountingOutputStream;
@@ -59,7 +60,7 @@ public final class JsonRows implements RowSink {
   public void accept(Rows run) {
     rowCount += run.size();
     if (rowCount > MAX_ROWS) {
-      throw new QueryException("the answer has more than 100,000 rows; add a LIMIT or a filter");
+      throw new QueryException(Problem.TOO_MANY_ROWS_IN_ANSWER, "the answer has more than 100,000 rows; add a LIMIT or a filter");
     }
     try {
       for (int row = 0; row < run.size(); row++) {
@@ -87,10 +88,7 @@ public final class JsonRows implements RowSink {
   /** A run holds a repeated text once, so a small run can be written out as gigabytes. */
   private void checkRoom(long moreBytes) {
     if (bytesBefore + bytes.size() + json.getOutputBuffered() + moreBytes > MOST_BYTES) {
-      throw new QueryException(
-          MOST_BYTES < Engine.MAX_ANSWER_BYTES
-              ? Engine.TOO_LARGE_FOR_PEER
-              : "the answer is larger than %d MB".formatted(MOST_BYTES >> 20));
+      throw MOST_BYTES < Engine.MAX_ANSWER_BYTES ? new QueryException(Problem.ANSWER_TOO_LARGE_FOR_PEER, Engine.TOO_LARGE_FOR_PEER) : new QueryException(Problem.ANSWER_TOO_LARGE, "the answer is larger than %d MB".formatted(MOST_BYTES >> 20));
     }
   }
 

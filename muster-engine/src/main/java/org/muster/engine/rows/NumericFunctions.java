@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import org.muster.core.query.Problem;
 import static java.math.BigDecimal.ONE;
 import static java.math.RoundingMode.HALF_UP;
 
@@ -48,7 +49,7 @@ public final class NumericFunctions {
     int bits = bitsFor(scale + 4 - 2 * Math.min(0, sizeOfLn(base)));
     BigInteger divisor = fixedLn(base, bits);
     if (divisor.signum() == 0) {
-      throw new QueryException("division by zero");
+      throw new QueryException(Problem.DIVISION_BY_ZERO, "division by zero");
     }
     return new BigDecimal(fixedLn(number, bits)).divide(new BigDecimal(divisor), scale, HALF_UP);
   }
@@ -110,7 +111,7 @@ public final class NumericFunctions {
 
   private static double inRange(double size) {
     if (Math.abs(size) > RANGE) {
-      throw new QueryException("value out of range: " + (size > 0 ? "overflow" : "underflow"));
+      throw new QueryException(Problem.OUT_OF_RANGE, "value out of range: " + (size > 0 ? "overflow" : "underflow"));
     }
     return size;
   }

@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import org.muster.core.query.Problem;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -49,7 +50,7 @@ public final class Numerics {
    */
   public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
     if (divisor.signum() == 0) {
-      throw new QueryException("division by zero");
+      throw new QueryException(Problem.DIVISION_BY_ZERO, "division by zero");
     }
     int groups = weight(dividend) - weight(divisor);
     if (firstGroup(dividend) <= firstGroup(divisor)) {

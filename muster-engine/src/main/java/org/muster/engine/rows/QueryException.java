@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import org.muster.core.query.Problem;
 import org.muster.core.query.FailureCause;
 
 /** The query is at fault, and would fail on any peer. The message is for the analyst. */
@@ -10,6 +11,10 @@ public final class QueryException extends RuntimeException {
 
   public QueryException(String message) {
     this(message, FailureCause.getDefaultInstance());
+  }
+
+  public QueryException(Problem problem, String message) {
+    this(message, FailureCause.newBuilder().setProblem(problem).build());
   }
 
   public QueryException(String message, FailureCause reason) {
@@ -41,15 +46,15 @@ public final class QueryException extends RuntimeException {
   }
 
   public static QueryException invalidPlan(String problem) {
-    return new QueryException("the plan is not valid: " + problem);
+    return new QueryException(Problem.INVALID_PLAN, "the plan is not valid: " + problem);
   }
 
   public static QueryException tooMuchText() {
-    return new QueryException("the query makes too much text; shorten it or add a filter");
+    return new QueryException(Problem.TOO_MUCH_TEXT, "the query makes too much text; shorten it or add a filter");
   }
 
   public static QueryException tooComplex() {
-    return new QueryException("the query is too complex");
+    return new QueryException(Problem.TOO_COMPLEX, "the query is too complex");
   }
 
   public static QueryException damagedBatch() {

@@ -1,5 +1,6 @@
 package org.muster.engine.text;
 
+import org.muster.core.query.Problem;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -113,7 +114,7 @@ final class LikePattern {
   /** The shift-and method: bit n of the state says that the last n + 1 characters fit the piece. */
   private static int searchWithUnderscores(int[] piece, String text, int from) {
     if (piece.length > LONGEST_PIECE_WITH_UNDERSCORES) {
-      throw new QueryException(Texts.PATTERN_TOO_LARGE);
+      throw new QueryException(Problem.PATTERN_TOO_LARGE, Texts.PATTERN_TOO_LARGE);
     }
     int words = Math.ceilDiv(piece.length, Long.SIZE);
     Int2ObjectMap<long[]> places = new Int2ObjectOpenHashMap<>();

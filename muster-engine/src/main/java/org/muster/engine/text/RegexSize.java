@@ -1,5 +1,6 @@
 package org.muster.engine.text;
 
+import org.muster.core.query.Problem;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -90,7 +91,7 @@ final class RegexSize {
 
   private static void check(boolean withinLimit) {
     if (!withinLimit) {
-      throw new QueryException(Texts.PATTERN_TOO_LARGE);
+      throw new QueryException(Problem.PATTERN_TOO_LARGE, Texts.PATTERN_TOO_LARGE);
     }
   }
 }

@@ -34,10 +34,10 @@ public record AuditedPolicy(
     Policy policy = ledger.policy();
     return switch (computed) {
       case Computed.Value<T> _ -> computed;
-      // The message of a known cause quotes nothing.
+      // The message of any other cause quotes nothing.
       case Computed.QueryFault<T>(String message, FailureCause cause) ->
-          cause.equals(FailureCause.getDefaultInstance())
-              ? new Computed.QueryFault<>(policy.shown(message))
+          cause.hasProblem() || cause.equals(FailureCause.getDefaultInstance())
+              ? new Computed.QueryFault<>(policy.shown(message, cause.getProblem()))
               : computed;
       case Computed.PeerFault<T> _ ->
           policy.quotesData() ? computed : new Computed.PeerFault<>("It could not do the work.");

@@ -1,5 +1,6 @@
 package org.muster.peer.policy;
 
+import org.muster.core.query.Problem;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -56,8 +57,8 @@ public record Policy(
   }
 
   /** What the asker may be told of a failure. */
-  String shown(String failure) {
-    return quotesData ? failure : Failures.censored(failure);
+  String shown(String failure, Problem problem) {
+    return quotesData ? failure : Failures.censored(problem);
   }
 
   public Policy with(Resource resource, Allowance allowance) {

@@ -127,7 +127,7 @@ final class PolicyCheck implements SitePolicy.Check {
     }
     String failure = absenceOrFailure.getFailure();
     end(Outcome.FAILED, failure);
-    return observed(Contribution.newBuilder().setFailure(ledger.policy().shown(failure)).build());
+    return observed(Contribution.newBuilder().setFailure(ledger.policy().shown(failure, absenceOrFailure.getProblem())).build());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.muster.sql.bind;
 
+import org.muster.core.query.RaisedError;
+import org.muster.core.query.Problem;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -81,7 +83,7 @@ final class Subqueries {
             Aggregation.of(Aggregation.Kind.MIN, only.type(), column)));
     Term tooMany = Terms.test(Operator.GREATER, count, Constant.bigint(1));
     return Terms.failIf(
-        tooMany, "more than one row returned by a subquery used as an expression", only);
+        tooMany, RaisedError.text(Problem.SEVERAL_ROWS, "more than one row returned by a subquery used as an expression"), only);
   }
 
   /**

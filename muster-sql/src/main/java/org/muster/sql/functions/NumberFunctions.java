@@ -1,5 +1,7 @@
 package org.muster.sql.functions;
 
+import org.muster.core.query.RaisedError;
+import org.muster.core.query.Problem;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Call.Operator;
@@ -172,7 +174,7 @@ final class NumberFunctions {
     }
     Term result = real(Operator.EXP, call, 0);
     return Terms.failIf(
-        Terms.test(Operator.EQUAL, result, Constant.floating(0)), Digits.UNDERFLOW, result);
+        Terms.test(Operator.EQUAL, result, Constant.floating(0)), RaisedError.text(Problem.OUT_OF_RANGE, Digits.UNDERFLOW), result);
   }
 
   private static Term logarithm(Arguments call) {

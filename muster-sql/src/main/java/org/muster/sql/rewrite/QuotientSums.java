@@ -1,5 +1,7 @@
 package org.muster.sql.rewrite;
 
+import org.muster.core.query.RaisedError;
+import org.muster.core.query.Problem;
 import java.math.BigDecimal;
 import java.util.function.Function;
 import org.muster.core.plan.Call.Operator;
@@ -68,9 +70,9 @@ final class QuotientSums {
     if (!terms.hasPower(value)) {
       return Terms.failIf(
           tooLong,
-          "numerics of over "
+          RaisedError.text(Problem.TOO_MANY_DECIMALS, "numerics of over "
               + (decimals - shift)
-              + " decimals cannot be added up; round them first",
+              + " decimals cannot be added up; round them first"),
           exact);
     }
     // Powers can be tiny. Their sum is cut off, or is made in doubles if that would leave too

@@ -1,5 +1,9 @@
 package org.muster.sql.rewrite;
 
+import org.muster.core.query.RaisedError;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
+import org.muster.core.query.Problem;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
@@ -164,7 +168,7 @@ record QuotientTerms(
   Term sortable(Term quotient) {
     return Terms.failIf(
         Terms.test(Operator.GREATER, abs(plain(quotient)), Constant.floating(1e39)),
-        "a numeric of over 39 digits cannot be sorted; cast it to double precision",
+        RaisedError.text(Problem.TOO_LONG_TO_SORT, "a numeric of over 39 digits cannot be sorted; cast it to double precision"),
         Digits.sortable(exactly(quotient)));
   }
 
@@ -412,7 +416,7 @@ record QuotientTerms(
             Digits.canonical(exactly(number)),
             Digits.canonical(Constant.integer(0)));
     Term lost = Terms.and(notZero, Digits.isTiny(Terms.cast(exactly(number), SqlType.DOUBLE)));
-    return Terms.failIf(Terms.onlyIf(Digits.isTiny(plain(number)), lost), Digits.UNDERFLOW, value);
+    return Terms.failIf(Terms.onlyIf(Digits.isTiny(plain(number)), lost), RaisedError.text(Problem.OUT_OF_RANGE, Digits.UNDERFLOW), value);
   }
 
   private static boolean multipliesQuotients(Term number) {

@@ -1,5 +1,7 @@
 package org.muster.sql.typing;
 
+import org.muster.core.query.RaisedError;
+import org.muster.core.query.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -127,7 +129,7 @@ public final class IntervalParts {
             Terms.test(Operator.GREATER_OR_EQUAL, length(longest), DAY),
             Terms.test(Operator.LESS, length(result), BILLION_MICROSECONDS),
             Terms.test(Operator.NOT_EQUAL, length(result), ZERO)),
-        UNKNOWN_DAYS,
+        RaisedError.text(Problem.UNKNOWN_DAYS, UNKNOWN_DAYS),
         result);
   }
 

@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb.sql;
 
+import org.muster.core.query.Problem;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Type;
@@ -42,8 +43,8 @@ final class AddressSql {
     String chosen =
         "CASE %s WHEN 4 THEN %s WHEN 6 THEN %s END".formatted(family, v4Bits.sql(), v6Bits.sql());
     String bits =
-        "CAST(CASE WHEN %s NOT BETWEEN 0 AND %s THEN error('invalid mask length') ELSE %s END AS UTINYINT)"
-            .formatted(chosen, fullLength(family), chosen);
+        "CAST(CASE WHEN %s NOT BETWEEN 0 AND %s THEN %s ELSE %s END AS UTINYINT)"
+            .formatted(chosen, fullLength(family), Literals.error(Problem.INVALID_MASK, "invalid mask length"), chosen);
     return new Value(
         type,
         List.of(

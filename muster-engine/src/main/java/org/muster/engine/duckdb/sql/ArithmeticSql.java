@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb.sql;
 
+import org.muster.core.query.Problem;
 import static org.muster.core.plan.Type.Kind.DOUBLE;
 import static org.muster.core.plan.Type.Kind.INTERVAL;
 import static org.muster.core.plan.Type.Kind.TIMESTAMP;
@@ -51,8 +52,8 @@ final class ArithmeticSql {
     if (!mayBeZero) {
       return right.sql();
     }
-    return "CASE WHEN %s = 0 AND %s IS NOT NULL THEN error('division by zero') ELSE %s END"
-        .formatted(right.sql(), left.sql(), right.sql());
+    return "CASE WHEN %s = 0 AND %s IS NOT NULL THEN %s ELSE %s END"
+        .formatted(right.sql(), left.sql(), Literals.error(Problem.DIVISION_BY_ZERO, "division by zero"), right.sql());
   }
 
   private static String operand(Value value, Type result) {

@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb.sql;
 
+import org.muster.core.query.RaisedError;
+import org.muster.core.query.Problem;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import java.util.ArrayList;
@@ -42,6 +44,11 @@ final class Literals {
       throw new QueryException("text cannot hold a zero byte");
     }
     return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** An expression that fails the query. */
+  static String error(Problem problem, String message) {
+    return "error('" + RaisedError.text(problem, message) + "')";
   }
 
   static String unsigned(long value) {

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import org.muster.core.query.Problem;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -280,7 +281,7 @@ public final class Totals {
     private void carry(int group, long carry) {
       long total = results.carry(group) + carry;
       if (carry >= MOST_CARRY || carry <= -MOST_CARRY || Math.abs(total) >= MOST_CARRY) {
-        throw new QueryException("a sum is out of range");
+        throw new QueryException(Problem.OUT_OF_RANGE, "a sum is out of range");
       }
       results.setCarry(group, total);
     }
@@ -303,7 +304,7 @@ public final class Totals {
     Vector complete(Vector result, int @Nullable [] groups) {
       long[] carries = step.result == Field.BIGINT ? result.carries() : null;
       if (carries != null && Arrays.stream(carries).anyMatch(carry -> carry != 0)) {
-        throw new QueryException("bigint out of range");
+        throw new QueryException(Problem.OUT_OF_RANGE, "bigint out of range");
       }
       long[] nulls = nullCounts;
       // Only the one group of an aggregate without keys can have no rows.

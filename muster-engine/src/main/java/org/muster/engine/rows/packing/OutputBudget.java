@@ -1,5 +1,6 @@
 package org.muster.engine.rows.packing;
 
+import org.muster.core.query.Problem;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Objects;
@@ -28,7 +29,7 @@ public final class OutputBudget {
   void add(int bytes) {
     writtenBytes += bytes;
     if (writtenBytes > MOST_BYTES) {
-      throw new QueryException("one step of the query makes too many rows; filter or group more");
+      throw new QueryException(Problem.TOO_MANY_ROWS_IN_STEP, "one step of the query makes too many rows; filter or group more");
     }
   }
 
