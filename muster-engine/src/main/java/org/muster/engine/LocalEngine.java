@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.core.query.FailureCause;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -12,6 +11,7 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.FailureCause;
 import org.muster.core.query.Layout;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;

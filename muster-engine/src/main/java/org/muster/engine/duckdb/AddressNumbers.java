@@ -1,12 +1,12 @@
 package org.muster.engine.duckdb;
 
-import org.muster.core.query.Problem;
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.muster.engine.rows.QueryException;
 import java.math.BigInteger;
 import java.util.function.BinaryOperator;
+import org.muster.core.query.Problem;
 import org.muster.core.schema.IpAddress;
+import org.muster.engine.rows.QueryException;
 
 /**
  * Computes with the texts of addresses as unsigned numbers. Where PostgreSQL fails, each method

@@ -1,7 +1,5 @@
 package org.muster.engine.duckdb;
 
-import org.muster.core.query.RaisedError;
-import org.muster.core.query.Problem;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -15,6 +13,8 @@ import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.BucketSet;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.rows.Field;

@@ -1,6 +1,5 @@
 package org.muster.engine.duckdb;
 
-import org.muster.core.query.Problem;
 import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.DOUBLE;
 import static org.duckdb.DuckDBColumnType.INTEGER;
@@ -20,6 +19,7 @@ import java.util.function.UnaryOperator;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
+import org.muster.core.query.Problem;
 import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
@@ -136,7 +136,9 @@ final class ValueFunctions {
     for (int row = 0, size = doubles.size(); row < size; row++) {
       double value = Double.longBitsToDouble(bits[row]);
       if (!Double.isFinite(value)) {
-        throw Double.isNaN(value) ? new QueryException(Problem.NOT_A_REAL_NUMBER, "the result is not a real number") : new QueryException(Problem.OUT_OF_RANGE, "value out of range: overflow");
+        throw Double.isNaN(value)
+            ? new QueryException(Problem.NOT_A_REAL_NUMBER, "the result is not a real number")
+            : new QueryException(Problem.OUT_OF_RANGE, "value out of range: overflow");
       }
     }
     VectorMemory.write(doubles, 0, doubles.size(), result, 0);

@@ -1,6 +1,5 @@
 package org.muster.engine.rows;
 
-import org.muster.core.query.Problem;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.io.CountingOutputStream;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.plan.ArrayText;
 import org.muster.core.plan.Type;
+import org.muster.core.query.Problem;
 import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
@@ -60,7 +60,9 @@ public final class JsonRows implements RowSink {
   public void accept(Rows run) {
     rowCount += run.size();
     if (rowCount > MAX_ROWS) {
-      throw new QueryException(Problem.TOO_MANY_ROWS_IN_ANSWER, "the answer has more than 100,000 rows; add a LIMIT or a filter");
+      throw new QueryException(
+          Problem.TOO_MANY_ROWS_IN_ANSWER,
+          "the answer has more than 100,000 rows; add a LIMIT or a filter");
     }
     try {
       for (int row = 0; row < run.size(); row++) {
@@ -88,7 +90,11 @@ public final class JsonRows implements RowSink {
   /** A run holds a repeated text once, so a small run can be written out as gigabytes. */
   private void checkRoom(long moreBytes) {
     if (bytesBefore + bytes.size() + json.getOutputBuffered() + moreBytes > MOST_BYTES) {
-      throw MOST_BYTES < Engine.MAX_ANSWER_BYTES ? new QueryException(Problem.ANSWER_TOO_LARGE_FOR_PEER, Engine.TOO_LARGE_FOR_PEER) : new QueryException(Problem.ANSWER_TOO_LARGE, "the answer is larger than %d MB".formatted(MOST_BYTES >> 20));
+      throw MOST_BYTES < Engine.MAX_ANSWER_BYTES
+          ? new QueryException(Problem.ANSWER_TOO_LARGE_FOR_PEER, Engine.TOO_LARGE_FOR_PEER)
+          : new QueryException(
+              Problem.ANSWER_TOO_LARGE,
+              "the answer is larger than %d MB".formatted(MOST_BYTES >> 20));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.muster.engine.rows;
 
-import org.muster.core.query.Problem;
 import static java.math.BigDecimal.ONE;
 import static java.math.RoundingMode.HALF_UP;
 
@@ -8,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import org.muster.core.query.Problem;
 
 /**
  * Roots, powers and logarithms of numerics, with the digits that PostgreSQL 15 gives them. It
@@ -111,7 +111,8 @@ public final class NumericFunctions {
 
   private static double inRange(double size) {
     if (Math.abs(size) > RANGE) {
-      throw new QueryException(Problem.OUT_OF_RANGE, "value out of range: " + (size > 0 ? "overflow" : "underflow"));
+      throw new QueryException(
+          Problem.OUT_OF_RANGE, "value out of range: " + (size > 0 ? "overflow" : "underflow"));
     }
     return size;
   }

@@ -1,10 +1,10 @@
 package org.muster.engine.rows;
 
-import org.muster.core.query.Problem;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import org.muster.core.query.Problem;
 
 /** Quotients and variances of any size, rounded where PostgreSQL rounds them. */
 public final class Numerics {

@@ -1,7 +1,7 @@
 package org.muster.engine.rows;
 
-import org.muster.core.query.Problem;
 import org.muster.core.query.FailureCause;
+import org.muster.core.query.Problem;
 
 /** The query is at fault, and would fail on any peer. The message is for the analyst. */
 public final class QueryException extends RuntimeException {
@@ -50,7 +50,8 @@ public final class QueryException extends RuntimeException {
   }
 
   public static QueryException tooMuchText() {
-    return new QueryException(Problem.TOO_MUCH_TEXT, "the query makes too much text; shorten it or add a filter");
+    return new QueryException(
+        Problem.TOO_MUCH_TEXT, "the query makes too much text; shorten it or add a filter");
   }
 
   public static QueryException tooComplex() {

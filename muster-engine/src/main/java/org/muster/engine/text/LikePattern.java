@@ -1,10 +1,10 @@
 package org.muster.engine.text;
 
-import org.muster.core.query.Problem;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.muster.core.query.Problem;
 import org.muster.engine.rows.QueryException;
 
 /**

@@ -1,11 +1,11 @@
 package org.muster.engine.text;
 
-import org.muster.core.query.Problem;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.core.query.Problem;
 import org.muster.engine.rows.QueryException;
 
 /**

@@ -19,7 +19,8 @@ final class Failures {
       case INVALID_MASK -> "invalid mask length";
       case NOT_A_REAL_NUMBER -> "the result is not a real number";
       case SEVERAL_ROWS -> "more than one row returned by a subquery used as an expression";
-      case TOO_MANY_DECIMALS -> "numerics with so many decimals cannot be added up; round them first";
+      case TOO_MANY_DECIMALS ->
+          "numerics with so many decimals cannot be added up; round them first";
       case TOO_LONG_TO_SORT -> "so long a numeric cannot be sorted; cast it to double precision";
       case UNKNOWN_DAYS -> "write justify_hours(x) in its place, or use extract(epoch FROM x)";
       case INVALID_PLAN -> "the plan is not valid";

@@ -1,6 +1,5 @@
 package org.muster.peer.policy;
 
-import org.muster.core.query.Problem;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.Immutable;
 import java.util.EnumSet;
 import java.util.Map;
+import org.muster.core.query.Problem;
 
 /**
  * What a site is willing to release.

@@ -127,7 +127,10 @@ final class PolicyCheck implements SitePolicy.Check {
     }
     String failure = absenceOrFailure.getFailure();
     end(Outcome.FAILED, failure);
-    return observed(Contribution.newBuilder().setFailure(ledger.policy().shown(failure, absenceOrFailure.getProblem())).build());
+    return observed(
+        Contribution.newBuilder()
+            .setFailure(ledger.policy().shown(failure, absenceOrFailure.getProblem()))
+            .build());
   }
 
   @Override

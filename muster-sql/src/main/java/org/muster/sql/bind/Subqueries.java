@@ -1,7 +1,5 @@
 package org.muster.sql.bind;
 
-import org.muster.core.query.RaisedError;
-import org.muster.core.query.Problem;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -16,6 +14,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.sql.decorrelate.Decorrelation;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.tree.Aggregation;
@@ -83,7 +83,10 @@ final class Subqueries {
             Aggregation.of(Aggregation.Kind.MIN, only.type(), column)));
     Term tooMany = Terms.test(Operator.GREATER, count, Constant.bigint(1));
     return Terms.failIf(
-        tooMany, RaisedError.text(Problem.SEVERAL_ROWS, "more than one row returned by a subquery used as an expression"), only);
+        tooMany,
+        RaisedError.text(
+            Problem.SEVERAL_ROWS, "more than one row returned by a subquery used as an expression"),
+        only);
   }
 
   /**

@@ -1,10 +1,10 @@
 package org.muster.sql.functions;
 
-import org.muster.core.query.RaisedError;
-import org.muster.core.query.Problem;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
@@ -174,7 +174,9 @@ final class NumberFunctions {
     }
     Term result = real(Operator.EXP, call, 0);
     return Terms.failIf(
-        Terms.test(Operator.EQUAL, result, Constant.floating(0)), RaisedError.text(Problem.OUT_OF_RANGE, Digits.UNDERFLOW), result);
+        Terms.test(Operator.EQUAL, result, Constant.floating(0)),
+        RaisedError.text(Problem.OUT_OF_RANGE, Digits.UNDERFLOW),
+        result);
   }
 
   private static Term logarithm(Arguments call) {

@@ -1,10 +1,10 @@
 package org.muster.sql.rewrite;
 
-import org.muster.core.query.RaisedError;
-import org.muster.core.query.Problem;
 import java.math.BigDecimal;
 import java.util.function.Function;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.sql.tree.Aggregation;
 import org.muster.sql.tree.Aggregation.Kind;
 import org.muster.sql.tree.Apply;
@@ -70,9 +70,11 @@ final class QuotientSums {
     if (!terms.hasPower(value)) {
       return Terms.failIf(
           tooLong,
-          RaisedError.text(Problem.TOO_MANY_DECIMALS, "numerics of over "
-              + (decimals - shift)
-              + " decimals cannot be added up; round them first"),
+          RaisedError.text(
+              Problem.TOO_MANY_DECIMALS,
+              "numerics of over "
+                  + (decimals - shift)
+                  + " decimals cannot be added up; round them first"),
           exact);
     }
     // Powers can be tiny. Their sum is cut off, or is made in doubles if that would leave too

@@ -1,9 +1,5 @@
 package org.muster.sql.rewrite;
 
-import org.muster.core.query.RaisedError;
-import org.muster.core.query.Problem;
-import org.muster.core.query.RaisedError;
-import org.muster.core.query.Problem;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
@@ -17,6 +13,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Folding;
@@ -168,7 +166,9 @@ record QuotientTerms(
   Term sortable(Term quotient) {
     return Terms.failIf(
         Terms.test(Operator.GREATER, abs(plain(quotient)), Constant.floating(1e39)),
-        RaisedError.text(Problem.TOO_LONG_TO_SORT, "a numeric of over 39 digits cannot be sorted; cast it to double precision"),
+        RaisedError.text(
+            Problem.TOO_LONG_TO_SORT,
+            "a numeric of over 39 digits cannot be sorted; cast it to double precision"),
         Digits.sortable(exactly(quotient)));
   }
 
@@ -416,7 +416,10 @@ record QuotientTerms(
             Digits.canonical(exactly(number)),
             Digits.canonical(Constant.integer(0)));
     Term lost = Terms.and(notZero, Digits.isTiny(Terms.cast(exactly(number), SqlType.DOUBLE)));
-    return Terms.failIf(Terms.onlyIf(Digits.isTiny(plain(number)), lost), RaisedError.text(Problem.OUT_OF_RANGE, Digits.UNDERFLOW), value);
+    return Terms.failIf(
+        Terms.onlyIf(Digits.isTiny(plain(number)), lost),
+        RaisedError.text(Problem.OUT_OF_RANGE, Digits.UNDERFLOW),
+        value);
   }
 
   private static boolean multipliesQuotients(Term number) {

@@ -1,12 +1,12 @@
 package org.muster.sql.typing;
 
-import org.muster.core.query.RaisedError;
-import org.muster.core.query.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.core.schema.IntervalText;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.tree.Apply;

@@ -1,9 +1,9 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.core.query.Problem;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Type;
+import org.muster.core.query.Problem;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 
@@ -44,7 +44,11 @@ final class AddressSql {
         "CASE %s WHEN 4 THEN %s WHEN 6 THEN %s END".formatted(family, v4Bits.sql(), v6Bits.sql());
     String bits =
         "CAST(CASE WHEN %s NOT BETWEEN 0 AND %s THEN %s ELSE %s END AS UTINYINT)"
-            .formatted(chosen, fullLength(family), Literals.error(Problem.INVALID_MASK, "invalid mask length"), chosen);
+            .formatted(
+                chosen,
+                fullLength(family),
+                Literals.error(Problem.INVALID_MASK, "invalid mask length"),
+                chosen);
     return new Value(
         type,
         List.of(

@@ -1,11 +1,11 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.core.query.Problem;
 import static org.muster.core.plan.Type.Kind.DOUBLE;
 import static org.muster.core.plan.Type.Kind.INTERVAL;
 import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 
 import org.muster.core.plan.Type;
+import org.muster.core.query.Problem;
 
 /**
  * Arithmetic that fails where PostgreSQL's does. DuckDB checks whole numbers for overflow itself,
@@ -53,7 +53,11 @@ final class ArithmeticSql {
       return right.sql();
     }
     return "CASE WHEN %s = 0 AND %s IS NOT NULL THEN %s ELSE %s END"
-        .formatted(right.sql(), left.sql(), Literals.error(Problem.DIVISION_BY_ZERO, "division by zero"), right.sql());
+        .formatted(
+            right.sql(),
+            left.sql(),
+            Literals.error(Problem.DIVISION_BY_ZERO, "division by zero"),
+            right.sql());
   }
 
   private static String operand(Value value, Type result) {

@@ -1,7 +1,7 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.core.query.Problem;
 import org.muster.core.plan.Type;
+import org.muster.core.query.Problem;
 import org.muster.core.schema.IntervalText;
 import org.muster.engine.rows.Field;
 
@@ -42,9 +42,11 @@ final class Casts {
   }
 
   private static String checked(String text, String syntax, String what) {
-    return ("CASE WHEN NOT regexp_full_match(%1$s, '\\s*%2$s\\s*')"
-            + " THEN %3$s ELSE %1$s END")
-        .formatted(text, syntax, Literals.error(Problem.INVALID_SYNTAX, "invalid input syntax for " + what));
+    return ("CASE WHEN NOT regexp_full_match(%1$s, '\\s*%2$s\\s*')" + " THEN %3$s ELSE %1$s END")
+        .formatted(
+            text,
+            syntax,
+            Literals.error(Problem.INVALID_SYNTAX, "invalid input syntax for " + what));
   }
 
   private static String text(Value value) {

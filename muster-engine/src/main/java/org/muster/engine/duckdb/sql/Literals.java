@@ -1,7 +1,5 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.core.query.RaisedError;
-import org.muster.core.query.Problem;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import java.util.ArrayList;
@@ -10,6 +8,8 @@ import java.util.regex.Pattern;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Network;
 import org.muster.core.plan.Type;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.engine.rows.QueryException;

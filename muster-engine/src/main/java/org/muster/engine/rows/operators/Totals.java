@@ -1,11 +1,11 @@
 package org.muster.engine.rows.operators;
 
-import org.muster.core.query.Problem;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Problem;
 import org.muster.engine.rows.Bits;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;

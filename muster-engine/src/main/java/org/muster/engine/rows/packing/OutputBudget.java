@@ -1,10 +1,10 @@
 package org.muster.engine.rows.packing;
 
-import org.muster.core.query.Problem;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Problem;
 import org.muster.engine.rows.QueryException;
 import org.muster.protocol.dataflow.engine.Engine;
 
@@ -29,7 +29,9 @@ public final class OutputBudget {
   void add(int bytes) {
     writtenBytes += bytes;
     if (writtenBytes > MOST_BYTES) {
-      throw new QueryException(Problem.TOO_MANY_ROWS_IN_STEP, "one step of the query makes too many rows; filter or group more");
+      throw new QueryException(
+          Problem.TOO_MANY_ROWS_IN_STEP,
+          "one step of the query makes too many rows; filter or group more");
     }
   }
 
