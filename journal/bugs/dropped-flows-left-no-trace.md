@@ -13,6 +13,6 @@ softflowd 1.1.0 does not number IPFIX as RFC 7011 says. It sent 24, 56, 88 and 1
 flows. Read by the standard, each message that is longer than the last follows a gap. `MessageStream` goes by whichever way the latest messages have fitted.
 
 **Cost.** A gap's times are those of the messages around it, reaching back to the oldest flow in the one before. A lost flow that began earlier still lies outside it.
-A gap is in no answer while the disk is full, and a crash in that time loses it.
+Gaps that could not be committed [were a bug of their own](gaps-needed-a-commit.md).
 
 **Test.** `SequenceNumbersTest`, and `NetflowCollectorTest.rowsThatAFullQueueDropsLeaveAGap` and `datagramsThatTheKernelDropsLeaveAGap`.

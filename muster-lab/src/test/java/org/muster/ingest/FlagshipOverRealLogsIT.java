@@ -44,6 +44,8 @@ class FlagshipOverRealLogsIT {
 
   private final Instant start = Instant.now().minusSeconds(60);
 
+  private List<String> expectedGaps = List.of();
+
   @TempDir Path folder;
 
   @Test
@@ -63,6 +65,7 @@ class FlagshipOverRealLogsIT {
       await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertAnswers(pact, 0, 63, 11));
 
       pact.site(0).process().kill();
+      expectedGaps = List.of(pact.site(0).site() + " not_listening");
       for (int site = 0; site < SITES; site++) {
         for (int from = 21; from < 81; from += 20) {
           rotate(logOf(pact.site(site)), ROTATIONS.get(site));
@@ -153,7 +156,7 @@ class FlagshipOverRealLogsIT {
     return result.out();
   }
 
-  private static void assertAnswers(TestPact pact, long importedBytes, int drops, int seconds)
+  private void assertAnswers(TestPact pact, long importedBytes, int drops, int seconds)
       throws IOException {
     assertThat(ask(pact, FLAGSHIP)).containsExactly(row(0, 2, importedBytes), row(1, 1, 0));
     assertThat(ask(pact, DROPS_OF_THE_WIDESPREAD))
@@ -167,11 +170,14 @@ class FlagshipOverRealLogsIT {
         .formatted(network, clients.size(), sitesThatBlockIt * bytes + importedBytes);
   }
 
-  private static List<String> ask(TestPact pact, String sql) throws IOException {
+  private List<String> ask(TestPact pact, String sql) throws IOException {
     Answer answer = pact.site(2).client().ask(Question.of(sql).withMinCoverage(1));
     assertThat(answer.manifest().covered())
         .hasSize(SITES)
-        .allMatch(site -> site.heldRecords() == 0 && site.gaps().isEmpty());
+        .allMatch(site -> site.heldRecords() == 0);
+    assertThat(answer.manifest().covered())
+        .flatMap(site -> site.gaps().stream().map(gap -> site.site() + " " + gap.cause()).toList())
+        .isEqualTo(expectedGaps);
     return answer.rows().stream().map(Object::toString).toList();
   }
 }

@@ -20,4 +20,19 @@ public record Gap(
         Math.clamp(Math.max(fromMillis, toMillis), Timestamps.MIN_MILLIS, Timestamps.MAX_MILLIS);
     fromMillis = Math.clamp(earlier, Timestamps.MIN_MILLIS, Timestamps.MAX_MILLIS);
   }
+
+  public static Gap notListening(long fromMillis, long toMillis) {
+    return new Gap(null, fromMillis, toMillis, GapCause.NOT_LISTENING, null);
+  }
+
+  /** A gap of this one's table and cause that spans both. */
+  public Gap and(Gap other) {
+    Long more = other.records;
+    return new Gap(
+        table,
+        Math.min(fromMillis, other.fromMillis),
+        Math.max(toMillis, other.toMillis),
+        cause,
+        records == null || more == null ? null : records + more);
+  }
 }

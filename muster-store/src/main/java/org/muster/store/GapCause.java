@@ -21,5 +21,11 @@ public enum GapCause {
   MISSED_FILE,
 
   /** Records were in doubt, and there was no room to hold them. */
-  HELD_AREA_FULL
+  HELD_AREA_FULL,
+
+  /** Records wait in memory for a store that is full or behind. This ends once it takes them. */
+  NOT_STORED,
+
+  /** A peer with listeners was down, or ended before it had stored what they had received. */
+  NOT_LISTENING
 }

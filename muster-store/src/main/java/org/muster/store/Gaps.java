@@ -68,9 +68,24 @@ final class Gaps implements SideTable {
     }
   }
 
-  /** A snapshot's gaps that touch what a question reads of each log, with the earliest first. */
+  /**
+   * A snapshot's gaps that touch what a question reads of each log, with the earliest first.
+   *
+   * @param unstored shown without their counts, since the snapshot may have some of them too
+   */
   static List<CoveredSite.Gap> touching(
-      Connection connection, long sequence, Map<Table, Period> windows) throws SQLException {
+      Connection connection, long sequence, List<Gap> unstored, Map<Table, Period> windows) throws SQLException {
+    List<String> all = new ArrayList<>();
+    all.add(
+        "SELECT table_name, from_millis, to_millis, cause, records FROM gaps WHERE batch <= " + sequence);
+    for (Gap gap : unstored) {
+      Table table = gap.table();
+      all.add(
+          "SELECT %s, %d, %d, '%s', NULL"
+              .formatted(
+                  table == null ? "NULL" : "'" + Schema.name(table) + "'",
+                  gap.fromMillis(), gap.toMillis(), gap.cause()));
+    }
     List<String> tests = new ArrayList<>();
     windows.forEach(
         (table, window) ->
@@ -82,7 +97,7 @@ final class Gaps implements SideTable {
         WITH starts AS (
           SELECT *, coalesce(from_millis > %d + max(to_millis) OVER (PARTITION BY cause
             ORDER BY from_millis ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), true) AS is_new
-          FROM gaps WHERE batch <= %d AND (%s)),
+          FROM (%s) WHERE %s),
         runs AS (
           SELECT *, if(count_if(is_new) OVER () > %d, 0,
             count_if(is_new) OVER (PARTITION BY cause ORDER BY from_millis)) AS run
@@ -91,7 +106,7 @@ final class Gaps implements SideTable {
           if(count(records) = count(*), try_cast(sum(records) AS BIGINT), NULL) AS lost
         FROM runs GROUP BY cause, run ORDER BY 1, 3"""
             .formatted(
-                JOINED_WITHIN_MILLIS, sequence, String.join(" OR ", tests), MOST_SHOWN_APART);
+                JOINED_WITHIN_MILLIS, String.join(" UNION ALL ", all), String.join(" OR ", tests), MOST_SHOWN_APART);
     return Sql.list(
         connection,
         sql,

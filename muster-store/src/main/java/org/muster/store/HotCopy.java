@@ -42,7 +42,8 @@ public final class HotCopy {
       target.add(ConfirmedBatches.FILE, new ByteArrayInputStream(owed.encoded()));
       for (String name :
           List.of(
-              StoreFolder.CLOCK,
+              UnstoredGaps.FILE,
+StoreFolder.CLOCK,
               StoreFolder.LOSS_MARK,
               LogChecksums.FILE,
               StoreFolder.WRITE_AHEAD_LOG)) {

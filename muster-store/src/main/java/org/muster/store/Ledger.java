@@ -88,19 +88,39 @@ final class Ledger {
         .formatted(nowMillis);
   }
 
-  /** Throws if the key came with another request. Formats before 5 did not note the request. */
-  Optional<Receipt> receiptFor(RequestKey key) throws SQLException {
+  /** Tells whether a request would make the batch that lies between two heads. */
+  interface Rehearsal {
+    boolean leads(Head from, Head to) throws SQLException, StoreException;
+  }
+
+  /**
+   * Throws if the key came with another request. Formats before 5 did not note the request, but
+   * their chain has hashed its table and rows.
+   */
+  Optional<Receipt> receiptFor(RequestKey key, Head empty, Rehearsal rehearsal)
+      throws SQLException, StoreException {
+    long first;
+    long last;
+    Object request;
     findKey.setObject(1, key.keyHash());
     try (ResultSet line = findKey.executeQuery()) {
       if (!line.next()) {
         return Optional.empty();
       }
-      Object request = line.getObject(3);
-      if (request != null && !request.equals(key.requestHash())) {
-        throw new KeyReusedException(line.getLong(2));
-      }
-      return Optional.of(receiptOf(line.getLong(1), line.getLong(2)));
+      first = line.getLong(1);
+      last = line.getLong(2);
+      request = line.getObject(3);
     }
+    if (request != null && !request.equals(key.requestHash())) {
+      throw KeyReusedException.of(last);
+    }
+    if (request == null && key.request() != null) {
+      Optional<Head> before = first == 1 ? Optional.of(empty) : headAt(first - 1);
+      if (before.isEmpty() || !rehearsal.leads(before.get(), headAt(last).orElseThrow())) {
+        throw KeyReusedException.fromBeforeUpgrade(last);
+      }
+    }
+    return Optional.of(receiptOf(first, last));
   }
 
   /** The receipt of the batches from one to another, which must be in the ledger. */

@@ -41,6 +41,7 @@ public final class SiteStore implements Closeable {
   private final Pins pins;
   private final ReopeningDatabase storage;
   private final Purge purge;
+  private final UnstoredGaps unstoredGaps;
 
   /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
   private record DatedAhead(Duration by, long storedNanos) {}
@@ -58,6 +59,7 @@ public final class SiteStore implements Closeable {
     pins = new Pins(Head.empty(site));
     storage = new ReopeningDatabase(folder, site, limits, pins);
     purge = new Purge(this, storage, pins);
+    unstoredGaps = new UnstoredGaps(folder.unstoredGaps());
   }
 
   public static SiteStore open(Path folder, String site) throws StoreException {
@@ -156,7 +158,7 @@ public final class SiteStore implements Closeable {
             return first;
           }
           Optional<Receipt> earlier =
-              key == null ? Optional.empty() : open.ledger().receiptFor(key);
+              key == null ? Optional.empty() : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
           if (earlier.isPresent()) {
             return earlier.get();
           }
@@ -175,6 +177,18 @@ public final class SiteStore implements Closeable {
               .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
           return receipt;
         });
+  }
+
+  /** Rows are hashed with their directions, and the site may have named its networks since. */
+  private Ledger.Rehearsal rehearsalOf(Transaction.Change change, Open open) {
+    return (from, to) -> {
+      for (SiteNetworks then : List.of(networks, new SiteNetworks(List.of()))) {
+        if (new Transaction(open, from, then).rehearse(change).chain().equals(to.chain())) {
+          return true;
+        }
+      }
+      return false;
+    };
   }
 
   /**
@@ -260,10 +274,13 @@ public final class SiteStore implements Closeable {
       }
       throw storage.failure(e);
     }
+    // Taken before the head, so that a gap which is committed meanwhile is in one of the two.
+    List<Gap> unstored = unstoredGaps.shown();
     Head head = pin.get();
     return new Snapshot(
         site,
         head,
+        unstored,
         current,
         connection,
         () -> snapshot(() -> pins.pin(head)),
@@ -271,6 +288,10 @@ public final class SiteStore implements Closeable {
           database.readers().giveBack(connection);
           pins.release(head);
         });
+  }
+
+  public UnstoredGaps unstoredGaps() {
+    return unstoredGaps;
   }
 
   public Head head() {

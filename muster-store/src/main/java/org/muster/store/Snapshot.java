@@ -31,6 +31,7 @@ public final class Snapshot implements AutoCloseable {
 
   private final String site;
   private final Head head;
+  private final List<Gap> unstored;
   private final Connection connection;
   private final LatestBatches latest;
   private final Tombstones tombstones;
@@ -42,6 +43,7 @@ public final class Snapshot implements AutoCloseable {
   Snapshot(
       String site,
       Head head,
+      List<Gap> unstored,
       ReopeningDatabase.Open open,
       Connection connection,
       Twin twin,
@@ -52,6 +54,7 @@ public final class Snapshot implements AutoCloseable {
     tombstones = open.tombstones();
     this.site = site;
     this.head = head;
+    this.unstored = unstored;
     this.connection = connection;
     this.release = release;
   }
@@ -68,14 +71,16 @@ public final class Snapshot implements AutoCloseable {
   public CoveredSite covered(Map<Table, Period> windows) throws SQLException {
     CoveredSite.Builder covered = covered().toBuilder().setHeldRecords(head.heldRecords());
     head.oldestRecord().ifPresent(covered::setOldestRecordMillis);
+    long lastGapMillis =
+ unstored.stream().mapToLong(Gap::toMillis).reduce(head.doubts().lastGapMillis(), Math::max);
     Map<Table, Period> affected =
         Maps.filterValues(
             windows,
             window ->
                 !window.isEmpty()
-                    && head.doubts().lastGapMillis() >= Math.floorDiv(window.fromMicros(), 1000));
+                    && lastGapMillis >= Math.floorDiv(window.fromMicros(), 1000));
     if (!affected.isEmpty()) {
-      read(_ -> covered.addAllGaps(Gaps.touching(connection, head.sequence(), affected)));
+      read(_ -> covered.addAllGaps(Gaps.touching(connection, head.sequence(), unstored, affected)));
     }
     return covered.build();
   }

@@ -156,6 +156,10 @@ final class StoreFolder implements Closeable {
     return path.resolve(LogChecksums.FILE);
   }
 
+  Path unstoredGaps() {
+    return path.resolve(UnstoredGaps.FILE);
+  }
+
   Path clock() {
     return path.resolve(CLOCK);
   }

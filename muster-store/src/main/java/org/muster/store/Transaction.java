@@ -141,6 +141,17 @@ public final class Transaction {
     return receiptFrom(0);
   }
 
+  /** Returns the head that the change would lead to, and leaves nothing of it. */
+  Head rehearse(Change change) throws SQLException, StoreException {
+    open.database().execute("BEGIN");
+    try {
+      change.apply(this);
+      return head;
+    } finally {
+      open.database().execute("ROLLBACK");
+    }
+  }
+
   /** Commits, and returns the head to publish. After a failure only the files know the outcome. */
   Head commit() throws SQLException {
     if (head.withdrawalSequence() != before.withdrawalSequence()) {

@@ -1,5 +1,8 @@
 package org.muster.store;
 
+import org.muster.core.schema.IpNetwork;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
@@ -35,13 +38,49 @@ class StoreFormatTest {
       assertThat(Receipt.unchanged(store.head()).snapshotText())
           .isEqualTo("43cd2523065f63e24833709c");
       assertThat(store.head().oldestRecord()).contains(Timestamps.parse("2027-01-04T13:00:00Z"));
-      RequestKey key = RequestKey.of("first", Table.FLOWS, ByteSource.empty());
-      assertThat(store.append(flows(0, 1).withRequestKey(key)).snapshotText())
+      assertThat(store.append(request("first", 40)).snapshotText())
           .isEqualTo("4aae0a9419b4d5af09d2858f");
+      assertThatThrownBy(() -> store.append(request("first", 41)))
+          .isInstanceOf(KeyReusedException.class);
       assertThat(store.upgrade().map(Upgrade::lastSequence)).contains(3L);
       assertThat(count(store, Table.FLOWS)).isEqualTo(2);
       assertThat(count(store, Table.BLOCKLIST)).isEqualTo(1);
     }
+  }
+
+  @ParameterizedTest(name = "the site had named its networks before the upgrade: {0}")
+  @ValueSource(booleans = {true, false})
+  void aKeyOfAnEarlierFormatComesOnlyWithItsOwnRows(boolean hadNetworks) throws Exception {
+    List<IpNetwork> own = List.of(IpNetwork.parse("10.0.0.0/8"));
+    Receipt second;
+    try (SiteStore store =
+        SiteStore.open(folder, "site", StoreLimits.DEFAULT, hadNetworks ? own : List.of())) {
+      store.append(request("first", 1));
+      second = store.append(request("second", 2));
+    }
+    OldFormats.turnBack(folder, 4);
+
+    try (SiteStore store = SiteStore.open(folder, "site", StoreLimits.DEFAULT, own)) {
+      assertThat(store.append(request("second", 2))).isEqualTo(second);
+      assertThatThrownBy(() -> store.append(request("second", 1)))
+          .isInstanceOf(KeyReusedException.class);
+      LogBatch otherTable = SampleRows.blocklist().withRequestKey(request("second", 2).key());
+      assertThatThrownBy(() -> store.append(otherTable)).isInstanceOf(KeyReusedException.class);
+
+      store.forgetBatchesBefore(2, Long.MAX_VALUE);
+      assertThatThrownBy(() -> store.append(request("second", 2)))
+          .as("without the batch before it, nothing is left to compare with")
+          .hasMessageContaining("If this is a retry, its rows are stored already");
+      assertThat(store.append(request("third", 3)).sequence()).isEqualTo(3);
+      assertThat(count(store, Table.FLOWS)).isEqualTo(3);
+    }
+  }
+
+  private static LogBatch request(String key, int bytes) {
+    String csv =
+        "ts,src_ip,dst_ip,proto,packets,bytes\n2027-01-04T13:00:00Z,203.0.113.7,10.0.0.5,6,1,";
+    ByteSource body = ByteSource.wrap((csv + bytes).getBytes(UTF_8));
+    return LogBatch.ofCsv(Table.FLOWS, body).withRequestKey(RequestKey.of(key, Table.FLOWS, body));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package org.muster.ingest.netflow;
 
+import java.util.Optional;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -146,6 +147,11 @@ public final class NetflowDecoder {
   /** Reports data sets that arrived before this time, and whose template has not come, as lost. */
   public void giveUpWaiting(long beforeMillis) {
     waiting.giveUpBefore(beforeMillis);
+  }
+
+  /** Spans the data sets that still wait for their templates. */
+  public Optional<Gap> awaitingTemplates() {
+    return waiting.asGap();
   }
 
   /** Reports the messages that were missed before this time, and have not come since. */

@@ -1,5 +1,6 @@
 package org.muster.ingest.netflow;
 
+import java.util.Optional;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
@@ -54,13 +55,22 @@ final class WaitingSets {
       }
       oldestFirst.remove();
       bytes -= weight(waiting);
-      long sent = waiting.message().header().exportMillis();
-      gaps.accept(new Gap(null, sent, sent, GapCause.MISSING_TEMPLATE, null));
+      gaps.accept(gapOf(waiting));
       sink.malformed(
           waiting.place(),
           new MalformedException(
               DropReason.NO_TEMPLATE, "a set of template " + waiting.templateId()));
     }
+  }
+
+  /** Spans all the sets that wait. */
+  Optional<Gap> asGap() {
+    return sets.values().stream().map(WaitingSets::gapOf).reduce(Gap::and);
+  }
+
+  private static Gap gapOf(Waiting waiting) {
+    long sent = waiting.message().header().exportMillis();
+    return new Gap(null, sent, sent, GapCause.MISSING_TEMPLATE, null);
   }
 
   private static long weight(Waiting waiting) {

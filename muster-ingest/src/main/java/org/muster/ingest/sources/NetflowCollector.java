@@ -98,7 +98,7 @@ final class NetflowCollector {
 
       @Override
       public void tick() {
-        giveUpWaiting();
+        giveUpWaiting(source);
         saveChanges();
       }
 
@@ -159,9 +159,10 @@ final class NetflowCollector {
     decoder.decode(address, sender.getPort(), address, datagram, nowMillis());
   }
 
-  private synchronized void giveUpWaiting() {
+  private synchronized void giveUpWaiting(RowQueue source) {
     decoder.giveUpWaiting(nowMillis() - TEMPLATE_PATIENCE.toMillis());
     decoder.reportGaps(nowMillis() - SequenceGaps.PATIENCE_MILLIS);
+    source.undecoded(decoder.awaitingTemplates().stream().toList());
   }
 
   private synchronized void saveChanges() {

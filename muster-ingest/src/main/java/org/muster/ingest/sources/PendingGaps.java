@@ -18,23 +18,16 @@ final class PendingGaps {
   private final Map<Kind, Gap> gaps = new LinkedHashMap<>();
 
   synchronized void add(Gap gap) {
-    gaps.merge(new Kind(gap.table(), gap.cause()), gap, PendingGaps::join);
+    gaps.merge(new Kind(gap.table(), gap.cause()), gap, Gap::and);
+  }
+
+  synchronized List<Gap> all() {
+    return List.copyOf(gaps.values());
   }
 
   synchronized List<Gap> take() {
-    List<Gap> taken = List.copyOf(gaps.values());
+    List<Gap> taken = all();
     gaps.clear();
     return taken;
-  }
-
-  private static Gap join(Gap one, Gap other) {
-    Long some = one.records();
-    Long more = other.records();
-    return new Gap(
-        one.table(),
-        Math.min(one.fromMillis(), other.fromMillis()),
-        Math.max(one.toMillis(), other.toMillis()),
-        one.cause(),
-        some == null || more == null ? null : some + more);
   }
 }

@@ -38,8 +38,8 @@ import org.muster.store.Transaction;
 
 /**
  * Takes rows from the network at once, and commits them in batches on a thread of its own, so that
- * a slow commit does not leave the socket unread. When it is full it drops rows, and records the
- * gap as soon as the store takes anything.
+ * a slow commit does not leave the socket unread. When it is full it drops rows. Manifests
+ * show the gap at once, and it is committed as soon as the store takes anything.
  */
 final class RowQueue implements RecordSink, Closeable {
   private static final int CAPACITY = 200_000;
@@ -70,7 +70,8 @@ final class RowQueue implements RecordSink, Closeable {
   private final BlockingQueue<Row> rows = new ArrayBlockingQueue<>(CAPACITY);
   private final BlockingQueue<RunningTotal> totals = new LinkedBlockingQueue<>(CAPACITY_FOR_TOTALS);
   private final BlockingQueue<Remark> remarks = new LinkedBlockingQueue<>(LARGEST_BATCH);
-  private final PendingGaps gaps = new PendingGaps();
+  private final Unstored unstored = new Unstored();
+  private final Runnable stopShowingGaps;
 
   /** What waits for the store. Each keeps its idempotency key until the store has taken it. */
   private final Deque<Commit> commits = new ArrayDeque<>();
@@ -82,29 +83,29 @@ final class RowQueue implements RecordSink, Closeable {
   RowQueue(SiteStore store, SourceStatus status) {
     this.store = store;
     this.status = status;
+    stopShowingGaps = store.unstoredGaps().show(unstored::gaps);
     committer = new Poller(status, LOOK_EVERY, this::commitIfDue);
   }
 
   @Override
   public void row(Row row) {
-    if (!rows.offer(row)) {
-      drop(gapOf(row));
-    }
+    offered(row, rows.offer(row));
   }
 
   @Override
   public void runningTotal(RunningTotal total) {
-    if (!totals.offer(total)) {
-      drop(gapOf(total.flow()));
-    }
+    offered(total.flow(), totals.offer(total));
   }
 
   @Override
   public void remark(Remark remark) {
     if (remark instanceof Gap gap) {
-      gaps.add(gap);
-    } else if (!remarks.offer(remark) && remark instanceof HeldRecord held) {
-      drop(held.asGap(GapCause.QUEUE_FULL, System.currentTimeMillis()));
+      unstored.lost(gap);
+      return;
+    }
+    boolean taken = remarks.offer(remark);
+    if (remark instanceof HeldRecord held) {
+      account(held.asGap(causeIf(taken), System.currentTimeMillis()));
     }
   }
 
@@ -127,6 +128,16 @@ final class RowQueue implements RecordSink, Closeable {
     return rows.size() > CAPACITY / 2;
   }
 
+  /** Names the times of all the data that the listener holds and cannot decode yet. */
+  void undecoded(List<Gap> all) {
+    unstored.undecoded(all);
+  }
+
+  /** See {@link Unstored#atRisk}. */
+  Gap atRisk(long nowMillis) {
+    return unstored.atRisk(nowMillis);
+  }
+
   /** Has some work committed before anything that is queued. */
   synchronized void enqueue(Work work) {
     commits.add(new Commit(new RequestKey(UUID.randomUUID().toString(), null), work));
@@ -141,16 +152,25 @@ final class RowQueue implements RecordSink, Closeable {
   public void close() throws IOException {
     committer.close();
     commitAll();
+    stopShowingGaps.run();
   }
 
-  private void drop(Gap gap) {
-    gaps.add(gap);
-    malformed(status.name(), new MalformedException(DropReason.QUEUE_FULL, "the store is behind"));
-  }
-
-  private static Gap gapOf(Row row) {
+  private void offered(Row row, boolean taken) {
     long time = row instanceof Flow flow ? flow.timeMillis() : ((FirewallEvent) row).timeMillis();
-    return new Gap(row.table(), time, time, GapCause.QUEUE_FULL, 1L);
+    account(new Gap(row.table(), time, time, causeIf(taken), 1L));
+  }
+
+  private static GapCause causeIf(boolean taken) {
+    return taken ? GapCause.NOT_STORED : GapCause.QUEUE_FULL;
+  }
+
+  private void account(Gap record) {
+    if (record.cause() == GapCause.NOT_STORED) {
+      unstored.queued(record);
+    } else {
+      unstored.lost(record);
+      malformed(status.name(), new MalformedException(DropReason.QUEUE_FULL, "the store is behind"));
+    }
   }
 
   private synchronized void commitAll() throws IOException {
@@ -178,7 +198,7 @@ final class RowQueue implements RecordSink, Closeable {
   private void takeRound() {
     committedAtNanos = System.nanoTime();
     List<Work> afterRemarks = followUps.get();
-    List<Gap> lost = gaps.take();
+    List<Gap> lost = unstored.beginRound();
     lost.forEach(status::lost);
     List<Remark> made = new ArrayList<>(lost);
     remarks.drainTo(made);
@@ -198,6 +218,9 @@ final class RowQueue implements RecordSink, Closeable {
     if (!reports.isEmpty()) {
       enqueue(reports::commit);
     }
+    if (taken.size() == LARGEST_BATCH || reports.isFull()) {
+      unstored.roundLeavesSome();
+    }
   }
 
   private void enqueueBatch(LogBatch batch) {
@@ -205,13 +228,23 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   private void commitWaiting() throws IOException {
-    while (!commits.isEmpty()) {
-      try {
-        commit(commits.getFirst(), true);
-      } catch (HeldAreaFullException full) {
-        commit(commits.getFirst(), false);
+    try {
+      while (!commits.isEmpty()) {
+        commit(commits.getFirst());
+        commits.removeFirst();
       }
-      commits.removeFirst();
+    } catch (StoreException refused) {
+      unstored.roundFailed();
+      throw refused;
+    }
+    unstored.roundStored();
+  }
+
+  private void commit(Commit commit) throws StoreException {
+    try {
+      commit(commit, true);
+    } catch (HeldAreaFullException full) {
+      commit(commit, false);
     }
   }
 

@@ -28,6 +28,7 @@ public final class Sources implements Closeable {
 
   private final SiteStore store;
   private final List<Path> followed;
+  private final Downtime downtime;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
   private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
@@ -43,6 +44,7 @@ public final class Sources implements Closeable {
   public Sources(SiteStore store, List<Path> followed) {
     this.store = store;
     this.followed = followed;
+    downtime = closer.register(new Downtime(store));
   }
 
   /**
@@ -97,6 +99,11 @@ public final class Sources implements Closeable {
                 listener, name, () -> format.newParser(name, options.asLive()), queue));
   }
 
+  /** Call it once all of the site's sources have been added. */
+  public void started() throws IOException {
+    downtime.settleIfNoneListens();
+  }
+
   /** Returns the status of each source. Thread-safe. */
   public List<SourceStatus> statuses() {
     return List.copyOf(statuses);
@@ -117,6 +124,7 @@ public final class Sources implements Closeable {
               .formatted(name, taken.getMessage()),
           taken);
     }
+    downtime.endsFor(queue);
   }
 
   private SourceStatus add(String name, boolean continuous) {

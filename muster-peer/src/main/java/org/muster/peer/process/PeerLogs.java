@@ -78,6 +78,7 @@ final class PeerLogs implements Closeable {
     sources = closer.register(new Sources(store, files));
     try {
       startSources(configured, configuration.stateDir());
+      sources.started();
     } catch (IOException failure) {
       closer.close();
       throw failure;

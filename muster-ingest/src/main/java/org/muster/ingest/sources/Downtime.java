@@ -1,0 +1,84 @@
+package org.muster.ingest.sources;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
+import org.muster.store.Gap;
+import org.muster.store.LogBatch;
+import org.muster.store.Origin;
+import org.muster.store.SiteStore;
+import org.muster.store.StoreException;
+
+/**
+ * Notes each second what the site's listeners would lose if the peer ended, and at the next start
+ * makes a gap from there to the present. So a crash and an orderly stop take the same path.
+ */
+final class Downtime implements Closeable {
+  private static final String NAME = "listeners";
+  private static final Duration NOTE_EVERY = Duration.ofSeconds(1);
+
+  private final SiteStore store;
+  private final List<RowQueue> queues = new CopyOnWriteArrayList<>();
+  private Optional<Gap> leftByLastRun = Optional.empty();
+
+  /** It has its own thread, since a listener's may be stuck in a commit. */
+  private @Nullable Poller noting;
+
+  Downtime(SiteStore store) {
+    this.store = store;
+  }
+
+  /** Call it once the queue's listener is listening. */
+  void endsFor(RowQueue queue) throws IOException {
+    if (noting == null) {
+      leftByLastRun = store.unstoredGaps().lastNote();
+    }
+    leftByLastRun.map(Downtime::untilNow).ifPresent(queue::remark);
+    queues.add(queue);
+    if (noting == null) {
+      noting = new Poller(new SourceStatus(NAME), NOTE_EVERY, this::note);
+    }
+  }
+
+  /** Records what the last run's listeners lost, if this run has none to do so. */
+  void settleIfNoneListens() throws IOException {
+    Optional<Gap> left = queues.isEmpty() ? store.unstoredGaps().lastNote() : Optional.empty();
+    if (left.isPresent()) {
+      List<Gap> gaps = List.of(untilNow(left.get()));
+      try {
+        store.append(
+            LogBatch.of(Table.FLOWS, List.of()).withRemarks(gaps).from(Origin.source(NAME)));
+        store.unstoredGaps().deleteNote();
+      } catch (StoreException leftForTheNextStart) {
+        var _ = store.unstoredGaps().show(() -> gaps);
+      }
+    }
+  }
+
+  private static Gap untilNow(Gap left) {
+    long now = System.currentTimeMillis();
+    return left.and(Gap.notListening(now, now));
+  }
+
+  private boolean note() throws IOException {
+    long now = System.currentTimeMillis();
+    store
+        .unstoredGaps()
+        .note(queues.stream().map(queue -> queue.atRisk(now)).reduce(Gap::and).orElseThrow());
+    return false;
+  }
+
+  /** Close the queues first, so that the last note has what they could not commit. */
+  @Override
+  public void close() throws IOException {
+    if (noting != null) {
+      noting.close();
+      note();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.muster.ingest.sources;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.muster.store.Gap;
+
+/**
+ * The times of all that one listener has heard or missed, and the store has not taken yet. Its
+ * {@link RowQueue} commits in rounds, one at a time. Thread-safe, and never waits for the store.
+ */
+final class Unstored {
+  /** Records are usually stored within this time, and until then they are no gap. */
+  private static final Duration USUAL_WAIT = Duration.ofSeconds(5);
+
+  /** A flow is dated by its start, and routers' longest active timeout is an hour. */
+  private static final Duration LONGEST_LAG = Duration.ofHours(1);
+
+  private final PendingGaps lost = new PendingGaps();
+  private final PendingGaps queued = new PendingGaps();
+  private List<Gap> lostInRound = List.of();
+  private List<Gap> queuedInRound = List.of();
+  private List<Gap> undecoded = List.of();
+  private long roundBeganNanos = System.nanoTime();
+  private boolean roundFailed;
+
+  /** The most by which a record's time has preceded its arrival. */
+  private long lagMillis;
+
+  synchronized void lost(Gap gap) {
+    lost.add(gap);
+  }
+
+  /** Call it once the record is in the queue, so that no round takes its time without it. */
+  synchronized void queued(Gap record) {
+    queued.add(record);
+    lagMillis =
+        Math.clamp(
+            System.currentTimeMillis() - record.fromMillis(), lagMillis, LONGEST_LAG.toMillis());
+  }
+
+  synchronized void undecoded(List<Gap> all) {
+    undecoded = all;
+  }
+
+  /** Call it before taking records from the queue. Returns the gaps that the round must commit. */
+  synchronized List<Gap> beginRound() {
+    roundBeganNanos = System.nanoTime();
+    queuedInRound = queued.take();
+    lostInRound = lost.take();
+    return lostInRound;
+  }
+
+  synchronized void roundLeavesSome() {
+    queuedInRound.forEach(queued::add);
+  }
+
+  synchronized void roundFailed() {
+    roundFailed = true;
+  }
+
+  synchronized void roundStored() {
+    roundFailed = false;
+    queuedInRound = List.of();
+    lostInRound = List.of();
+  }
+
+  /** What a manifest must list now. */
+  synchronized List<Gap> gaps() {
+    boolean isBehind = roundFailed || System.nanoTime() - roundBeganNanos > USUAL_WAIT.toNanos();
+    return (isBehind ? Stream.concat(missed(), waiting()) : missed()).toList();
+  }
+
+  /** What would be missing if the peer ended now, with the records that are about to come. */
+  synchronized Gap atRisk(long nowMillis) {
+    Gap coming = Gap.notListening(nowMillis - lagMillis - USUAL_WAIT.toMillis(), nowMillis);
+    return Stream.concat(missed(), waiting()).reduce(coming, Gap::and);
+  }
+
+  private Stream<Gap> missed() {
+    return Stream.of(lostInRound, lost.all(), undecoded).flatMap(List::stream);
+  }
+
+  private Stream<Gap> waiting() {
+    return Stream.concat(queuedInRound.stream(), queued.all().stream());
+  }
+}

@@ -1,0 +1,195 @@
+package org.muster.ingest.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
+import org.muster.ingest.Exports;
+import org.muster.ingest.Findings;
+import org.muster.ingest.files.LogFormat;
+import org.muster.store.HotCopy;
+import org.muster.store.Period;
+import org.muster.store.SampleRows;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+import org.muster.store.StoreException;
+import org.muster.store.StoreLimits;
+import org.muster.testkit.world.SimulatedDisk;
+
+/** What manifests say of the records that a site's listeners have not stored, or could not hear. */
+class UnstoredRecordsTest {
+  private static final StoreLimits FULL_DISK = new StoreLimits(512, 1, Long.MAX_VALUE);
+  private static final int START_SECONDS = 150;
+
+  private final int now = Math.toIntExact(Instant.now().getEpochSecond());
+  private final int yesterday = now - 86_400;
+
+  @TempDir Path folder;
+  private Path logs;
+  private SiteStore store;
+  private Sources sources;
+  private InetSocketAddress address;
+
+  @AfterEach
+  void stop() throws IOException {
+    try {
+      sources.close();
+    } catch (StoreException refused) {
+      assertThat(refused).hasMessageContaining("is full");
+    }
+    store.close();
+  }
+
+  @Test
+  void whatAFullDiskKeepsOutIsAGapAtOnceAndAfterACrash() throws Exception {
+    open(folder, FULL_DISK);
+    listen(LogFormat.NETFLOW);
+    sendFlowThatBegan(yesterday);
+    await().until(() -> causesAt(1_000L * yesterday).contains("not_stored"));
+    assertThat(causesAt(1_000L * yesterday - 1)).isEmpty();
+    Thread.sleep(2_000);
+
+    crash(FULL_DISK);
+    listen(LogFormat.NETFLOW);
+    assertThat(causesAt(1_000L * yesterday)).containsExactly("not_listening");
+    stop();
+
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    assertThat(causesAt(1_000L * yesterday)).containsExactly("not_listening");
+  }
+
+  @Test
+  void rowsThatAreDroppedShowWhileTheDiskIsStillFull() throws Exception {
+    open(folder, FULL_DISK);
+    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
+      SampleRows.flows(0, 300_000).rows().forEach(queue::row);
+      assertThat(causesAt(299_999)).containsExactly("queue_full");
+    } catch (StoreException refused) {
+      assertThat(refused).hasMessageContaining("is full");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NETFLOW", "SFLOW", "NETFILTER"})
+  void theTimeOfAStopIsAGap(LogFormat format) throws Exception {
+    open(folder, StoreLimits.DEFAULT);
+    listen(format);
+    assertThat(causesAt(1_000L * now)).isEmpty();
+    stop();
+    long whileDown = System.currentTimeMillis();
+
+    open(logs, StoreLimits.DEFAULT);
+    listen(format);
+    assertThat(causesAt(whileDown)).containsExactly("not_listening");
+    assertThat(causesAt(1_000L * (now - 60))).isEmpty();
+    assertThat(causesAt(System.currentTimeMillis() + 1)).isEmpty();
+  }
+
+  @Test
+  void aSiteThatGivesUpItsListenersRecordsTheirLastGapOnce() throws Exception {
+    open(folder, StoreLimits.DEFAULT);
+    listen(LogFormat.SFLOW);
+    long whileListening = System.currentTimeMillis();
+    for (StoreLimits disk : List.of(FULL_DISK, StoreLimits.DEFAULT, StoreLimits.DEFAULT)) {
+      stop();
+      open(logs, disk);
+      sources.started();
+      assertThat(causesAt(whileListening)).containsExactly("not_listening");
+    }
+    assertThat(store.head().sequence()).isOne();
+  }
+
+  @Test
+  void theGapOfACrashReachesBackAsFarAsFlowsHaveBeenLate() throws Exception {
+    open(folder, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    sendFlowThatBegan(now - 600);
+    await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
+    Thread.sleep(2_000);
+    assertThat(causesAt(1_000L * (now - 600))).isEmpty();
+
+    crash(StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    assertThat(causesAt(1_000L * (now - 500))).containsExactly("not_listening");
+    assertThat(causesAt(1_000L * (now - 700))).isEmpty();
+  }
+
+  @Test
+  void dataThatAwaitsItsTemplateIsAGapAtOnceAndAfterACrash() throws Exception {
+    open(folder, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    send(Exports.ipfix(yesterday, 0, 0, Exports.data(256, Exports.flow(Map.of()))));
+    await().until(() -> causesAt(1_000L * yesterday).contains("missing_template"));
+    Thread.sleep(2_000);
+
+    crash(StoreLimits.DEFAULT);
+    listen(LogFormat.NETFLOW);
+    assertThat(causesAt(1_000L * yesterday)).containsExactly("not_listening");
+  }
+
+  private void open(Path path, StoreLimits limits) throws IOException {
+    logs = path;
+    store = SiteStore.open(logs, "site", limits, List.of());
+    sources = new Sources(store);
+  }
+
+  private void listen(LogFormat format) throws IOException {
+    try (DatagramSocket free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      address = (InetSocketAddress) free.getLocalSocketAddress();
+    }
+    ListeningAddress listener = new ListeningAddress(address, List.of());
+    switch (format) {
+      case NETFLOW -> sources.collectFlows(listener, new SimulatedDisk(new Random(1)));
+      case SFLOW -> sources.collectSamples(listener, Clock.systemUTC());
+      default -> sources.serveSyslog(listener, format, Findings.OPTIONS);
+    }
+  }
+
+  /** Goes on with the files as a power cut would leave them now. */
+  private void crash(StoreLimits limits) throws IOException {
+    Path left = Files.createTempDirectory(folder, "crashed");
+    HotCopy.take(logs, (name, content) -> Files.copy(content, left.resolve(name)));
+    stop();
+    open(left, limits);
+  }
+
+  private void sendFlowThatBegan(int seconds) throws IOException {
+    send(Exports.ipfix(now, 0, 0, Exports.flowSets(Map.of(START_SECONDS, seconds))));
+  }
+
+  private void send(byte[] datagram) throws IOException {
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.send(new DatagramPacket(datagram, datagram.length, address));
+    }
+  }
+
+  private List<String> causesAt(long millis) throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      Period moment = new Period(1_000 * millis, 1_000 * (millis + 1));
+      return snapshot.covered(Map.of(Table.FLOWS, moment)).getGapsList().stream()
+          .map(CoveredSite.Gap::getCause)
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package org.muster.store;
+
+import java.nio.file.attribute.BasicFileAttributes;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.files.DurableFiles;
+
+/**
+ * What a site's listeners know to be missing, and no batch says yet. It cannot depend on a commit,
+ * since records are lost just when commits fail. Snapshots show it from memory, and a note beside
+ * the database takes it through a crash. Thread-safe.
+ */
+public final class UnstoredGaps {
+  static final String FILE = "unstored";
+
+  private static final int NOTE_BYTES = 2 * Long.BYTES;
+
+  private final Path file;
+  private final List<Supplier<List<Gap>>> sources = new CopyOnWriteArrayList<>();
+  private @Nullable Gap noted;
+
+  UnstoredGaps(Path file) {
+    this.file = file;
+  }
+
+  /**
+   * Has each new snapshot ask a source for its gaps.
+   *
+   * @param source returns at once, and gives a gap until it, or what fills it, is committed
+   * @return ends that
+   */
+  public Runnable show(Supplier<List<Gap>> source) {
+    sources.add(source);
+    return () -> sources.remove(source);
+  }
+
+  List<Gap> shown() {
+    return sources.stream().flatMap(source -> source.get().stream()).toList();
+  }
+
+  /** The times that were last {@linkplain #note noted}, if any were. */
+  public synchronized Optional<Gap> lastNote() throws IOException {
+    if (Files.notExists(file)) {
+      return Optional.empty();
+    }
+    ByteBuffer note = ByteBuffer.wrap(Files.readAllBytes(file));
+    if (note.remaining() != NOTE_BYTES) {
+      // A full disk has taken the file's name, and nothing since.
+      long made = Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis();
+      return Optional.of(Gap.notListening(made, made));
+    }
+    return Optional.of(Gap.notListening(note.getLong(), note.getLong()));
+  }
+
+  /**
+   * Notes the times of the records that a crash would cost now. It writes over the last note, which
+   * takes no new room on a full disk. A note that begins later needs no sync, since the loss of it
+   * only widens the gap.
+   */
+  public synchronized void note(Gap atRisk) throws IOException {
+    ByteBuffer note =
+        ByteBuffer.allocate(NOTE_BYTES).putLong(atRisk.fromMillis()).putLong(atRisk.toMillis());
+    Files.write(file, note.array(), CREATE, WRITE);
+    if (noted == null || atRisk.fromMillis() < noted.fromMillis()) {
+      DurableFiles.sync(file);
+    }
+    if (noted == null) {
+      DurableFiles.sync(file.resolveSibling("."));
+    }
+    noted = atRisk;
+  }
+
+  /** For a site that no longer has a listener. */
+  public synchronized void deleteNote() throws IOException {
+    DurableFiles.delete(file);
+    noted = null;
+  }
+}
