@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Prefixes;
-import org.muster.core.plan.Table;
 import org.muster.sql.distribute.PlacedTree.Where;
 import org.muster.sql.tree.Apply;
 import org.muster.sql.tree.Constant;
@@ -213,7 +212,7 @@ record JoinPlacer(Shipping shipping, Node.Join join, PlacedTree left, PlacedTree
           !rows.contains(
               part ->
                   part instanceof Node.Shared
-                      || (part instanceof Node.Scan scan && scan.table() != Table.BLOCKLIST));
+                      || (part instanceof Node.Scan scan && !scan.definition().isList()));
       rows = onlyLists && !rows.outputs().isEmpty() ? rows : distinct;
     }
     return Shipping.sendMerged(side.with(rows.filter(List.of(test))), route, merge);
