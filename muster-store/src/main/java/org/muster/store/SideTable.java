@@ -13,7 +13,7 @@ import org.muster.core.schema.IpAddress;
 interface SideTable {
   ImmutableList<SideTable> ALL =
       ImmutableList.of(
-          new Gaps(), new TotalsTable.Upkeep(), RecordHashes.TABLE, new TimeSettingsTable());
+          new Gaps(), new WithdrawalIds(), new TotalsTable.Upkeep(), RecordHashes.TABLE, new TimeSettingsTable());
 
   String name();
 

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -41,6 +42,7 @@ public final class SiteStore implements Closeable {
   private final Pins pins;
   private final ReopeningDatabase storage;
   private final Purge purge;
+  private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
   private final UnstoredGaps unstoredGaps;
 
   /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
@@ -113,6 +115,14 @@ public final class SiteStore implements Closeable {
     return commit(null, false, transaction -> transaction.withdraw(withdrawal));
   }
 
+  Receipt repeat(SavedWithdrawal saved) throws StoreException {
+    return commit(null, false, transaction -> transaction.repeat(saved));
+  }
+
+  public WithdrawalJournal withdrawals() {
+    return withdrawals;
+  }
+
   /** Stores the rows of held records, or drops them. It is refused if there are none. */
   public Receipt settleHeld(HeldSelection selection, boolean stores) throws StoreException {
     return commit(
@@ -150,7 +160,8 @@ public final class SiteStore implements Closeable {
   private Receipt commit(@Nullable RequestKey key, boolean addsRows, Transaction.Change change)
       throws StoreException {
     AtomicReference<Receipt> attempted = new AtomicReference<>();
-    return storage.exclusively(
+    List<SavedWithdrawal> withdrawn = new ArrayList<>();
+    Receipt committed = storage.exclusively(
         open -> {
           Receipt first = attempted.get();
           if (first != null && head().sequence() >= first.sequence()) {
@@ -168,6 +179,8 @@ public final class SiteStore implements Closeable {
           deleteReplacedBlocklists(open);
           Transaction transaction = new Transaction(open, head(), networks);
           Receipt receipt = transaction.prepare(key, change);
+          withdrawn.clear();
+          withdrawn.addAll(transaction.withdrawals());
           if (receipt.sequence() > head().sequence()) {
             attempted.set(receipt);
           }
@@ -177,6 +190,9 @@ public final class SiteStore implements Closeable {
               .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
           return receipt;
         });
+    // The journal is on another disk, for which other batches must not wait.
+    withdrawn.forEach(withdrawals::add);
+    return committed;
   }
 
   /** Rows are hashed with their directions, and the site may have named its networks since. */

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -35,6 +36,7 @@ public final class Transaction {
   private final SiteNetworks networks;
   private final long nowMillis = System.currentTimeMillis();
   private final List<Ledger.Line> lines = new ArrayList<>();
+  private final List<SavedWithdrawal> withdrawals = new ArrayList<>();
   private final LatestBatches written = new LatestBatches();
   private final Head before;
   private Head head;
@@ -80,7 +82,29 @@ public final class Transaction {
 
   /** Adds a batch that takes back rows of earlier transactions. */
   public Receipt withdraw(Withdrawal withdrawal) throws SQLException {
-    return add(new Withdrawing(open.ledger(), connection(), head).run(withdrawal));
+    Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
+    Receipt receipt = add(withdrawing.run(withdrawal));
+    // The limit on size looks after a restored store by itself.
+    if (!(withdrawal instanceof Withdrawal.Before)) {
+      withdrawals.add(withdrawing.saved());
+      WithdrawalIds.add(connection(), withdrawals.getLast().getId());
+    }
+    return receipt;
+  }
+
+  /** Carries out a withdrawal that another copy of this store has made. */
+  void repeat(SavedWithdrawal saved) throws SQLException {
+    Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
+    Optional<Withdrawal> part = withdrawing.partHere(saved);
+    if (part.isPresent()) {
+      add(withdrawing.run(part.get()));
+    }
+    WithdrawalIds.add(connection(), saved.getId());
+  }
+
+  /** Those that belong in the {@link WithdrawalJournal} once this is committed. */
+  List<SavedWithdrawal> withdrawals() {
+    return withdrawals;
   }
 
   /**

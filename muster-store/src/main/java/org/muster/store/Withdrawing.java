@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import com.google.protobuf.ByteString;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -32,6 +34,8 @@ final class Withdrawing {
   private final DuckDBConnection connection;
   private final Head before;
   private final long sequence;
+  private final SavedWithdrawal.Builder saved =
+      SavedWithdrawal.newBuilder().setId(UUID.randomUUID().getLeastSignificantBits());
   private long blocklistSequence;
   private long completeFromMillis;
   private long rows;
@@ -65,6 +69,37 @@ final class Withdrawing {
         after, kind, new Receipt(0, 0, 0, rows, sequence, after.snapshot()), null, null);
   }
 
+  /** What has been {@link #run}, in a form that another copy of the store can repeat. */
+  SavedWithdrawal saved() {
+    return saved.build();
+  }
+
+  /** The part of another copy's withdrawal that concerns this store, if any does. */
+  Optional<Withdrawal> partHere(SavedWithdrawal other) throws SQLException {
+    if (!other.getAddress().isEmpty() && before.sequence() > 0) {
+      return Optional.of(Withdrawal.ofAddress(IpAddress.of(other.getAddress().toByteArray())));
+    }
+    Set<SavedWithdrawal.Batch> named = new HashSet<>(other.getBatchesList());
+    List<Long> here =
+        identify(named.stream().map(SavedWithdrawal.Batch::getSequence).toList()).stream()
+            .filter(named::contains)
+            .map(SavedWithdrawal.Batch::getSequence)
+            .toList();
+    return here.isEmpty() ? Optional.empty() : Optional.of(Withdrawal.ofBatches(here));
+  }
+
+  private List<SavedWithdrawal.Batch> identify(Collection<Long> batches) throws SQLException {
+    return Sql.list(
+        connection,
+        "SELECT sequence, chain FROM ledger WHERE row_count IS NOT NULL AND sequence IN (SELECT unnest(?))",
+        line ->
+            SavedWithdrawal.Batch.newBuilder()
+                .setSequence(line.getLong(1))
+                .setChain(ByteString.copyFrom(line.getBytes(2)))
+                .build(),
+        connection.createArrayOf("BIGINT", batches.toArray()));
+  }
+
   private Collection<Long> batchesOfImport(String id) throws SQLException {
     List<Long> batches =
         Sql.list(
@@ -81,6 +116,7 @@ final class Withdrawing {
   private Kind batches(Collection<Long> batches) throws SQLException {
     String listed = batches.stream().map(batch -> ", " + batch).collect(joining("", " IN (0", ")"));
     checkWithdrawable(batches, listed);
+    saved.addAllBatches(identify(batches));
     hide("batch" + listed, Restriction.NONE, true);
     // An import that is undone can be run again. A follower must not read its file again.
     Database.execute(
@@ -142,6 +178,7 @@ final class Withdrawing {
   }
 
   private Kind address(IpAddress address) throws SQLException {
+    saved.setAddress(ByteString.copyFrom(address.toBytes()));
     Restriction.Addresses either =
         new Restriction.Addresses(
             StoredTables.equalsAddress("src_ip", address),

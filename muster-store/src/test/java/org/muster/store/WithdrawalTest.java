@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import org.muster.core.schema.IpAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.blocklist;
@@ -181,6 +182,54 @@ class WithdrawalTest {
 
     assertThat(count(store, Table.FLOWS)).isEqualTo(250_000);
     assertThat(store.onWriter(LogSizes::inFile)).isLessThan(limit);
+  }
+
+  @Test
+  void aRestoredCopyRepeatsAWithdrawalOnlyForTheSameBatch(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    store.append(flows(0, 1));
+    store.append(flows(10, 10));
+    store.withdraw(Withdrawal.ofBatches(List.of(1L, 2L)));
+
+    try (SiteStore copy = SiteStore.open(outside.resolve("copy"), "site")) {
+      copy.append(flows(0, 1));
+      copy.append(flows(100, 100));
+      copy.withdrawals().open(journal);
+      assertThat(count(copy, Table.FLOWS)).isEqualTo(100);
+      assertThat(copy.withdrawals().includes(store.withdrawals().digest())).isTrue();
+    }
+  }
+
+  @Test
+  void aJournalThatBeganLateDoesNotHideAnEarlierLostWithdrawal(@TempDir Path outside) throws Exception {
+    withdraw(store.append(flows(0, 1)).sequence());
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    withdraw(store.append(flows(10, 10)).sequence());
+
+    try (SiteStore copy = SiteStore.open(outside.resolve("copy"), "site")) {
+      copy.append(flows(0, 1));
+      copy.withdrawals().open(journal);
+      assertThat(copy.withdrawals().includes(store.withdrawals().digest())).isFalse();
+    }
+  }
+
+  @Test
+  void anEmptyDiskKeepsWhatIsSentAgain(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    withdraw(store.append(flows(0, 1_000)).sequence());
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("192.0.2.7")));
+
+    try (SiteStore empty = SiteStore.open(outside.resolve("new"), "site")) {
+      empty.withdrawals().open(journal);
+      assertThat(empty.append(flows(0, 1_000)).sequence()).isOne();
+    }
+    try (SiteStore restarted = SiteStore.open(outside.resolve("new"), "site")) {
+      restarted.withdrawals().open(journal);
+      assertThat(count(restarted, Table.FLOWS)).isEqualTo(1_000);
+    }
   }
 
   private void openOnAFullDisk() throws StoreException {

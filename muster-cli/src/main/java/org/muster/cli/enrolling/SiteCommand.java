@@ -1,5 +1,6 @@
 package org.muster.cli.enrolling;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -82,7 +83,18 @@ public final class SiteCommand {
   }
 
   @Command(name = "accept-loss", description = "Be counted again after this site's disk lost logs.")
-  void acceptLoss(@Mixin PeerOptions peer) throws IOException {
+  void acceptLoss(
+      @Mixin PeerOptions peer,
+      @Option(
+              names = "--withdrawals-too",
+              description = "Go on although withdrawals or erasures were lost. Repeat them first.")
+          boolean withdrawalsToo)
+      throws IOException {
+    for (JsonNode problem : peer.client().get("/v1/health").path("problems")) {
+      if (!withdrawalsToo && problem.path("code").asText().equals("withdrawals_lost")) {
+        throw new IOException("Nothing was accepted. " + problem.path("message").asText());
+      }
+    }
     peer.client().acceptLoss();
     out().println("Accepted. The site is counted with the logs that it has now.");
   }

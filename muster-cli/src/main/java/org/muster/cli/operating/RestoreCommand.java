@@ -46,7 +46,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "Repeat any change of policy, and any revocation of a token, that came after the backup.");
     }
     out.println(
-        "Restored the state folder. Start the peer, and `muster status` will say whether other members know of logs that came after the backup.");
+        "Restored the state folder. Start the peer, and `muster status` will say whether other members know of logs or withdrawals that came after the backup.");
     return ExitCode.OK;
   }
 }

@@ -126,6 +126,7 @@ public final class HealthMonitor {
         stack.readiness(),
         membership.hasOutdatedContacts(),
         stack.recovery().standing() == Standing.RECOVERING,
+        stack.recovery().hasLostWithdrawals(),
         overlay.roster().members().size(),
         overlay.roster().find(overlay.self()).map(Member::address),
         Optional.of(membership.lastTally())

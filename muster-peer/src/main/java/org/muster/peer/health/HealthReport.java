@@ -50,6 +50,7 @@ record HealthReport(
       Readiness readiness,
       boolean contactsOutdated,
       boolean recovering,
+      boolean lostWithdrawals,
       int members,
       Optional<String> address,
       Optional<Tally> rollCall,
@@ -135,6 +136,14 @@ record HealthReport(
               Kind.RECOVERING,
               "This site's disk has lost logs, so answers leave the site out. Restore the state"
                   + " folder, or accept the loss with `muster site accept-loss`."));
+    }
+    if (standing.lostWithdrawals()) {
+      problems.add(
+          new Problem(
+              Kind.WITHDRAWALS_LOST,
+              "Withdrawals are among what this disk has lost, so any of its rows that were later"
+                  + " withdrawn or erased are back. Repeat those withdrawals and erasures, and then"
+                  + " run `muster site accept-loss --withdrawals-too`."));
     }
     if (longestStuck.isPositive()) {
       problems.add(
@@ -227,7 +236,8 @@ record HealthReport(
   private String silentWitnesses() {
     return standing.awaitedWitnesses().isEmpty()
         ? ""
-        : " It has not heard from %s. If they are gone for good, run `muster site accept-loss`."
+        : (" It has not heard from %s. If they are gone for good, run `muster site accept-loss`."
+ + " If this disk is an older copy, first repeat any later withdrawal or erasure.")
             .formatted(String.join(", ", standing.awaitedWitnesses()));
   }
 

@@ -12,6 +12,7 @@ record Problem(Kind kind, String message) {
     STARTING,
     CONTACTS_OUTDATED,
     RECOVERING,
+    WITHDRAWALS_LOST,
     STORE_DAMAGED,
     WORK_STUCK,
     CLOCK_OFF,

@@ -94,6 +94,7 @@ final class Peer implements Closeable {
   private final LocalEngine engine;
   private final NetworkDatabases networks;
   private final SiteIdentity identity;
+  private final Path marks;
   private final AuditFiles audit;
   private final PolicyLedger ledger;
   private Supplier<CompletableFuture<?>> windDown = () -> CompletableFuture.completedFuture(null);
@@ -109,6 +110,8 @@ final class Peer implements Closeable {
     try {
       networks = NetworkDatabases.open(configuration.contextDatabases());
       identity = SiteIdentity.read(configuration, resources);
+      marks = marksFolder();
+      store.withdrawals().open(marks.resolve("withdrawals"));
       SiteProfile profile =
           new SiteProfile(
               configuration.site(), identity.kind(), identity.region(), identity.pseudonyms());
@@ -265,7 +268,6 @@ final class Peer implements Closeable {
   private ProtocolStack protocol(SiteIdentity identity, NettyTransport transport, SitePolicy policy)
       throws IOException {
     Path state = configuration.stateDir();
-    Path marks = marksFolder();
     Tripwire tripwire = new Tripwire(marks);
     ProtocolStack.Storage storage =
         new ProtocolStack.Storage(

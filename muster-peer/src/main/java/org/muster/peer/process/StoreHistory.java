@@ -20,4 +20,14 @@ public record StoreHistory(SiteStore store) implements OwnBatches {
         .filter(own -> !own.equals(earlier.chain()))
         .isPresent();
   }
+
+  @Override
+  public long withdrawalsDigest() {
+    return store.withdrawals().digest();
+  }
+
+  @Override
+  public boolean hasWithdrawals(long digest) {
+    return store.withdrawals().includes(digest);
+  }
 }

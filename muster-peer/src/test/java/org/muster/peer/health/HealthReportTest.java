@@ -21,7 +21,7 @@ class HealthReportTest {
 
   private Standing standing =
       new Standing(
-          Readiness.READY, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
+          Readiness.READY, false, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
   private Network network = new Network(List.of(0L, 20L, -30L), false);
   private Storage storage = storage(Duration.ofMinutes(9), 50);
 
@@ -76,6 +76,7 @@ class HealthReportTest {
             Readiness.AWAITING_MAJORITY,
             false,
             false,
+false,
             4,
             Optional.of("a:1"),
             Optional.of(tally),
@@ -90,7 +91,7 @@ class HealthReportTest {
   void aPeerThatIsNotReadyAlwaysSaysWhy() {
     for (Readiness readiness : EnumSet.complementOf(EnumSet.of(Readiness.READY))) {
       standing =
-          new Standing(readiness, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
+          new Standing(readiness, false, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
       assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.STARTING);
     }
   }

@@ -18,4 +18,14 @@ public interface OwnBatches {
    * Returns whether this earlier mark describes batches other than those on the disk. It may block.
    */
   boolean contradicts(Mark earlier) throws IOException;
+
+  /** Stands for all the withdrawals and erasures on the disk; 0 for none. Returns at once. */
+  default long withdrawalsDigest() {
+    return 0;
+  }
+
+  /** Whether the disk has all the withdrawals of an earlier digest. Returns at once. */
+  default boolean hasWithdrawals(long digest) {
+    return digest == 0;
+  }
 }

@@ -159,6 +159,9 @@ final class OwnIncarnation {
       next.setUnheardRise(
           incarnation.getRecovering() ? present.get() : present.get().setSequence(0));
     }
+    if (!recovering) {
+      next.clearLostWithdrawals().clearHasWithdrawnRows();
+    }
     return next.setGeneration(generation()).setNumber(number).setRecovering(recovering).build();
   }
 }

@@ -155,6 +155,11 @@ public final class Recovery {
     return standing == Standing.INTACT && hasNewWitnesses ? Standing.CHECKING : standing;
   }
 
+  /** Whether accepting the loss may bring withdrawn or erased rows back into answers. */
+  public boolean hasLostWithdrawals() {
+    return incarnation.get().getHasWithdrawnRows();
+  }
+
   /** Whether the disk may lack what this peer had stored for others, until {@link #refilled}. */
   public boolean mayLackCopies() {
     return incarnation.get().getRefilling()
@@ -469,6 +474,7 @@ public final class Recovery {
 
   /** Compares a witness's note with the batches on the disk. */
   private void compare(Note note) {
+    lookForLostWithdrawals(note);
     if (note.getRun() == run || incarnation.isAllowedFor(note) || !incarnation.isCredible(note)) {
       return;
     }
@@ -524,9 +530,21 @@ public final class Recovery {
         diskWentBack();
       }
       incarnation.riseAbove(note, !accepted);
+      lookForLostWithdrawals(note);
       updateStanding();
     } else {
       incarnation.catchUpWith(note);
+    }
+  }
+
+  private void lookForLostWithdrawals(Note note) {
+    long digest = note.getWithdrawals();
+    if (incarnation.get().getRecovering()
+        && incarnation.get().getLostWithdrawals() == 0
+        && !history.hasWithdrawals(digest)
+        && incarnation.isCredible(note)) {
+      incarnation.update(
+          next -> next.setLostWithdrawals(digest).setHasWithdrawnRows(atStart.sequence() > 0));
     }
   }
 
@@ -552,7 +570,10 @@ public final class Recovery {
 
   private Note.Builder present() {
     Mark newest = history.newest();
+    // A later restore must still hear of a lost withdrawal, when this note has replaced the last.
+    long lost = incarnation.get().getLostWithdrawals();
     return Note.newBuilder()
+        .setWithdrawals(lost != 0 ? lost : history.withdrawalsDigest())
         .setGeneration(incarnation.generation())
         .setIncarnation(incarnation.number())
         .setRecovering(incarnation.get().getRecovering())
