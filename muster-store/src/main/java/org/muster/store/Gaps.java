@@ -74,17 +74,21 @@ final class Gaps implements SideTable {
    * @param unstored shown without their counts, since the snapshot may have some of them too
    */
   static List<CoveredSite.Gap> touching(
-      Connection connection, long sequence, List<Gap> unstored, Map<Table, Period> windows) throws SQLException {
+      Connection connection, long sequence, List<Gap> unstored, Map<Table, Period> windows)
+      throws SQLException {
     List<String> all = new ArrayList<>();
     all.add(
-        "SELECT table_name, from_millis, to_millis, cause, records FROM gaps WHERE batch <= " + sequence);
+        "SELECT table_name, from_millis, to_millis, cause, records FROM gaps WHERE batch <= "
+            + sequence);
     for (Gap gap : unstored) {
       Table table = gap.table();
       all.add(
           "SELECT %s, %d, %d, '%s', NULL"
               .formatted(
                   table == null ? "NULL" : "'" + Schema.name(table) + "'",
-                  gap.fromMillis(), gap.toMillis(), gap.cause()));
+                  gap.fromMillis(),
+                  gap.toMillis(),
+                  gap.cause()));
     }
     List<String> tests = new ArrayList<>();
     windows.forEach(
@@ -106,7 +110,10 @@ final class Gaps implements SideTable {
           if(count(records) = count(*), try_cast(sum(records) AS BIGINT), NULL) AS lost
         FROM runs GROUP BY cause, run ORDER BY 1, 3"""
             .formatted(
-                JOINED_WITHIN_MILLIS, String.join(" UNION ALL ", all), String.join(" OR ", tests), MOST_SHOWN_APART);
+                JOINED_WITHIN_MILLIS,
+                String.join(" UNION ALL ", all),
+                String.join(" OR ", tests),
+                MOST_SHOWN_APART);
     return Sql.list(
         connection,
         sql,

@@ -43,7 +43,7 @@ public final class HotCopy {
       for (String name :
           List.of(
               UnstoredGaps.FILE,
-StoreFolder.CLOCK,
+              StoreFolder.CLOCK,
               StoreFolder.LOSS_MARK,
               LogChecksums.FILE,
               StoreFolder.WRITE_AHEAD_LOG)) {

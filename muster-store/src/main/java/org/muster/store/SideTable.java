@@ -13,7 +13,11 @@ import org.muster.core.schema.IpAddress;
 interface SideTable {
   ImmutableList<SideTable> ALL =
       ImmutableList.of(
-          new Gaps(), new WithdrawalIds(), new TotalsTable.Upkeep(), RecordHashes.TABLE, new TimeSettingsTable());
+          new Gaps(),
+          new WithdrawalIds(),
+          new TotalsTable.Upkeep(),
+          RecordHashes.TABLE,
+          new TimeSettingsTable());
 
   String name();
 

@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -23,6 +22,7 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.SiteNetworks;
 import org.muster.store.ReopeningDatabase.Open;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
 /**
  * One site's logs and blocklist. Thread-safe. {@link #pin} and {@link #head} return at once; the
@@ -161,35 +161,38 @@ public final class SiteStore implements Closeable {
       throws StoreException {
     AtomicReference<Receipt> attempted = new AtomicReference<>();
     List<SavedWithdrawal> withdrawn = new ArrayList<>();
-    Receipt committed = storage.exclusively(
-        open -> {
-          Receipt first = attempted.get();
-          if (first != null && head().sequence() >= first.sequence()) {
-            // The first attempt failed only after its commit had reached the disk.
-            return first;
-          }
-          Optional<Receipt> earlier =
-              key == null ? Optional.empty() : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
-          if (earlier.isPresent()) {
-            return earlier.get();
-          }
-          if (addsRows) {
-            checkRoom(open, 0);
-          }
-          deleteReplacedBlocklists(open);
-          Transaction transaction = new Transaction(open, head(), networks);
-          Receipt receipt = transaction.prepare(key, change);
-          withdrawn.clear();
-          withdrawn.addAll(transaction.withdrawals());
-          if (receipt.sequence() > head().sequence()) {
-            attempted.set(receipt);
-          }
-          pins.publish(transaction.commit());
-          transaction
-              .farAhead()
-              .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
-          return receipt;
-        });
+    Receipt committed =
+        storage.exclusively(
+            open -> {
+              Receipt first = attempted.get();
+              if (first != null && head().sequence() >= first.sequence()) {
+                // The first attempt failed only after its commit had reached the disk.
+                return first;
+              }
+              Optional<Receipt> earlier =
+                  key == null
+                      ? Optional.empty()
+                      : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
+              if (earlier.isPresent()) {
+                return earlier.get();
+              }
+              if (addsRows) {
+                checkRoom(open, 0);
+              }
+              deleteReplacedBlocklists(open);
+              Transaction transaction = new Transaction(open, head(), networks);
+              Receipt receipt = transaction.prepare(key, change);
+              withdrawn.clear();
+              withdrawn.addAll(transaction.withdrawals());
+              if (receipt.sequence() > head().sequence()) {
+                attempted.set(receipt);
+              }
+              pins.publish(transaction.commit());
+              transaction
+                  .farAhead()
+                  .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
+              return receipt;
+            });
     // The journal is on another disk, for which other batches must not wait.
     withdrawn.forEach(withdrawals::add);
     return committed;

@@ -72,13 +72,12 @@ public final class Snapshot implements AutoCloseable {
     CoveredSite.Builder covered = covered().toBuilder().setHeldRecords(head.heldRecords());
     head.oldestRecord().ifPresent(covered::setOldestRecordMillis);
     long lastGapMillis =
- unstored.stream().mapToLong(Gap::toMillis).reduce(head.doubts().lastGapMillis(), Math::max);
+        unstored.stream().mapToLong(Gap::toMillis).reduce(head.doubts().lastGapMillis(), Math::max);
     Map<Table, Period> affected =
         Maps.filterValues(
             windows,
             window ->
-                !window.isEmpty()
-                    && lastGapMillis >= Math.floorDiv(window.fromMicros(), 1000));
+                !window.isEmpty() && lastGapMillis >= Math.floorDiv(window.fromMicros(), 1000));
     if (!affected.isEmpty()) {
       read(_ -> covered.addAllGaps(Gaps.touching(connection, head.sequence(), unstored, affected)));
     }

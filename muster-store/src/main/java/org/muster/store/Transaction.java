@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -24,6 +23,7 @@ import org.muster.store.BatchEntry.Kind;
 import org.muster.store.HeldArea.Filter;
 import org.muster.store.HeldArea.Released;
 import org.muster.store.ReopeningDatabase.Open;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
 /** Batches that are committed together or not at all. See {@link SiteStore#transact}. */
 public final class Transaction {

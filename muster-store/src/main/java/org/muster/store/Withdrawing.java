@@ -1,12 +1,11 @@
 package org.muster.store;
 
-import com.google.protobuf.ByteString;
-import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +20,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 import org.muster.store.BatchEntry.Kind;
 import org.muster.store.HeldArea.Filter;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
 /**
  * Carries out one {@link Withdrawal}, inside a transaction. It deletes no log record, since older

@@ -1,9 +1,8 @@
 package org.muster.store;
 
-import org.muster.core.schema.IpNetwork;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.count;
 import static org.muster.store.SampleRows.flows;
 
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Timestamps;
 
 /** Format 1 is tested in {@link DirectionTest}. */

@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import org.muster.core.schema.IpAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.store.SampleRows.blocklist;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.schema.IpAddress;
 
 class WithdrawalTest {
   @TempDir Path folder;
@@ -202,7 +202,8 @@ class WithdrawalTest {
   }
 
   @Test
-  void aJournalThatBeganLateDoesNotHideAnEarlierLostWithdrawal(@TempDir Path outside) throws Exception {
+  void aJournalThatBeganLateDoesNotHideAnEarlierLostWithdrawal(@TempDir Path outside)
+      throws Exception {
     withdraw(store.append(flows(0, 1)).sequence());
     Path journal = outside.resolve("withdrawals");
     store.withdrawals().open(journal);

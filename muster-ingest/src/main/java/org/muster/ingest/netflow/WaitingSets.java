@@ -1,10 +1,10 @@
 package org.muster.ingest.netflow;
 
-import java.util.Optional;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;

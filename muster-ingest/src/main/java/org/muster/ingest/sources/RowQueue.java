@@ -38,8 +38,8 @@ import org.muster.store.Transaction;
 
 /**
  * Takes rows from the network at once, and commits them in batches on a thread of its own, so that
- * a slow commit does not leave the socket unread. When it is full it drops rows. Manifests
- * show the gap at once, and it is committed as soon as the store takes anything.
+ * a slow commit does not leave the socket unread. When it is full it drops rows. Manifests show the
+ * gap at once, and it is committed as soon as the store takes anything.
  */
 final class RowQueue implements RecordSink, Closeable {
   private static final int CAPACITY = 200_000;
@@ -169,7 +169,8 @@ final class RowQueue implements RecordSink, Closeable {
       unstored.queued(record);
     } else {
       unstored.lost(record);
-      malformed(status.name(), new MalformedException(DropReason.QUEUE_FULL, "the store is behind"));
+      malformed(
+          status.name(), new MalformedException(DropReason.QUEUE_FULL, "the store is behind"));
     }
   }
 

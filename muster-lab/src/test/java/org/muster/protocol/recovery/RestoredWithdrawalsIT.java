@@ -1,7 +1,5 @@
 package org.muster.protocol.recovery;
 
-import org.muster.peer.configuration.SiteConfiguration.Identity;
-import org.muster.peer.configuration.ConfigurationFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.protocol.recovery.LostDiskIT.shell;
 
@@ -19,6 +17,8 @@ import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
+import org.muster.peer.configuration.ConfigurationFile;
+import org.muster.peer.configuration.SiteConfiguration.Identity;
 
 /** Real peers that are restored from a backup which has rows that were withdrawn after it. */
 class RestoredWithdrawalsIT {

@@ -237,7 +237,7 @@ record HealthReport(
     return standing.awaitedWitnesses().isEmpty()
         ? ""
         : (" It has not heard from %s. If they are gone for good, run `muster site accept-loss`."
- + " If this disk is an older copy, first repeat any later withdrawal or erasure.")
+                + " If this disk is an older copy, first repeat any later withdrawal or erasure.")
             .formatted(String.join(", ", standing.awaitedWitnesses()));
   }
 

@@ -76,7 +76,7 @@ class HealthReportTest {
             Readiness.AWAITING_MAJORITY,
             false,
             false,
-false,
+            false,
             4,
             Optional.of("a:1"),
             Optional.of(tally),
@@ -91,7 +91,8 @@ false,
   void aPeerThatIsNotReadyAlwaysSaysWhy() {
     for (Readiness readiness : EnumSet.complementOf(EnumSet.of(Readiness.READY))) {
       standing =
-          new Standing(readiness, false, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
+          new Standing(
+              readiness, false, false, false, 4, Optional.of("a:1"), Optional.empty(), List.of());
       assertThat(problems()).extracting(Problem::kind).containsExactly(Kind.STARTING);
     }
   }
