@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -48,6 +49,14 @@ class UnstoredRecordsTest {
   private Sources sources;
   private InetSocketAddress address;
 
+  @BeforeEach
+  void start() throws IOException {
+    open(folder, StoreLimits.DEFAULT);
+    try (DatagramSocket free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      address = (InetSocketAddress) free.getLocalSocketAddress();
+    }
+  }
+
   @AfterEach
   void stop() throws IOException {
     try {
@@ -60,6 +69,7 @@ class UnstoredRecordsTest {
 
   @Test
   void whatAFullDiskKeepsOutIsAGapAtOnceAndAfterACrash() throws Exception {
+    stop();
     open(folder, FULL_DISK);
     listen(LogFormat.NETFLOW);
     sendFlowThatBegan(yesterday);
@@ -81,6 +91,7 @@ class UnstoredRecordsTest {
 
   @Test
   void rowsThatAreDroppedShowWhileTheDiskIsStillFull() throws Exception {
+    stop();
     open(folder, FULL_DISK);
     try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
       SampleRows.flows(0, 300_000).rows().forEach(queue::row);
@@ -93,7 +104,6 @@ class UnstoredRecordsTest {
   @ParameterizedTest
   @EnumSource(names = {"NETFLOW", "SFLOW", "NETFILTER"})
   void theTimeOfAStopIsAGap(LogFormat format) throws Exception {
-    open(folder, StoreLimits.DEFAULT);
     listen(format);
     assertThat(causesAt(1_000L * now)).isEmpty();
     stop();
@@ -108,7 +118,6 @@ class UnstoredRecordsTest {
 
   @Test
   void aSiteThatGivesUpItsListenersRecordsTheirLastGapOnce() throws Exception {
-    open(folder, StoreLimits.DEFAULT);
     listen(LogFormat.SFLOW);
     long whileListening = System.currentTimeMillis();
     for (StoreLimits disk : List.of(FULL_DISK, StoreLimits.DEFAULT, StoreLimits.DEFAULT)) {
@@ -122,7 +131,6 @@ class UnstoredRecordsTest {
 
   @Test
   void theGapOfACrashReachesBackAsFarAsFlowsHaveBeenLate() throws Exception {
-    open(folder, StoreLimits.DEFAULT);
     listen(LogFormat.NETFLOW);
     sendFlowThatBegan(now - 600);
     await().until(() -> SampleRows.count(store, Table.FLOWS) == 1);
@@ -137,7 +145,6 @@ class UnstoredRecordsTest {
 
   @Test
   void dataThatAwaitsItsTemplateIsAGapAtOnceAndAfterACrash() throws Exception {
-    open(folder, StoreLimits.DEFAULT);
     listen(LogFormat.NETFLOW);
     send(Exports.ipfix(yesterday, 0, 0, Exports.data(256, Exports.flow(Map.of()))));
     await().until(() -> causesAt(1_000L * yesterday).contains("missing_template"));
@@ -155,9 +162,6 @@ class UnstoredRecordsTest {
   }
 
   private void listen(LogFormat format) throws IOException {
-    try (DatagramSocket free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      address = (InetSocketAddress) free.getLocalSocketAddress();
-    }
     ListeningAddress listener = new ListeningAddress(address, List.of());
     switch (format) {
       case NETFLOW -> sources.collectFlows(listener, new SimulatedDisk(new Random(1)));
