@@ -42,6 +42,7 @@ public final class HotCopy {
       target.add(ConfirmedBatches.FILE, new ByteArrayInputStream(owed.encoded()));
       for (String name :
           List.of(
+              UnstoredGaps.FILE,
               StoreFolder.CLOCK,
               StoreFolder.LOSS_MARK,
               LogChecksums.FILE,

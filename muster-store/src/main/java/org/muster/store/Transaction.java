@@ -23,6 +23,7 @@ import org.muster.store.BatchEntry.Kind;
 import org.muster.store.HeldArea.Filter;
 import org.muster.store.HeldArea.Released;
 import org.muster.store.ReopeningDatabase.Open;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
 /** Batches that are committed together or not at all. See {@link SiteStore#transact}. */
 public final class Transaction {
@@ -35,6 +36,7 @@ public final class Transaction {
   private final SiteNetworks networks;
   private final long nowMillis = System.currentTimeMillis();
   private final List<Ledger.Line> lines = new ArrayList<>();
+  private final List<SavedWithdrawal> withdrawals = new ArrayList<>();
   private final LatestBatches written = new LatestBatches();
   private final Head before;
   private Head head;
@@ -80,7 +82,29 @@ public final class Transaction {
 
   /** Adds a batch that takes back rows of earlier transactions. */
   public Receipt withdraw(Withdrawal withdrawal) throws SQLException {
-    return add(new Withdrawing(open.ledger(), connection(), head).run(withdrawal));
+    Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
+    Receipt receipt = add(withdrawing.run(withdrawal));
+    // The limit on size looks after a restored store by itself.
+    if (!(withdrawal instanceof Withdrawal.Before)) {
+      withdrawals.add(withdrawing.saved());
+      WithdrawalIds.add(connection(), withdrawals.getLast().getId());
+    }
+    return receipt;
+  }
+
+  /** Carries out a withdrawal that another copy of this store has made. */
+  void repeat(SavedWithdrawal saved) throws SQLException {
+    Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
+    Optional<Withdrawal> part = withdrawing.partHere(saved);
+    if (part.isPresent()) {
+      add(withdrawing.run(part.get()));
+    }
+    WithdrawalIds.add(connection(), saved.getId());
+  }
+
+  /** Those that belong in the {@link WithdrawalJournal} once this is committed. */
+  List<SavedWithdrawal> withdrawals() {
+    return withdrawals;
   }
 
   /**
@@ -139,6 +163,17 @@ public final class Transaction {
       open.ledger().add(lines, key, nowMillis);
     }
     return receiptFrom(0);
+  }
+
+  /** Returns the head that the change would lead to, and leaves nothing of it. */
+  Head rehearse(Change change) throws SQLException, StoreException {
+    open.database().execute("BEGIN");
+    try {
+      change.apply(this);
+      return head;
+    } finally {
+      open.database().execute("ROLLBACK");
+    }
   }
 
   /** Commits, and returns the head to publish. After a failure only the files know the outcome. */
