@@ -11,6 +11,7 @@ import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.FailureCause;
 import org.muster.core.query.Layout;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
@@ -71,8 +72,8 @@ public final class LocalEngine implements Engine {
   private static Contribution contributionOf(Computed<Contribution> computed) {
     return switch (computed) {
       case Computed.Value(Contribution contribution) -> contribution;
-      case Computed.QueryFault(String message, _) ->
-          Contribution.newBuilder().setFailure(message).build();
+      case Computed.QueryFault(String message, FailureCause cause) ->
+          Contribution.newBuilder().setFailure(message).setProblem(cause.getProblem()).build();
       case Computed.PeerFault(_) -> Contributions.absent(MissingSite.Reason.FAILED);
     };
   }

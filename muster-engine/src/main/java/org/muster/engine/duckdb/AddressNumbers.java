@@ -4,21 +4,21 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.math.BigInteger;
 import java.util.function.BinaryOperator;
+import org.muster.core.query.Problem;
 import org.muster.core.schema.IpAddress;
+import org.muster.engine.rows.QueryException;
 
 /**
  * Computes with the texts of addresses as unsigned numbers. Where PostgreSQL fails, each method
  * throws {@link IllegalArgumentException}.
  */
 final class AddressNumbers {
-  private static final String OUT_OF_RANGE = "result is out of range";
-
   private AddressNumbers() {}
 
   static String add(String text, long distance) {
     IpAddress address = IpAddress.parse(text);
     BigInteger sum = number(address).add(BigInteger.valueOf(distance));
-    checkArgument(sum.signum() >= 0 && sum.bitLength() <= address.width(), OUT_OF_RANGE);
+    checkRange(sum.signum() >= 0 && sum.bitLength() <= address.width());
     return text(address.family(), sum);
   }
 
@@ -27,8 +27,14 @@ final class AddressNumbers {
     IpAddress one = IpAddress.parse(left);
     BigInteger difference = number(one).subtract(number(sameFamily(one, right)));
     long low = difference.longValue();
-    checkArgument(difference.shiftRight(Long.SIZE).longValue() == (low < 0 ? -1 : 0), OUT_OF_RANGE);
+    checkRange(difference.shiftRight(Long.SIZE).longValue() == (low < 0 ? -1 : 0));
     return low;
+  }
+
+  private static void checkRange(boolean holds) {
+    if (!holds) {
+      throw new QueryException(Problem.OUT_OF_RANGE, "result is out of range");
+    }
   }
 
   static String combine(String left, String right, BinaryOperator<BigInteger> operator) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -147,6 +148,11 @@ public final class NetflowDecoder {
   /** Reports data sets that arrived before this time, and whose template has not come, as lost. */
   public void giveUpWaiting(long beforeMillis) {
     waiting.giveUpBefore(beforeMillis);
+  }
+
+  /** Spans the data sets that still wait for their templates. */
+  public Optional<Gap> awaitingTemplates() {
+    return waiting.asGap();
   }
 
   /** Reports the messages that were missed before this time, and have not come since. */

@@ -8,6 +8,8 @@ import java.util.regex.Pattern;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Network;
 import org.muster.core.plan.Type;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.engine.rows.QueryException;
@@ -42,6 +44,11 @@ final class Literals {
       throw new QueryException("text cannot hold a zero byte");
     }
     return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** An expression that fails the query. */
+  static String error(Problem problem, String message) {
+    return "error('" + RaisedError.text(problem, message) + "')";
   }
 
   static String unsigned(long value) {
