@@ -73,7 +73,6 @@ public final class Importer implements RecordSink {
   /** Reads NetFlow ahead of the reader, since a later record may show what earlier ones mean. */
   private final LogFiles scout = new LogFiles(LogFormat.NETFLOW, new Discarding());
 
-
   private final RecordTally tally = new RecordTally();
   private final ImportedBlocklist blocklist = new ImportedBlocklist();
   private final Replacement replacement = new Replacement();

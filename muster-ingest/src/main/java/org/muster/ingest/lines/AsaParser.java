@@ -140,7 +140,8 @@ public final class AsaParser extends LineParser {
         beganByFirst.put(Connection.of(built), built.text("way").equals("in"));
         parsed.skipped();
       }
-      case "302014", "302016" -> parsed.row(flow(line, parsed, match(TEARDOWN, number, text, parsed)));
+      case "302014", "302016" ->
+          parsed.row(flow(line, parsed, match(TEARDOWN, number, text, parsed)));
       case "106100", "106102", "106103" -> {
         Fields hit = match(ACCESS_LIST, number, text, parsed);
         parsed.row(

@@ -145,7 +145,8 @@ public final class ImportedTimes {
 
   /**
    * A log that goes through the night without a step back was silent for an hour, either before the
-   * run or after it. At a file's edge, a run goes with the side from which no such silence parts it.
+   * run or after it. At a file's edge, a run goes with the side from which no such silence parts
+   * it.
    */
   private Hour hourOfLines(Run run) {
     long laterEnd = run.last + run.shift;
