@@ -15,7 +15,7 @@ import org.muster.ingest.totals.RunningTotal;
 
 /**
  * Decides which {@link Announcements} hold for a flow. A port uses another's only if it goes on
- * with that one's sequence numbers, or if that one sends no flows. Otherwise it may be a second
+ * with that one's sequence numbers, or if that one sends no flows and this one no options. Otherwise it may be a second
  * device or the same one after a restart, and its flows await its own options.
  */
 final class ExporterOptions {
@@ -152,7 +152,7 @@ final class ExporterOptions {
     return announcer.equals(own)
         || own.port() == 0
         || numbering.areOneStream(own, announcer)
-        || !templates.describesFlows(announcer);
+        || (!templates.describesFlows(announcer) && !templates.describesOptions(own));
   }
 
   private boolean mayBeRestartOf(Sender own, Sender announcer) {

@@ -24,6 +24,7 @@ final class ExporterTemplates {
           .<PortKey, Template>weigher((_, template) -> OVERHEAD_BYTES + template.record().size())
           .build();
   private final Cache<Sender, Boolean> sendersOfFlows = Numbering.bounded();
+  private final Cache<Sender, Boolean> sendersOfOptions = Numbering.bounded();
   private long changes;
 
   @Nullable Template find(Key key, int port) {
@@ -37,6 +38,10 @@ final class ExporterTemplates {
     return sendersOfFlows.getIfPresent(sender) != null;
   }
 
+  boolean describesOptions(Sender sender) {
+    return sendersOfOptions.getIfPresent(sender) != null;
+  }
+
   void learn(Exporter exporter, int port, Template template) {
     Key key = new Key(exporter, template.id());
     remember(new PortKey(key, port), template);
@@ -44,8 +49,8 @@ final class ExporterTemplates {
   }
 
   private void remember(PortKey key, Template template) {
-    if (!template.options() && key.port() != 0) {
-      sendersOfFlows.put(new Sender(key.key().exporter(), key.port()), true);
+    if (key.port() != 0) {
+      (template.options() ? sendersOfOptions : sendersOfFlows).put(new Sender(key.key().exporter(), key.port()), true);
     }
     if (!template.equals(templates.getIfPresent(key))) {
       templates.put(key, template);

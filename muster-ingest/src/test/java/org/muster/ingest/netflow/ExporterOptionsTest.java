@@ -44,14 +44,16 @@ class ExporterOptionsTest {
     assertThat(starts()).containsExactly(-240L, -30L);
   }
 
-  @Test
-  void aFlowThatComesBeforeItsExportersNewBootTimeIsDatedByThat() {
+  @ParameterizedTest(name = "the next boot time is {0} seconds after noon")
+  @ValueSource(ints = {0, -5 * 86_400})
+  void aFlowThatComesBeforeItsExportersNewBootTimeIsDatedByThat(int boot) {
     announceBoot(1, -5 * 86_400);
     restart();
     flowAtUptime(1, 40);
     assertThat(found.rows).isEmpty();
-    announceBoot(1, 0);
-    assertThat(starts()).containsExactly(40L);
+    announceBoot(1, boot);
+    announceBoot(1, boot);
+    assertThat(starts()).containsExactly(boot + 40L);
   }
 
   @Test
@@ -105,14 +107,19 @@ class ExporterOptionsTest {
     assertThat(flows().map(Flow::sampling)).containsExactly(10, 20, 30);
   }
 
-  @Test
-  void anExporterThatAnnouncesNoRateDoesNotGetItsNeighbours() {
+  @ParameterizedTest(name = "the neighbour has sent a flow: {0}")
+  @ValueSource(booleans = {true, false})
+  void anExporterThatAnnouncesNoRateDoesNotGetItsNeighbours(boolean sentAFlow) {
     announceRate(1, 10);
     send(2, optionSets(Map.of(DOMAIN, 0)));
-    flow(1);
+    if (sentAFlow) {
+      flow(1);
+    } else {
+      announceRate(1, 10);
+    }
     restart();
     flow(2);
-    assertThat(flows().map(Flow::sampling)).containsExactly(10, null);
+    assertThat(flows().map(Flow::sampling).toList()).hasToString(sentAFlow ? "[10, null]" : "[null]");
   }
 
   @Test
