@@ -18,6 +18,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -104,9 +105,17 @@ public final class MusterClient {
 
   /** Sends an import's records, and returns what became of them. Both are protocol buffers. */
   public byte[] importRecords(byte[] batch) throws IOException {
+    return importPart("/v1/imports/records", BodyPublishers.ofByteArray(batch));
+  }
+
+  /** Likewise for a file with all the records of an import that replaces their old rows. */
+  public byte[] importReplacement(Path records) throws IOException {
+    return importPart("/v1/imports/replacements", BodyPublishers.ofFile(records));
+  }
+
+  private byte[] importPart(String path, BodyPublisher body) throws IOException {
     HttpRequest.Builder request =
-        request("POST", "/v1/imports/records", BodyPublishers.ofByteArray(batch))
-            .header("Content-Type", "application/x-protobuf");
+        request("POST", path, body).header("Content-Type", "application/x-protobuf");
     HttpResponse<byte[]> response = exchange(request, BodyHandlers.ofByteArray(), INGEST_PATIENCE);
     if (response.statusCode() != 200) {
       throw PeerException.parse(new String(response.body(), UTF_8));

@@ -2,6 +2,8 @@ package org.muster.ingest;
 
 import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -9,12 +11,15 @@ import java.util.Collection;
 import java.util.Map;
 import org.muster.core.plan.Table;
 import org.muster.ingest.files.Importer;
+import org.muster.ingest.files.Replacement;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.ListEndings;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.RecordIntake;
+import org.muster.ingest.progress.ReplacementIntake;
 import org.muster.store.Bookmark;
 import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
@@ -33,9 +38,27 @@ public record LocalSite(SiteStore store) implements Importer.Site {
   }
 
   @Override
+  public Admitted replace(Path request) throws IOException {
+    return ReplacementIntake.take(store, ByteSource.wrap(Files.readAllBytes(request)));
+  }
+
+  @Override
   public void replaceBlocklist(byte[] csv, BlocklistNotes notes) throws IOException {
     store.append(
         ListEndings.withNotes(LogBatch.ofCsv(Table.BLOCKLIST, ByteSource.wrap(csv)), notes));
+  }
+
+  /** Does what {@code muster import --replace} does. */
+  public static Importer replacing(Importer importer, LineOptions options, Path... files)
+      throws IOException {
+    try (Replacement replacement = new Replacement()) {
+      importer.gatherIn(replacement);
+      for (Path file : files) {
+        importer.read(file, options);
+      }
+      importer.finish();
+      return importer;
+    }
   }
 
   /** Leaves the store as an upgrade from state format 2 does, if its rows were imported. */

@@ -177,15 +177,16 @@ public final class RecordHashes {
   }
 
   /**
-   * Returns whether some of a batch's records have been erased, dropped or released into later
-   * ones.
+   * Returns whether some of a batch's records have been erased, withdrawn, dropped or released into
+   * later ones.
    */
   public boolean wasAltered(long batch) throws SQLException {
     String sql =
         """
         SELECT 1 FROM ledger
         WHERE sequence = %1$d
-          AND (removed_rows > 0 OR newly_held > (SELECT count(*) FROM held WHERE batch = %1$d))"""
+          AND (removed_rows > 0 OR withdrawn_by IS NOT NULL
+            OR newly_held > (SELECT count(*) FROM held WHERE batch = %1$d))"""
             .formatted(batch);
     return Database.number(connection, sql).isPresent();
   }

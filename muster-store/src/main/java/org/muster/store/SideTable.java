@@ -13,7 +13,12 @@ import org.muster.core.schema.IpAddress;
 interface SideTable {
   ImmutableList<SideTable> ALL =
       ImmutableList.of(
-          new Gaps(), new TotalsTable.Upkeep(), RecordHashes.TABLE, new TimeSettingsTable());
+          new Gaps(),
+          new TotalsTable.Upkeep(),
+          RecordHashes.TABLE,
+          new TimeSettingsTable(),
+          SharedBatches.TABLE,
+          ImportedReports.TABLE);
 
   String name();
 

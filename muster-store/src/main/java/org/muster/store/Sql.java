@@ -5,6 +5,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ final class Sql {
   }
 
   private Sql() {}
+
+  /** A subquery that gives the numbers, of which there may be none or very many. */
+  static String numbers(Collection<Long> values) {
+    return "(SELECT unnest('" + List.copyOf(values) + "'::BIGINT[]))";
+  }
 
   static <T> List<T> list(
       Connection connection, String sql, RowMapper<T> mapper, @Nullable Object... parameters)

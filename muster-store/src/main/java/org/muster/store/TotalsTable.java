@@ -124,6 +124,20 @@ public final class TotalsTable {
   }
 
   /**
+   * Returns the imported batches that have entries of any of the records, or of any of the flows.
+   */
+  public List<Long> batchesWith(Collection<Long> records, Collection<Long> flows)
+      throws SQLException {
+    if (records.isEmpty() && flows.isEmpty()) {
+      return List.of();
+    }
+    String sql =
+        "SELECT DISTINCT batch FROM running_totals WHERE fold_at IS NULL AND batch > 0 AND (record IN %s OR flow IN %s)"
+            .formatted(Sql.numbers(records), Sql.numbers(flows));
+    return Sql.list(connection, sql, row -> row.getLong(1));
+  }
+
+  /**
    * Adds entries, which belong to the transaction's next batch.
    *
    * @param live they are a collector's

@@ -104,6 +104,18 @@ public final class Transaction {
     return taken;
   }
 
+  /** Returns how many records are held for a cause by now. */
+  public long heldAs(HoldCause cause) throws SQLException {
+    return Database.number(
+            connection(), "SELECT count(*) FROM held WHERE cause = '" + cause.name() + "'")
+        .orElse(0);
+  }
+
+  /** The snapshot that this has made so far. */
+  Head head() {
+    return head;
+  }
+
   /** The snapshot that this began with. */
   Head before() {
     return before;

@@ -9,8 +9,13 @@ public sealed interface Withdrawal {
   /** Withdrawing the blocklist that is in force brings back the one before it. */
   record OfBatches(ImmutableSortedSet<Long> sequences) implements Withdrawal {}
 
-  /** All the batches whose {@link Origin} has this ID. */
-  record OfImport(String id) implements Withdrawal {}
+  /**
+   * All the batches whose {@link Origin} has this ID.
+   *
+   * @param withShared whether records may go that other sources have delivered too. Otherwise any
+   *     such record refuses the withdrawal
+   */
+  record OfImport(String id, boolean withShared) implements Withdrawal {}
 
   /** The log records from or to an address, and the held records that name it. */
   record OfAddress(IpAddress address) implements Withdrawal {}
@@ -23,7 +28,7 @@ public sealed interface Withdrawal {
   }
 
   static Withdrawal ofImport(String id) {
-    return new OfImport(id);
+    return new OfImport(id, false);
   }
 
   static Withdrawal ofAddress(IpAddress address) {

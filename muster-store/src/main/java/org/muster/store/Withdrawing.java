@@ -50,7 +50,7 @@ final class Withdrawing {
     Kind kind =
         switch (withdrawal) {
           case Withdrawal.OfBatches named -> batches(named.sequences());
-          case Withdrawal.OfImport named -> batches(batchesOfImport(named.id()));
+          case Withdrawal.OfImport named -> batches(batchesOfImport(named));
           case Withdrawal.OfAddress named -> address(named.address());
           case Withdrawal.Before named -> recordsBefore(named.millis());
         };
@@ -65,15 +65,20 @@ final class Withdrawing {
         after, kind, new Receipt(0, 0, 0, rows, sequence, after.snapshot()), null, null);
   }
 
-  private Collection<Long> batchesOfImport(String id) throws SQLException {
+  private Collection<Long> batchesOfImport(Withdrawal.OfImport named) throws SQLException {
     List<Long> batches =
         Sql.list(
             connection,
             "SELECT sequence FROM ledger WHERE import_id = ?",
             line -> line.getLong(1),
-            id);
-    if (batches.isEmpty()) {
+            named.id());
+    SharedBatches shared = new SharedBatches(connection);
+    // An import that found all its records stored has no batch.
+    if (!shared.release(named.id()) && batches.isEmpty()) {
       throw new NoSuchBatchException("such import");
+    }
+    if (!named.withShared()) {
+      shared.checkUnshared(batches);
     }
     return batches;
   }

@@ -35,6 +35,7 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.files.Replacement;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.progress.Admitted;
@@ -110,14 +111,12 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Say what would be stored, and store nothing.")
   private boolean dryRun;
 
-  // Corrects an earlier import in one command, and reads the files twice for that. It is off
-  // because
-  // it withdraws stored rows. Turn it on once the zone or the mapping has been corrected. See
-  // journal/record-hashes.md.
+  // Corrects an earlier import in one transaction. It is off because it withdraws stored rows. Turn
+  // it on once the zone or the mapping has been corrected. See journal/undoing-and-replacing.md.
   @Option(
       names = "--replace",
       description =
-          "Replace the rows that these records gave under another --time-zone, --map or --default-action.")
+          "Replace the rows that these records gave under another --time-zone, --map, --default-action or --exporter.")
   private boolean replace;
 
   @Option(
@@ -143,6 +142,11 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     @Override
+    public Admitted replace(Path request) throws IOException {
+      return Admitted.parseFrom(client.importReplacement(request));
+    }
+
+    @Override
     public void replaceBlocklist(byte[] csv, BlocklistNotes notes) throws IOException {
       client.importBlocklist(
           BodyPublishers.ofByteArray(csv),
@@ -155,10 +159,10 @@ public final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     LogFormat known = checkUsage();
     PrintWriter out = spec.commandLine().getOut();
+    Importer importer = importAll(known);
     if (replace) {
-      withdrawOldRows(known);
+      out.printf(Locale.ROOT, "%,d old rows withdrawn%n", importer.withdrawnRows());
     }
-    Importer importer = importAll(known, dryRun, true);
     RecordTally tally = importer.tally();
     out.println((dryRun ? "A dry run, which changed nothing: " : "") + tally.summary());
     if (dryRun) {
@@ -169,25 +173,6 @@ public final class ImportCommand implements Callable<Integer> {
     List<String> faults = faults(known, importer);
     faults.forEach(spec.commandLine().getErr()::println);
     return faults.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
-  }
-
-  private void withdrawOldRows(LogFormat known) throws IOException {
-    Importer tried = importAll(known, true, false);
-    List<Long> batches = tried.batchesToReplace();
-    if (batches.isEmpty() && tried.changedRecords() > 0) {
-      throw new IOException(
-          "Nothing was replaced, since an earlier release stored these records. Withdraw their"
-              + " batches first: see muster batches list.");
-    }
-    if (batches.isEmpty()) {
-      throw new IOException(
-          "Nothing was replaced, since the site has none of these records with other values. To add those that it lacks, leave out --replace.");
-    }
-    long rows = 0;
-    for (long batch : batches) {
-      rows += peer.client().change("DELETE", "/v1/batches/" + batch, null).rows();
-    }
-    spec.commandLine().getOut().printf(Locale.ROOT, "%,d old rows withdrawn%n", rows);
   }
 
   private static List<String> faults(LogFormat known, Importer importer) {
@@ -247,15 +232,17 @@ public final class ImportCommand implements Callable<Integer> {
             + ". Check --format against docs/ingest.md";
   }
 
-  private Importer importAll(LogFormat known, boolean onlyTry, boolean reportsProblems)
-      throws IOException {
+  private Importer importAll(LogFormat known) throws IOException {
     long totalBytes = totalBytes();
     MusterClient client = peer.client();
-    try (StatusLine status = new StatusLine(spec.commandLine().getErr(), StatusLine.isTerminal())) {
-      Importer importer =
-          new Importer(known, new RemoteSite(client), reportsProblems ? status::note : _ -> {});
+    try (StatusLine status = new StatusLine(spec.commandLine().getErr(), StatusLine.isTerminal());
+        Replacement replacement = replace ? new Replacement() : null) {
+      Importer importer = new Importer(known, new RemoteSite(client), status::note);
       importer.nameDevice(device);
-      if (onlyTry) {
+      if (replacement != null) {
+        importer.gatherIn(replacement);
+      }
+      if (dryRun) {
         importer.onlyTry();
       }
       if (exporter != null) {

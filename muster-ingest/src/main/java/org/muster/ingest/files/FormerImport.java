@@ -50,6 +50,12 @@ final class FormerImport implements RecordSink {
 
   @Override
   public void row(Row row) {
+    if (!kind.equals(Importer.SUPPLEMENTS)) {
+      add(row);
+    }
+  }
+
+  private void add(Row row) {
     try {
       log = log != null ? log : FormerLog.find(site, kind, record.get()).orElseThrow(Enough::new);
     } catch (IOException e) {
@@ -69,7 +75,11 @@ final class FormerImport implements RecordSink {
   }
 
   @Override
-  public void supplement(Row row) {}
+  public void supplement(Row row) {
+    if (kind.equals(Importer.SUPPLEMENTS)) {
+      add(row);
+    }
+  }
 
   @Override
   public void runningTotal(RunningTotal total) {}

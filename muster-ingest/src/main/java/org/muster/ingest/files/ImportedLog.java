@@ -19,36 +19,42 @@ final class ImportedLog extends RecordDraft {
 
   private final RecordBatch.Builder batch;
   private final Sender site;
-  private long rowsToPass;
+  private long formerRows;
   private int bytes;
 
   /**
    * @param about what holds for the whole file
-   * @param rowsToPass how many of its first rows are known to be stored
+   * @param formerRows how many of its first rows were stored before the upgrade. Only a replacement
+   *     sends those
    */
-  ImportedLog(RecordBatch about, long rowsToPass, Sender site) {
+  ImportedLog(RecordBatch about, long formerRows, Sender site) {
     batch =
         about.toBuilder()
             .setMayHaveOtherTimes(true)
+            .setHasFormerLog(formerRows > 0)
             .setLog(UUID.randomUUID().getLeastSignificantBits());
-    this.rowsToPass = rowsToPass;
+    this.formerRows = formerRows;
     this.site = site;
   }
 
   /** Ends the present record. A full batch waits for the next, so that the last is never empty. */
   void endRecord(boolean cut) throws IOException {
     FileRecord record = end(cut);
-    if (record != null && rowsToPass > 0) {
-      rowsToPass -= record.possibleRows().size();
-    } else if (record != null) {
-      // A cut line is found by the lines before it, so it stays with them.
-      if (bytes >= BATCH_BYTES && !cut) {
-        send();
-      }
-      SentRecord sent = ImportedRecords.encode(record);
-      batch.addRecords(sent);
-      bytes += sent.getSerializedSize();
+    if (record == null) {
+      return;
     }
+    boolean isFormer = formerRows > 0;
+    formerRows -= record.possibleRows().size();
+    if (isFormer && !batch.getReplaces()) {
+      return;
+    }
+    // A cut line is found by the lines before it, so it stays with them.
+    if ((bytes >= BATCH_BYTES && !cut) || (batch.getOfFormerLog() && !isFormer)) {
+      send();
+    }
+    SentRecord sent = ImportedRecords.encode(record);
+    batch.setOfFormerLog(isFormer).addRecords(sent);
+    bytes += sent.getSerializedSize();
   }
 
   void finish(boolean cut) throws IOException {

@@ -41,9 +41,15 @@ import org.muster.store.Remarks;
 public final class Importer implements RecordSink {
   private static final int PROBLEMS_SHOWN_FOR_A_REASON = 10;
 
+  /** The kind of the log that has the rows to which a default action gave their verdict. */
+  static final String SUPPLEMENTS = "supplements";
+
   /** The peer that takes the records. */
   public interface Site extends KnownLog.Finder {
     Admitted send(RecordBatch batch) throws IOException;
+
+    /** Sends the file of a {@link Replacement}. */
+    Admitted replace(Path request) throws IOException;
 
     void replaceBlocklist(byte[] csv, BlocklistNotes notes) throws IOException;
   }
@@ -69,7 +75,9 @@ public final class Importer implements RecordSink {
 
   private final RecordTally tally = new RecordTally();
   private final ImportedBlocklist blocklist = new ImportedBlocklist();
-  private final Replacement replacement = new Replacement();
+  private final DifferingBatches differing = new DifferingBatches();
+  private @Nullable Replacement replacement;
+  private long withdrawnRows;
 
   /** What every batch of the present file says. */
   private final RecordBatch.Builder about =
@@ -126,6 +134,19 @@ public final class Importer implements RecordSink {
     about.setDryRun(true);
   }
 
+  /**
+   * Stores nothing until {@link #finish}, which puts the records in the place of their old rows.
+   */
+  public void gatherIn(Replacement request) {
+    replacement = request;
+    about.setDryRun(true).setReplaces(true);
+  }
+
+  /** Returns how many old rows a replacement has taken away. */
+  public long withdrawnRows() {
+    return withdrawnRows;
+  }
+
   /** Names the device that wrote the files, so that no other's records are taken for copies. */
   public void nameDevice(String device) {
     about.setDevice(device);
@@ -157,8 +178,8 @@ public final class Importer implements RecordSink {
   }
 
   /** After a dry run, returns the batches that must go if those records are to be replaced. */
-  public List<Long> batchesToReplace() throws IOException {
-    return replacement.batches();
+  List<Long> batchesToReplace() throws IOException {
+    return differing.batches();
   }
 
   /**
@@ -214,7 +235,7 @@ public final class Importer implements RecordSink {
     supplements.finish(cut && rowsOfText > 0);
     lateRecords.finish(false);
     sendTotals();
-    replacement.finishFile();
+    differing.finishFile();
   }
 
   /** Replaces the blocklist, if the files held one, with the union of them all. */
@@ -223,6 +244,10 @@ public final class Importer implements RecordSink {
     lateRecords = log;
     reader.finish();
     log.finish(false);
+    if (replacement != null) {
+      differing.finishFile();
+      count(site.replace(replacement.finish(batchesToReplace())));
+    }
     if (format != LogFormat.BLOCKLIST && blocklist.rows() == 0) {
       return;
     }
@@ -334,8 +359,10 @@ public final class Importer implements RecordSink {
       if (Files.isRegularFile(path)) {
         Compression.check(path);
       }
-      log = newLog(format.kindOfLog(), about.getDevice().isEmpty() ? formerRows(path, options) : 0);
-      supplements = newLog("supplements", 0);
+      log = newLog(format.kindOfLog(), formerRows(format.kindOfLog(), path, options));
+      boolean replacesVerdicts = replacement != null && options.defaultAction() != null;
+      supplements =
+          newLog(SUPPLEMENTS, replacesVerdicts ? formerRows(SUPPLEMENTS, path, options) : 0);
       lateRecords = newLog(format.kindOfLog(), 0);
       reader.read(
           path,
@@ -349,13 +376,19 @@ public final class Importer implements RecordSink {
     }
   }
 
-  /** Counts the file's first rows as stored, as far as state format 3 stored them. */
-  private long formerRows(Path path, LineOptions options) {
+  /** Returns how many of the file's first rows state format 3 stored, and accounts for them. */
+  private long formerRows(String kind, Path path, LineOptions options) {
     Optional<FormerLog> former =
-        FormerImport.find(site, format.kindOfLog(), sink -> reread(path, options, sink));
+        about.getDevice().isEmpty()
+            ? FormerImport.find(site, kind, sink -> reread(path, options, sink))
+            : Optional.empty();
     long rows = former.map(FormerLog::storedRows).orElse(0L);
-    tally.addAlreadyStored(rows);
-    changedRecords += former.filter(FormerLog::hasOtherTimes).isPresent() ? rows : 0;
+    if (replacement != null) {
+      former.ifPresent(replacement::supersede);
+    } else {
+      tally.addAlreadyStored(rows);
+      changedRecords += former.filter(FormerLog::hasOtherTimes).isPresent() ? rows : 0;
+    }
     return rows;
   }
 
@@ -400,21 +433,33 @@ public final class Importer implements RecordSink {
                   .setLog(UUID.randomUUID().getLeastSignificantBits())
                   .setTotals(totals.toBytes())
                   .build());
-      tally.addAlreadyStored(
-          Math.max(0, reportsWaiting - outcome.getRows() - outcome.getHeldRecords()));
+      if (replacement == null) {
+        tally.addAlreadyStored(
+            Math.max(0, reportsWaiting - outcome.getRows() - outcome.getHeldRecords()));
+      }
       totals = new TotalsBatch();
       reportsWaiting = 0;
     }
   }
 
   private Admitted send(RecordBatch batch) throws IOException {
-    Admitted outcome = site.send(batch);
+    // A former log's records have no hashes, so a dry run could say nothing about them.
+    Admitted outcome = batch.getOfFormerLog() ? Admitted.getDefaultInstance() : site.send(batch);
+    differing.add(outcome.getCopiedBatchesList());
+    if (replacement == null) {
+      count(outcome);
+    } else {
+      replacement.add(batch);
+    }
+    return outcome;
+  }
+
+  private void count(Admitted outcome) {
     tally.addStored(outcome.getRows() - outcome.getExpiredRows());
     tally.addExpired(outcome.getExpiredRows());
     tally.addAlreadyStored(outcome.getSkippedRows());
     tally.addHeld(outcome.getHeldRecords());
     changedRecords += outcome.getChangedRecords();
-    replacement.add(outcome.getCopiedBatchesList());
-    return outcome;
+    withdrawnRows += outcome.getWithdrawnRows();
   }
 }

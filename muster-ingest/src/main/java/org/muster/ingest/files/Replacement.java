@@ -1,56 +1,58 @@
 package org.muster.ingest.files;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.HashMap;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import org.muster.ingest.progress.CopiedBatch;
+import org.muster.ingest.progress.FormerLog;
+import org.muster.ingest.progress.RecordBatch;
+import org.muster.ingest.progress.ReplacementIntake;
+import org.muster.ingest.progress.ReplacementPart;
 
-/** Learns from a dry run which batches have the files' records with other values. */
-final class Replacement {
-  private final Map<Long, CopiedBatch> ofFile = new HashMap<>();
-  private final Set<Long> differing = new TreeSet<>();
-  private final Set<Long> covered = new TreeSet<>();
+/** Gathers an import in a temporary file, so that the site can take it in one transaction. */
+public final class Replacement implements Closeable {
+  private final Path file;
+  private final ReplacementPart.Builder oldRows = ReplacementPart.newBuilder();
 
-  void add(List<CopiedBatch> batches) {
-    for (CopiedBatch batch : batches) {
-      ofFile.merge(
-          batch.getSequence(),
-          batch,
-          (one, other) ->
-              one.toBuilder()
-                  .setCopiedRecords(one.getCopiedRecords() + other.getCopiedRecords())
-                  .setDiffers(one.getDiffers() || other.getDiffers())
-                  .build());
+  public Replacement() throws IOException {
+    file = Files.createTempFile("muster-replacement", null);
+    // An interrupted command does not get to close it.
+    file.toFile().deleteOnExit();
+  }
+
+  void add(RecordBatch batch) throws IOException {
+    write(ReplacementPart.newBuilder().setRecords(batch).build());
+  }
+
+  void supersede(FormerLog log) {
+    if (log.storedRows() > 0) {
+      oldRows.putFormerLogs(log.name(), log.storedRows());
     }
   }
 
-  /** Two files may have the same records, so one alone must cover a batch. */
-  void finishFile() {
-    for (CopiedBatch batch : ofFile.values()) {
-      if (batch.getDiffers()) {
-        differing.add(batch.getSequence());
-      }
-      if (batch.getCopiedRecords() == batch.getRecords() && !batch.getAltered()) {
-        covered.add(batch.getSequence());
-      }
-    }
-    ofFile.clear();
+  /** Returns the whole request. */
+  Path finish(List<Long> differingBatches) throws IOException {
+    write(oldRows.addAllDifferingBatches(differingBatches).build());
+    return file;
   }
 
-  /** Throws if withdrawing the batches would lose records that the files do not give again. */
-  List<Long> batches() throws IOException {
-    for (long batch : differing) {
-      if (!covered.contains(batch)) {
-        throw new IOException(
-            ("Nothing was replaced, since batch %d also has records that these files do not give,"
-                    + " or ones that have since been erased, dropped or released after being held."
-                    + " Import the whole file, or first undo the old import: see muster imports list.")
-                .formatted(batch));
-      }
+  private void write(ReplacementPart part) throws IOException {
+    try (OutputStream out = Files.newOutputStream(file, APPEND)) {
+      part.writeDelimitedTo(out);
     }
-    return List.copyOf(differing);
+    if (Files.size(file) > ReplacementIntake.LARGEST_REQUEST_BYTES) {
+      throw new IOException(
+          "Nothing was replaced, since these records and their rows take over 1 GB. Replace fewer"
+              + " files at a time, or undo the old import and import without --replace.");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    Files.deleteIfExists(file);
   }
 }

@@ -47,15 +47,8 @@ final class TotalReports {
     long id = record.get(Element.FLOW_ID);
     Report.Builder report =
         Report.newBuilder()
-            .setRecord(
-                hasher()
-                    .putLong(exporter)
-                    .putLong(header.exportMillis())
-                    .putInt(header.sequence())
-                    .putInt(bytes.position())
-                    .putBytes(bytes)
-                    .hash()
-                    .asLong())
+            .setRecord(hashInPlace(hasher().putLong(exporter), header, bytes))
+            .setWording(hashInPlace(hasher(), header, bytes))
             .setExporter(exporter)
             .setConnection(
                 record.get(Element.VLAN) == 0
@@ -87,6 +80,16 @@ final class TotalReports {
         .ifPresent(start -> report.setOwnStart(start).setStartAsSent(sent == 0 ? start : sent));
     report.setRoughStart(!report.hasOwnStart() || FlowTimes.needsBoot(record, header));
     return new RunningTotal(report.build(), flow);
+  }
+
+  private static long hashInPlace(Hasher hasher, Header header, ByteBuffer record) {
+    return hasher
+        .putLong(header.exportMillis())
+        .putInt(header.sequence())
+        .putInt(record.position())
+        .putBytes(record.duplicate())
+        .hash()
+        .asLong();
   }
 
   /** Converts a report that state format 3 has saved. */

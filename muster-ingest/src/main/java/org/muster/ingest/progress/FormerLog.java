@@ -24,14 +24,16 @@ public final class FormerLog {
   public static final String PREFIX = "log:";
 
   /** A device with a wrong zone dates its records ahead by less than this. */
-  private static final Duration FURTHEST_AHEAD = Duration.ofHours(26);
+  static final Duration FURTHEST_AHEAD = Duration.ofHours(26);
 
+  private final String name;
   private final FormerProgress stored;
   private final Map<Integer, StoredRows> tables = new HashMap<>();
   private long rows;
   private long newestMillis;
 
-  private FormerLog(FormerProgress stored) {
+  private FormerLog(String name, FormerProgress stored) {
+    this.name = name;
     this.stored = stored;
   }
 
@@ -40,7 +42,7 @@ public final class FormerLog {
       throws IOException {
     String name = prefix(kind) + HexFormat.of().toHexDigits(FileRecord.hash(record));
     String position = site.positions(List.of(name)).get(name);
-    return position == null ? Optional.empty() : Optional.of(new FormerLog(parse(position)));
+    return position == null ? Optional.empty() : Optional.of(new FormerLog(name, parse(position)));
   }
 
   public static FormerProgress parse(String position) throws IOException {
@@ -83,6 +85,11 @@ public final class FormerLog {
     tables.put(
         row.table().getNumber(),
         StoredRows.newBuilder().setCount(before.getCount() + 1).setChain(chain).build());
+  }
+
+  /** That of its bookmark. */
+  public String name() {
+    return name;
   }
 
   public boolean isAtItsEnd() {

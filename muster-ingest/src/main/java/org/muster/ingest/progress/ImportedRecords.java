@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,8 @@ import org.muster.store.RequestKey;
 import org.muster.store.TimeSettings;
 
 /** A {@link RecordBatch} that a client has sent, once it has been checked. */
-public record ImportedRecords(Offer offer, TotalsBatch totals, boolean isDryRun) {
+public record ImportedRecords(
+    Offer offer, TotalsBatch totals, boolean isDryRun, boolean replaces, boolean hasFormerLog) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int LONGEST_NAME = 4_096;
 
@@ -75,7 +77,9 @@ public record ImportedRecords(Offer offer, TotalsBatch totals, boolean isDryRun)
             records,
             batch.getEnds()),
         totals,
-        batch.getDryRun());
+        batch.getDryRun(),
+        batch.getReplaces(),
+        batch.getHasFormerLog());
   }
 
   private static TimeSettings timeSettings(RecordBatch batch) {
@@ -93,6 +97,20 @@ public record ImportedRecords(Offer offer, TotalsBatch totals, boolean isDryRun)
     checkArgument(ID.matcher(importId).matches(), "its import's ID is malformed");
     checkArgument(file.length() <= LONGEST_NAME, "its file's name is too long");
     return new Origin(file, importId);
+  }
+
+  /**
+   * Returns these records as a replacement stores them. Its dry run has shown that no rows from
+   * before the upgrade are theirs, but for those that it has withdrawn.
+   */
+  ImportedRecords inPlaceOfOldRows(boolean mayHaveOtherTimes) {
+    return new ImportedRecords(
+        offer.asNewSinceUpgrade(mayHaveOtherTimes), totals, false, true, hasFormerLog);
+  }
+
+  /** How much earlier a wrong zone may have dated these records before the upgrade. */
+  Duration formerError() {
+    return replaces && !hasFormerLog ? FormerLog.FURTHEST_AHEAD : Duration.ZERO;
   }
 
   /** Lets the same batch be sent again. */

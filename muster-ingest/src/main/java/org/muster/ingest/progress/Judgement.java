@@ -1,5 +1,7 @@
 package org.muster.ingest.progress;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.muster.ingest.progress.Alignment.Pair;
 import org.muster.store.RecordHash;
 import org.muster.store.RecordHash.Fate;
@@ -45,6 +48,7 @@ final class Judgement {
   private final BitSet copies = new BitSet();
   private final BitSet doubts = new BitSet();
   private final Set<Long> outgrownBatches = new HashSet<>();
+  private final Set<Long> batchesOfPartingLines = new HashSet<>();
   private final Map<RecordHash, Integer> originals = new HashMap<>();
 
   Judgement(Offer offer, RecordHashes site) throws SQLException {
@@ -89,6 +93,17 @@ final class Judgement {
   /** Each has one line that lacked its newline, and of which the offer has more. */
   Set<Long> outgrownBatches() {
     return outgrownBatches;
+  }
+
+  /** The batches because of which some of the offer's records are skipped or held. */
+  Set<Long> sharedBatches() {
+    Set<Long> repeated =
+        records.stream()
+            .filter(record -> record.fate() != Fate.NEW)
+            .map(RecordHash::hash)
+            .collect(toSet());
+    return Stream.concat(matches.batchesThatAccountFor(repeated), batchesOfPartingLines.stream())
+        .collect(toSet());
   }
 
   /** The stored and held records that the offer copies, each with the index of its copy. */
@@ -180,6 +195,7 @@ final class Judgement {
       if (ours.cutLength() > 0 || givesTheSame) {
         decide(parting.index(), ours.cutLength() > 0 && givesTheSame ? Fate.SKIPPED : Fate.HELD);
         doubts.set(parting.index());
+        batchesOfPartingLines.add(parting.theirs().batch());
       }
     }
   }

@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.muster.store.RecordHash;
 import org.muster.store.RecordHash.Fate;
 import org.muster.store.RecordHashes;
@@ -70,6 +72,17 @@ final class Matches {
   boolean claim(long hash, boolean isCopy) {
     int originals = stored.count(hash) + (isCopy && stored.contains(hash) ? held.count(hash) : 0);
     return claimed.count(hash) < originals && claimed.add(hash);
+  }
+
+  /** A held record accounts for a repeat only once the stored ones are used up. */
+  Stream<Long> batchesThatAccountFor(Set<Long> repeated) {
+    return byLog.values().stream()
+        .filter(
+            theirs ->
+                claimed.count(theirs.hash())
+                    > (theirs.fate() == Fate.NEW ? 0 : stored.count(theirs.hash())))
+        .filter(theirs -> repeated.contains(theirs.hash()))
+        .map(RecordHash::batch);
   }
 
   /**

@@ -82,6 +82,18 @@ public record Offer(
         && cut.hash() == (scope() ^ FileRecord.hash(text.substring(0, cut.cutLength())));
   }
 
+  Offer asNewSinceUpgrade(boolean mayHaveOtherTimes) {
+    Reader informed =
+        new Reader(
+            reader.source(),
+            reader.otherSources(),
+            reader.keptLogs(),
+            mayHaveOtherTimes,
+            true,
+            reader.mayBeReworded());
+    return new Offer(kind, device, log, origin, informed, timeSettings, records, ends);
+  }
+
   long scope() {
     return FileRecord.hash(kind + " " + device);
   }

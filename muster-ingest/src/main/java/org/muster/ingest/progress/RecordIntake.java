@@ -1,6 +1,7 @@
 package org.muster.ingest.progress;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import org.muster.store.RecordHash.Fate;
 import org.muster.store.RecordHashes;
 import org.muster.store.RefusedException;
 import org.muster.store.Remark;
+import org.muster.store.SharedBatches;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 import org.muster.store.Transaction;
@@ -59,7 +61,8 @@ public final class RecordIntake {
   /** Stores a follower's records, of which there must be some, and moves its bookmarks. */
   public Admitted take(Offer offer, List<Bookmark> bookmarks) throws StoreException {
     Admitted.Builder outcome = Admitted.newBuilder();
-    store.transact(null, transaction -> admit(offer, bookmarks, transaction, outcome.clear()));
+    store.transact(
+        null, transaction -> admit(offer, Duration.ZERO, bookmarks, transaction, outcome.clear()));
     return outcome.build();
   }
 
@@ -78,10 +81,11 @@ public final class RecordIntake {
     }
   }
 
-  private void admit(ImportedRecords request, Transaction transaction, Admitted.Builder outcome)
+  void admit(ImportedRecords request, Transaction transaction, Admitted.Builder outcome)
       throws SQLException, StoreException {
+    long unknown = request.replaces() ? transaction.heldAs(HoldCause.BEFORE_UPGRADE) : 0;
     if (request.totals().isEmpty()) {
-      admit(request.offer(), List.of(), transaction, outcome);
+      admit(request.offer(), request.formerError(), List.of(), transaction, outcome);
     } else {
       request
           .totals()
@@ -89,6 +93,9 @@ public final class RecordIntake {
               transaction,
               request.offer().origin(),
               batch -> count(transaction.append(batch), outcome));
+    }
+    if (request.replaces() && transaction.heldAs(HoldCause.BEFORE_UPGRADE) > unknown) {
+      throw ReplacementIntake.unknownOldRows();
     }
     if (request.isDryRun()) {
       for (CopiedBatch.Builder batch : outcome.getCopiedBatchesBuilderList()) {
@@ -102,15 +109,21 @@ public final class RecordIntake {
   }
 
   private void admit(
-      Offer offer, List<Bookmark> bookmarks, Transaction transaction, Admitted.Builder outcome)
+      Offer offer,
+      Duration formerError,
+      List<Bookmark> bookmarks,
+      Transaction transaction,
+      Admitted.Builder outcome)
       throws SQLException, StoreException {
     RecordHashes site = new RecordHashes(transaction);
     Judgement judgement = new Judgement(offer, site);
     describeOriginals(judgement, outcome);
+    new SharedBatches(transaction).add(judgement.sharedBatches(), offer.origin());
     if (!judgement.outgrownBatches().isEmpty()) {
       transaction.withdraw(Withdrawal.ofBatches(judgement.outgrownBatches()));
     }
-    write(offer, sort(offer, judgement, site, outcome), bookmarks, transaction, outcome);
+    write(
+        offer, sort(offer, formerError, judgement, site, outcome), bookmarks, transaction, outcome);
   }
 
   private static void count(Receipt receipt, Admitted.Builder outcome) {
@@ -122,7 +135,11 @@ public final class RecordIntake {
 
   /** Sorts the records into batches, and counts those that are skipped. */
   private Map<Destination, Part> sort(
-      Offer offer, Judgement judgement, RecordHashes site, Admitted.Builder outcome)
+      Offer offer,
+      Duration formerError,
+      Judgement judgement,
+      RecordHashes site,
+      Admitted.Builder outcome)
       throws SQLException {
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
@@ -143,7 +160,7 @@ public final class RecordIntake {
       } else if (!rows.isEmpty()
           && offer.device().isEmpty()
           && retainedFrom <= record.timeMillis()
-          && record.timeMillis() <= newestUnhashed) {
+          && record.timeMillis() <= newestUnhashed + formerError.toMillis()) {
         part.remarks.add(new HeldRecord(HoldCause.BEFORE_UPGRADE, "", record.text(), rows));
       } else {
         part.rows.addAll(record.rows());

@@ -27,6 +27,10 @@ final class KnownFlows {
   private final Map<Long, CountedFlow> byId = new HashMap<>();
   private final Map<Long, Long> flowsOfRecords;
   private final List<TotalsTable.Entry> added = new ArrayList<>();
+  private final Set<Long> copiedRecords = new HashSet<>();
+
+  /** The flows that had already got as far as one of the reports. */
+  private final Set<Long> flowsAhead = new HashSet<>();
 
   KnownFlows(TotalsTable table, List<Report> reports)
       throws SQLException, InvalidProtocolBufferException {
@@ -71,6 +75,11 @@ final class KnownFlows {
   /** Returns what the report adds to its flow. */
   Volume add(CountedFlow flow, Report report) {
     Volume growth = flow.add(report);
+    if (isCopy(report)) {
+      copiedRecords.add(report.getRecord());
+    } else if (growth.isEmpty()) {
+      flowsAhead.add(flow.id());
+    }
     if (flowsOfRecords.put(report.getRecord(), flow.id()) == null || !growth.isEmpty()) {
       FlowState state = flow.state().toBuilder().setLast(report).build();
       added.add(
@@ -83,6 +92,11 @@ final class KnownFlows {
               state.toByteString()));
     }
     return growth;
+  }
+
+  /** Returns the imported batches because of which some reports have added nothing. */
+  List<Long> sharedBatches(TotalsTable table) throws SQLException {
+    return table.batchesWith(copiedRecords, flowsAhead);
   }
 
   List<TotalsTable.Entry> newEntries() {

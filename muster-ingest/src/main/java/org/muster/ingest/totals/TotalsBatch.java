@@ -11,16 +11,19 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Timestamps;
+import org.muster.store.ImportedReports;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
 import org.muster.store.RemarkMessages.EncodedRows;
 import org.muster.store.Remarks;
+import org.muster.store.SharedBatches;
 import org.muster.store.StoreException;
 import org.muster.store.TotalsTable;
 import org.muster.store.Transaction;
@@ -64,7 +67,7 @@ public final class TotalsBatch {
 
   public ByteString toBytes() {
     return EncodedTotals.newBuilder()
-        .addAllReports(Lists.transform(totals, RunningTotal::report))
+        .addAllReports(reports())
         .setRows(Remarks.encodeRows(Lists.transform(totals, RunningTotal::flow)).toByteString())
         .addAllSpans(spans)
         .build()
@@ -84,6 +87,10 @@ public final class TotalsBatch {
     adopted.add(counted);
   }
 
+  List<Report> reports() {
+    return Lists.transform(totals, RunningTotal::report);
+  }
+
   public boolean isEmpty() {
     return totals.isEmpty() && spans.isEmpty() && adopted.isEmpty();
   }
@@ -99,11 +106,7 @@ public final class TotalsBatch {
     KnownFlows known;
     TotalsCounter counter;
     try {
-      known =
-          new KnownFlows(
-              table,
-              ImmutableList.copyOf(
-                  Iterables.concat(adopted, Lists.transform(totals, RunningTotal::report))));
+      known = new KnownFlows(table, ImmutableList.copyOf(Iterables.concat(adopted, reports())));
       counter = new TotalsCounter(known, new Senders(Iterables.concat(storedSpans(table), spans)));
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("a stored running total is damaged", e);
@@ -113,6 +116,12 @@ public final class TotalsBatch {
         table.sumsBeforeUpgrade(Lists.transform(totals, TotalsBatch::earlierRows));
     for (int i = 0; i < totals.size(); i++) {
       counter.count(totals.get(i), Volume.of(beforeUpgrade.getOrDefault(i, List.of())));
+    }
+    new SharedBatches(transaction).add(known.sharedBatches(table), origin);
+    if (origin.importId() != null) {
+      Map<Long, Long> wordings = new HashMap<>();
+      reports().forEach(report -> wordings.put(report.getRecord(), report.getWording()));
+      new ImportedReports(transaction).add(known.newEntries(), wordings);
     }
     // A file may be imported again at any time, whereas a datagram's copy follows it closely.
     table.add(

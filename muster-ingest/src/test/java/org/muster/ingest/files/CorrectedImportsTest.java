@@ -1,16 +1,24 @@
 package org.muster.ingest.files;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.stored;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.ZoneId;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +32,12 @@ import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.progress.Admitted;
+import org.muster.ingest.progress.BlocklistNotes;
+import org.muster.ingest.progress.RecordBatch;
+import org.muster.ingest.progress.ReplacementPart;
 import org.muster.store.Head;
+import org.muster.store.HeldSelection;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -65,11 +78,106 @@ class CorrectedImportsTest {
   void anUndoneFileCanBeImportedAgainThoughAnotherCopiedItsLines() throws Exception {
     Importer first = load(lines(0, 100), false);
     load(lines(0, 150), false);
-    store.withdraw(Withdrawal.ofImport(first.id()));
+    store.withdraw(new Withdrawal.OfImport(first.id(), true));
     assertThat(stored(store)).hasSize(50);
     load(lines(0, 100), false);
     assertThat(stored(store)).hasSize(150).doesNotHaveDuplicates();
     assertThat(held(store)).isZero();
+  }
+
+  @ParameterizedTest(name = "lines {0} to {1}")
+  @CsvSource({"0, 100", "0, 150", "20, 30", "50, 150"})
+  void anImportIsNotUndoneWhileAnotherReliesOnItsLines(int from, int to) throws Exception {
+    Importer first = load(lines(0, 100), false);
+    Importer second = load(lines(from, to), false);
+    store.close();
+    open();
+    assertThatThrownBy(() -> undo(first)).hasMessageContaining(second.id());
+    assertThat(stored(store)).hasSize(Math.max(100, to)).doesNotHaveDuplicates();
+    undo(second);
+    assertThat(stored(store)).hasSize(100);
+    undo(first);
+    assertThat(stored(store)).isEmpty();
+  }
+
+  @Test
+  void norIfTheOthersLinesWereHeldAndThenDroppedAsCopies() throws Exception {
+    Importer first = load(lines(0, 100), false);
+    Importer second = load(lines(200, 201) + lines(50, 53) + lines(201, 202), false);
+    store.settleHeld(new HeldSelection(null, null), false);
+    assertThatThrownBy(() -> undo(first)).hasMessageContaining(second.id());
+  }
+
+  @Test
+  void aRefusedUndoingStillReliesOnEarlierImports() throws Exception {
+    Importer first = load(lines(0, 100), false);
+    Importer second = load(lines(50, 200), false);
+    load(lines(150, 300), false);
+    assertThatThrownBy(() -> undo(second)).hasMessageContaining("Nothing was undone");
+    assertThatThrownBy(() -> undo(first)).hasMessageContaining(second.id());
+  }
+
+  @Test
+  void everySnapshotHasAllTheOldRowsOrAllTheNew() throws Exception {
+    load(severalBatches(), false);
+    zone = "Asia/Tokyo";
+    FutureTask<Importer> replaced =
+        new FutureTask<>(() -> replace(severalBatches(), new LocalSite(store)));
+    Thread.ofPlatform().start(replaced);
+    Set<List<String>> seen = new HashSet<>();
+    while (!replaced.isDone()) {
+      seen.add(hours());
+    }
+    assertThat(replaced.get().withdrawnRows()).isEqualTo(400);
+    assertThat(seen).isSubsetOf(List.of(nCopies(400, "18"), nCopies(400, "9")));
+    assertThat(hours()).isEqualTo(nCopies(400, "9"));
+  }
+
+  @Test
+  void aReplacementThatFailsInItsLastBatchLeavesTheOldRows() throws Exception {
+    load(severalBatches(), false);
+    Head before = store.head();
+    zone = "Asia/Tokyo";
+    assertThatThrownBy(() -> replace(severalBatches(), new SpoilingSite(new LocalSite(store))))
+        .hasMessageContaining("its kind is malformed");
+    assertThat(store.head()).isEqualTo(before);
+    assertThat(hours()).isEqualTo(nCopies(400, "18"));
+    store.close();
+    open();
+    assertThat(hours()).isEqualTo(nCopies(400, "18"));
+    replace(severalBatches(), new LocalSite(store));
+    assertThat(hours()).isEqualTo(nCopies(400, "9"));
+  }
+
+  /** Ends a replacement with a malformed batch. */
+  private record SpoilingSite(LocalSite site) implements Importer.Site {
+    @Override
+    public Admitted replace(Path request) throws IOException {
+      ReplacementPart spoilt;
+      try (InputStream in = Files.newInputStream(request)) {
+        RecordBatch first = ReplacementPart.parseDelimitedFrom(in).getRecords();
+        spoilt = ReplacementPart.newBuilder().setRecords(first.toBuilder().clearKind()).build();
+      }
+      try (OutputStream out = Files.newOutputStream(request, StandardOpenOption.APPEND)) {
+        spoilt.writeDelimitedTo(out);
+      }
+      return site.replace(request);
+    }
+
+    @Override
+    public Admitted send(RecordBatch batch) throws IOException {
+      return site.send(batch);
+    }
+
+    @Override
+    public Map<String, String> positions(Collection<String> names) throws IOException {
+      return site.positions(names);
+    }
+
+    @Override
+    public void replaceBlocklist(byte[] csv, BlocklistNotes notes) throws IOException {
+      site.replaceBlocklist(csv, notes);
+    }
   }
 
   @Test
@@ -205,15 +313,32 @@ class CorrectedImportsTest {
     }
   }
 
+  private static String severalBatches() {
+    return lines(0, 400).replace("\n", " NOTE=" + "x".repeat(50_000) + "\n");
+  }
+
+  private void undo(Importer importer) throws IOException {
+    store.withdraw(Withdrawal.ofImport(importer.id()));
+  }
+
+  private Importer replace(String text, Importer.Site site) throws IOException {
+    return LocalSite.replacing(
+        new Importer(format, site, _ -> {}),
+        options(),
+        Files.writeString(folder.resolve("input"), text));
+  }
+
+  private LineOptions options() {
+    return new LineOptions(Findings.OPTIONS.clock().withZone(ZoneId.of(zone)), null)
+        .withColumns(columns);
+  }
+
   private Importer load(String text, boolean onlyTry) throws IOException {
     Importer importer = new Importer(format, new LocalSite(store), _ -> {});
     if (onlyTry) {
       importer.onlyTry();
     }
-    importer.read(
-        Files.writeString(folder.resolve("input"), text),
-        new LineOptions(Findings.OPTIONS.clock().withZone(ZoneId.of(zone)), null)
-            .withColumns(columns));
+    importer.read(Files.writeString(folder.resolve("input"), text), options());
     importer.finish();
     return importer;
   }

@@ -1,6 +1,7 @@
 package org.muster.ingest.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +26,7 @@ import org.muster.core.schema.IpAddress;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
+import org.muster.store.Head;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -272,6 +276,68 @@ class ImportedFlowsTest {
     load(files[undone]);
     load(files[undone]);
     assertHeld(3_000, lastInput == 1 ? 0 : 1_000);
+  }
+
+  @ParameterizedTest(name = "minute {0}")
+  @ValueSource(ints = {0, 1})
+  void anImportIsNotUndoneWhileAnothersReportsHaveAddedNothingToIt(int minute) throws Exception {
+    byte[][] files = minutesOnInterfaces(1, 1);
+    load(files[1]);
+    String first = store.imports().getFirst().id();
+    load(files[minute]);
+    assertThatThrownBy(() -> store.withdraw(Withdrawal.ofImport(first)))
+        .hasMessageContaining("Nothing was undone");
+    assertThat(bytes()).isEqualTo(2_000);
+  }
+
+  @Test
+  void totalsThatWereTakenForAnotherRoutersAreReplaced() throws Exception {
+    byte[][] files = minutesOnInterfaces(1, 1);
+    load(files[0]);
+    load(files[1]);
+    assertThat(bytes()).isEqualTo(2_000);
+    replace("10.0.0.2", files[1]);
+    assertHeld(3_000, 0);
+    assertNotReplaced(files[1], "none of these records with other values");
+  }
+
+  @Test
+  void totalsAreNotReplacedWithoutThoseThatGoOnFromThem() throws Exception {
+    byte[][] files = minutesOnInterfaces(1, 1);
+    load(files[0]);
+    load(files[1]);
+    assertNotReplaced(files[0], "go on from");
+  }
+
+  @Test
+  void aPieceOfACaptureDoesNotReplaceTheWhole() throws Exception {
+    byte[][] files = minutesOnInterfaces(1, 1);
+    load(Bytes.concat(files));
+    assertNotReplaced(files[1], "Import the whole file");
+  }
+
+  @Test
+  void totalsFromBeforeTheUpgradeAreNotReplaced() throws Exception {
+    byte[][] files = minutesOnInterfaces(1, 1);
+    load(files);
+    try (Snapshot snapshot = store.pin();
+        Statement statement = snapshot.connection().createStatement()) {
+      statement.execute("DELETE FROM running_totals; DELETE FROM imported_reports");
+    }
+    new LocalSite(store).forgetWhatFormat2DidNotKeep(Duration.ofHours(1));
+    assertNotReplaced(Bytes.concat(files), "before the upgrade");
+  }
+
+  private void assertNotReplaced(byte[] file, String cause) {
+    Head before = store.head();
+    assertThatThrownBy(() -> replace("10.0.0.2", file)).hasMessageContaining(cause);
+    assertThat(store.head()).isEqualTo(before);
+  }
+
+  private void replace(String exporter, byte[] file) throws IOException {
+    Importer importer = new Importer(LogFormat.NETFLOW, new LocalSite(store), _ -> {});
+    importer.nameExporter(IpAddress.parse(exporter));
+    LocalSite.replacing(importer, Findings.OPTIONS, Files.write(folder.resolve("capture"), file));
   }
 
   @Test

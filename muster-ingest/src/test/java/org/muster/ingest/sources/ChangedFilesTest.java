@@ -96,6 +96,42 @@ class ChangedFilesTest {
     assertEachLineOnce();
   }
 
+  @Test
+  void anImportIsNotUndoneWhileAFollowerReliesOnItsLines() throws Exception {
+    Importer importer = new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {});
+    write(50);
+    importer.read(live, options);
+    write(10);
+    drain();
+    assertThatThrownBy(() -> store.withdraw(Withdrawal.ofImport(importer.id())))
+        .hasMessageContainingAll("Nothing was undone", "--with-shared");
+    assertEachLineOnce();
+
+    store.withdraw(new Withdrawal.OfImport(importer.id(), true));
+    assertStored(IntStream.range(50, 60));
+    importFile(live);
+    assertEachLineOnce();
+  }
+
+  @ParameterizedTest(name = "imported first: {0}")
+  @ValueSource(booleans = {true, false})
+  void norIsAnImportThatHasReplacedAFollowersLines(boolean imported) throws Exception {
+    dated(Files.writeString(live, lines(0, 50).replaceAll("(?m)^\\S+T(\\S+)Z", "Jan  3 $1")));
+    if (imported) {
+      importFile(live);
+    }
+    drain();
+    Importer replacement =
+        LocalSite.replacing(
+            new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {}),
+            new LineOptions(options.clock().withZone(ZoneId.of("Asia/Tokyo")), null),
+            live);
+    assertThat(replacement.withdrawnRows()).isEqualTo(50);
+    assertThatThrownBy(() -> store.withdraw(Withdrawal.ofImport(replacement.id())))
+        .hasMessageContaining("Nothing was undone");
+    assertStored(IntStream.range(0, 50));
+  }
+
   @ParameterizedTest
   @CsvSource({"2, restart", "0, copy", "2, copy", "2, rename", "1, truncate"})
   void aWithdrawnBatchIsNotReadAgain(int part, String change) throws Exception {

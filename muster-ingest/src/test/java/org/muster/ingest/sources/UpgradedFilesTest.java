@@ -3,6 +3,7 @@ package org.muster.ingest.sources;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.stored;
 
@@ -16,6 +17,7 @@ import java.sql.PreparedStatement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -26,14 +28,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Table;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.Importer;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.ColumnMapping;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Head;
 import org.muster.store.HeldGroup;
 import org.muster.store.HoldCause;
+import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
 import org.muster.store.Withdrawal;
 
 /** Goes on from the logs of a real peer of state format 3. See make-state-format-3. */
@@ -132,6 +140,45 @@ class UpgradedFilesTest {
     assertEachLineOnce();
   }
 
+  @ParameterizedTest(name = "grown by {0}")
+  @ValueSource(ints = {0, 1})
+  void anOldImportIsReplacedThoughItsTimesStay(int more) throws Exception {
+    if (more > 0) {
+      Files.writeString(file("table.csv"), "2027-01-03T20:00:00Z,::1,::2,4000,6,drop\n", APPEND);
+      expected.add(4_000);
+    }
+    LineOptions udp = Findings.OPTIONS.withColumns(ColumnMapping.of(Map.of("proto", ":udp")));
+    assertThat(replace(udp, "table.csv").withdrawnRows()).isEqualTo(100);
+    load(LogFormat.CSV, "table.csv");
+    assertEachLineOnce();
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(SampleRows.select(snapshot, "proto", Table.FIREWALL))
+          .filteredOn("17"::equals)
+          .hasSize(100 + more);
+    }
+  }
+
+  @Test
+  void anOldImportIsNotReplacedByTheSameRows() {
+    Head before = store.head();
+    assertThatThrownBy(() -> replace(Findings.OPTIONS, "table.csv"))
+        .hasMessageContaining("none of these records with other values");
+    assertThat(store.head()).isEqualTo(before);
+  }
+
+  @ParameterizedTest(name = "in {0}")
+  @ValueSource(strings = {"Z", "+09:00", "-09:00"})
+  void aPieceOfAnOldImportReplacesNothing(String offset) throws Exception {
+    List<String> lines = new ArrayList<>(Files.readAllLines(file("table.csv")));
+    lines.subList(1, 51).clear();
+    lines.replaceAll(line -> line.replace("Z,", offset + ","));
+    Files.write(file("piece"), lines);
+    Head before = store.head();
+    assertThatThrownBy(() -> replace(Findings.OPTIONS, "piece"))
+        .hasMessageContaining("before the upgrade");
+    assertThat(store.head()).isEqualTo(before);
+  }
+
   @Test
   void anotherFilesRecordsOfThatTimeAreHeld() throws Exception {
     Files.writeString(file("piece"), FirewallLog.lines("gate", 2_050, 2_100));
@@ -179,6 +226,11 @@ class UpgradedFilesTest {
 
   private void load(LogFormat format, String name) throws IOException {
     new Importer(format, new LocalSite(store), _ -> {}).read(file(name), Findings.OPTIONS);
+  }
+
+  private Importer replace(LineOptions options, String name) throws IOException {
+    return LocalSite.replacing(
+        new Importer(LogFormat.CSV, new LocalSite(store), _ -> {}), options, file(name));
   }
 
   private void assertEachLineOnce() throws Exception {

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Timestamps;
+import org.muster.ingest.progress.ReplacementIntake;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
@@ -61,10 +62,12 @@ public final class BatchCalls {
         "GET /v1/imports",
         Right.ADMINISTER,
         call -> calls.list(call, "imports", SiteStore::imports, BatchCalls::describeImport));
+    routes.add("DELETE /v1/imports/{id}", Right.ADMINISTER, calls::undoImport);
     routes.add(
-        "DELETE /v1/imports/{id}",
+        "POST /v1/imports/replacements",
         Right.ADMINISTER,
-        call -> calls.withdraw(call, Withdrawal.ofImport(call.name())));
+        ReplacementIntake.LARGEST_REQUEST_BYTES,
+        calls::replace);
     routes.add("POST /v1/erasures", Right.ADMINISTER, calls::erase);
     routes.add(
         "GET /v1/held",
@@ -103,6 +106,24 @@ public final class BatchCalls {
       throw new HttpException(404, "not_found", "That is not a batch's number.");
     }
     withdraw(call, Withdrawal.ofBatches(List.of(sequence)));
+  }
+
+  private void undoImport(Call call) throws HttpException {
+    withdraw(
+        call,
+        switch (call.exchange().parameter("with_shared").orElse("false")) {
+          case "false" -> Withdrawal.ofImport(call.name());
+          case "true" -> new Withdrawal.OfImport(call.name(), true);
+          default -> throw HttpException.badRequest("with_shared must be true or false.");
+        });
+  }
+
+  private void replace(Call call) {
+    Exchange exchange = call.exchange();
+    whenDone(
+        exchange,
+        logs.change(store -> ReplacementIntake.take(store, TableCalls.bodyOf(exchange))),
+        outcome -> exchange.reply(200, "application/x-protobuf", outcome.toByteString()));
   }
 
   /** The address is in the body, since proxies log URLs. */

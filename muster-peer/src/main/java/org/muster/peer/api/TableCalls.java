@@ -81,7 +81,7 @@ public final class TableCalls {
   }
 
   /** The store may read the body twice, so only the exchange closes it. */
-  private static ByteSource bodyOf(Exchange exchange) {
+  static ByteSource bodyOf(Exchange exchange) {
     return new ByteSource() {
       @Override
       public InputStream openStream() throws IOException {

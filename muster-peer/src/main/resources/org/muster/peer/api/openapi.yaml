@@ -312,7 +312,12 @@ paths:
   /v1/imports/{id}:
     delete:
       summary: For the operator. Withdraw all the batches of an import at once.
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - name: with_shared
+          in: query
+          description: Also withdraw records that other sources have delivered too. Otherwise those give a 409.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/Change"}
         default: {$ref: "#/components/responses/Error"}
@@ -440,6 +445,22 @@ paths:
       requestBody:
         required: true
         description: Up to 16 MB, in a form that only Muster reads.
+        content:
+          application/x-protobuf:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: What became of the records.
+          content:
+            application/x-protobuf:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/imports/replacements:
+    post:
+      summary: For the operator's `muster import --replace`. Puts files' records in the place of their old rows, all or none.
+      requestBody:
+        required: true
+        description: Up to 1 GB, in a form that only Muster reads.
         content:
           application/x-protobuf:
             schema: {type: string, format: binary}
