@@ -39,7 +39,7 @@ A file is judged batch by batch, so "for as long as both last" means to the end 
 whole batch, and part later, lose that batch to each other. `--device` prevents that.
 
 Sixteen bits of a digest of the rows show that a copy now gives other values, so that an import with another zone does not pass for a success.
-A dry run is the real transaction, rolled back. `--replace` is a dry run that lists the differing batches, their withdrawal, and an ordinary import.
+A dry run is the real transaction, rolled back. `--replace` is a dry run that lists the differing batches, and then [one transaction](undoing-and-replacing.md).
 
 An import now sends its records' text to its own site, and not only their rows. A held record needs it, and so does the test of whether a line
 has grown from one that lacked its newline.
@@ -126,5 +126,4 @@ and none was held. Imports were killed, run twice at once, tried, replaced and u
 These stay, and the manual says so:
 
 - With `olddir`, a file that comes and goes while the peer is down is not read, and leaves a gap.
-- Undoing an import also takes the lines that a follower had skipped for it.
 - After an upgrade, a grown file's new lines are held if another old file has later ones, since that file may have had them.

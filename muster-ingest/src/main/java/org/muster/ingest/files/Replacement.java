@@ -46,7 +46,7 @@ public final class Replacement implements Closeable {
     }
     if (Files.size(file) > ReplacementIntake.LARGEST_REQUEST_BYTES) {
       throw new IOException(
-          "Nothing was replaced, since these records and their rows take over 1 GB. Replace fewer"
+          "Nothing was replaced, since these records and their rows take over 256 MB. Replace fewer"
               + " files at a time, or undo the old import and import without --replace.");
     }
   }

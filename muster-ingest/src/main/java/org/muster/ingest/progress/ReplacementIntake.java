@@ -25,7 +25,7 @@ import org.muster.store.Transaction;
  */
 public final class ReplacementIntake {
   /** Other batches wait for a replacement, so this bounds their wait. */
-  public static final long LARGEST_REQUEST_BYTES = 1L << 30;
+  public static final long LARGEST_REQUEST_BYTES = 256 << 20;
 
   private record Part(ReplacementPart sent, @Nullable ImportedRecords records) {}
 

@@ -460,7 +460,7 @@ paths:
       summary: For the operator's `muster import --replace`. Puts files' records in the place of their old rows, all or none.
       requestBody:
         required: true
-        description: Up to 1 GB, in a form that only Muster reads.
+        description: Up to 256 MB, in a form that only Muster reads.
         content:
           application/x-protobuf:
             schema: {type: string, format: binary}
