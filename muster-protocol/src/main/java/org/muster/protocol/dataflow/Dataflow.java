@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow;
 
+import org.muster.protocol.dataflow.engine.WatchedEngine;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
@@ -64,7 +65,8 @@ public final class Dataflow {
       AnswerCheck answerCheck,
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
-    Admission admission = new Admission(overlay);
+    WatchedEngine watched = new WatchedEngine(engine, overlay.loop());
+Admission admission = new Admission(overlay, watched::standstillMillis);
     admission.watch(engine::backlogMillis);
     Stragglers stragglers = new Stragglers(overlay);
     Dht dht = new Dht(overlay, new Dht.Reputation(stragglers::isMute, admission::isBehindOthers));
@@ -73,9 +75,7 @@ public final class Dataflow {
     this.context =
         new Context(
             overlay,
-            dht,
-            engine,
-            policy,
+            dht, watched, policy,
             new Transfers(overlay.self(), overlay.loop(), dht, engine, limits),
             lists,
             new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),

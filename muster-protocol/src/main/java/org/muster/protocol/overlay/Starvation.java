@@ -22,7 +22,7 @@ final class Starvation {
   /** A timer that is later than this shows a stall. After one, the timers follow at this gap. */
   private static final long STALL_MILLIS = 150;
 
-  /** A peer is starved if it stalls so many times within {@link #SPELL_MILLIS}. */
+  /** A peer is starved if it stalls so many times while it runs for {@link #SPELL_MILLIS}. */
   private static final int STALLS = 3;
 
   private static final long SPELL_MILLIS = 4_000;
@@ -36,7 +36,8 @@ final class Starvation {
   private final IntSupplier sitesInReach;
   private final Queue<Long> stalls = EvictingQueue.create(STALLS);
   private final Map<String, Long> toldAt = new HashMap<>();
-  private long stalledAt = Contact.NEVER;
+  private long lostMillis;
+private long stalledAt = Contact.NEVER;
   private long announcedAt = Contact.NEVER;
 
   Starvation(Loop loop, IntSupplier sitesInReach) {
@@ -54,9 +55,9 @@ final class Starvation {
         gap,
         () -> {
           if (loop.now() - due > STALL_MILLIS) {
-            stalled(announce);
-          }
-          watch(announce);
+            stalled(loop.now() - due, announce);
+}
+watch(announce);
         });
   }
 
@@ -72,11 +73,12 @@ final class Starvation {
         && toldAt.size() <= Math.ceil(OUTLIER_SHARE * sitesInReach.getAsInt());
   }
 
-  private void stalled(Runnable announce) {
-    stalledAt = loop.now();
-    stalls.add(stalledAt);
-    if (stalls.size() == STALLS
-        && stalledAt - stalls.element() < SPELL_MILLIS
+  private void stalled(long millis, Runnable announce) {
+stalledAt = loop.now();
+lostMillis += millis;
+long ranMillis = stalledAt - lostMillis;
+stalls.add(ranMillis);
+if (stalls.size() == STALLS && ranMillis - stalls.element() < SPELL_MILLIS
         && stalledAt - announcedAt >= ANNOUNCING_GAP_MILLIS) {
       announcedAt = stalledAt;
       announce.run();

@@ -146,7 +146,6 @@ class RoleScriptsTest {
 
   /** Each is an aggregator and a reducer, and neither is behind the other. */
   @Test
-  @ExpectedFailure("stuck-roles-got-no-backup")
   void rolesThatAllHangGetBackups() {
     play("hold-engine", List.of("a", "d"));
     ask(KEY, "c", "h", 0.5);

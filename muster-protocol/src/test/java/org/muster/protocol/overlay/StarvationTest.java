@@ -23,7 +23,6 @@ class StarvationTest {
   }
 
   @Test
-  @ExpectedFailure("long-stalls-were-no-starvation")
   void longStallsWithLittleRunningBetweenThemAreStarvation() {
     stall(4, 5_000, 150);
     assertThat(announcements).isNotEmpty();

@@ -44,7 +44,7 @@ public final class ModelEngine implements Engine {
   public ModelEngine(ModelSite site, Loop loop) {
     this.site = site;
     this.loop = loop;
-    work = new WorkQueue(loop);
+    work = new WorkQueue(site, loop);
   }
 
   /** Jobs that are running or waiting. */
@@ -55,7 +55,7 @@ public final class ModelEngine implements Engine {
   @Override
   public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
     Shape shape = Shape.of(query.getSql());
-    double millis = site.charge(MILLIS_PER_JOB + shape.scanMillis() * site.size());
+    double millis = site.charge(MILLIS_PER_JOB + shape.scanMillis() * site.scannedSize());
     return work.submit(query, millis, () -> done.accept(contribution(query, shape)));
   }
 
@@ -197,7 +197,7 @@ public final class ModelEngine implements Engine {
       if (flow.stage() == 0) {
         Provenance provenance = Provenance.of(query.getSql(), snapshot, exchange);
         double size = flow.grows() ? site.size() : site.scale();
-        Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys());
+        Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys()).plus(site.spoofedRows(flow));
         bundle.addBatches(
             ModelPartitioner.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
                 .toBatch(exchange, site.paddedBytes()));

@@ -21,7 +21,12 @@ public final class ModelSite implements OwnBatches {
 
   private static final int HANG_MILLIS = 86_400_000;
 
-  private final String site;
+  /** What a flood adds to a site's scans and to its rare keys, in median sites, as measured. */
+private static final double FLOOD_SCANS = 9;
+
+private static final double FLOOD_KEYS = 50;
+
+private final String site;
   private final double size;
   private final double scale;
   private final double cores;
@@ -29,7 +34,7 @@ public final class ModelSite implements OwnBatches {
   private final int phaseMillis;
   private MissingSite.@Nullable Reason absence;
   private PlanVersion planVersion = PlanVersion.CURRENT;
-  private boolean failing;
+  private Machine machine = Machine.UNSHARED;private long computingUntil;private boolean flooded;private boolean failing;
   private long delayMillis;
   private int paddedBytes;
   private double busyMillis;
@@ -121,7 +126,29 @@ public final class ModelSite implements OwnBatches {
     return size;
   }
 
-  double scale() {
+  public void flood() {flooded = true;}
+
+double scannedSize() {return size + (flooded ? FLOOD_SCANS * scale : 0);}
+
+/** The rows that a flood adds to the exchange. */
+Volume spoofedRows(ModelExchange flow) {
+return flooded && flow.grows() ? new Volume(0, flow.perSite().rare(), 0).times(FLOOD_KEYS * scale) : Volume.NOTHING;
+}
+
+void moveTo(Machine shared) {machine = shared;}
+
+/** Starts a job of this length, and says how long it takes on the site's machine just now. */
+long occupy(double millis) {
+long stretched = Math.round(millis * machine.slowdown());
+computingUntil = clock.getAsLong() + stretched;
+return stretched;
+}
+
+void vacate() {computingUntil = 0;}
+
+boolean isComputing() {return clock.getAsLong() < computingUntil;}
+
+double scale() {
     return scale;
   }
 

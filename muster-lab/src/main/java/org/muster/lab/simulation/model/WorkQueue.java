@@ -11,7 +11,8 @@ import org.muster.core.runtime.Loop;
 final class WorkQueue {
   private record Job(long precedence, long key, long number, double millis, Runnable done) {}
 
-  private final Loop loop;
+  private final ModelSite site;
+private final Loop loop;
   private final TreeSet<Job> waiting =
       new TreeSet<>(
           Comparator.comparingLong(Job::precedence)
@@ -23,7 +24,7 @@ final class WorkQueue {
   private long jobCount;
   private double waitingMillis;
 
-  WorkQueue(Loop loop) {
+  WorkQueue(ModelSite site, Loop loop) {this.site = site;
     this.loop = loop;
   }
 
@@ -57,7 +58,7 @@ final class WorkQueue {
       return;
     }
     Job job = waiting.removeFirst();
-    long millis = Math.round(job.millis());
+    long millis = site.occupy(job.millis());
     waitingMillis -= job.millis();
     runningNumber = job.number();
     busyUntil = loop.now() + millis;
@@ -72,7 +73,7 @@ final class WorkQueue {
 
   private void finishRunning() {
     runningNumber = -1;
-    busyUntil = 0;
+    busyUntil = 0;site.vacate();
     startNext();
   }
 }

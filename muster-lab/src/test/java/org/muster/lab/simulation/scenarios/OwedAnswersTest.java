@@ -112,7 +112,6 @@ class OwedAnswersTest {
   }
 
   @Test
-  @ExpectedFailure("long-stalls-were-no-starvation")
   void aFewPeersThatKeepStallingForSecondsCostNoHealthySiteAndNoAnswer() {
     Trial trial = settledPact(0.2, 1);
     List<Site> starved = Stream.of(5, 11, 17).map(trial.pact.sites()::get).toList();
@@ -126,7 +125,6 @@ class OwedAnswersTest {
 
   /** Their queues make the pact seem busy. */
   @Test
-  @ExpectedFailure("stuck-roles-got-no-backup")
   void aQuestionIsAnsweredThoughMostOfItsAggregatorsHang() {
     Trial trial = settledPact(0.2, 1);
     Site asker = trial.anyServing();

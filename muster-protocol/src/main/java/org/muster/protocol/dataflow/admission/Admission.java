@@ -52,20 +52,21 @@ public final class Admission {
 
   private final Overlay overlay;
   private final List<LongSupplier> queues = new ArrayList<>();
-  private final OwnLoad own;
+  private final LongSupplier standstillMillis;
+private final OwnLoad own;
   private final PactLoad pact;
   private final FloodRule rule;
   private long busyUntil = Long.MIN_VALUE;
   private long crowdedUntil = Long.MIN_VALUE;
   private long reviewedAt = Long.MIN_VALUE / 2;
 
-  public Admission(Overlay overlay) {
-    this.overlay = overlay;
+  public Admission(Overlay overlay, LongSupplier standstillMillis) {
+    this.overlay = overlay;this.standstillMillis = standstillMillis;
     this.rule = new FloodRule(overlay.loop());
     this.own = new OwnLoad(overlay.loop(), this::backlogMillis, rule::isFlooded);
     this.pact = new PactLoad(overlay.loop(), own);
     queues.add(overlay.links()::backlogMillis);
-    overlay.links().shareLoad(own::report, this::heard);
+    overlay.links().shareLoad(() -> own.report().toBuilder().setStandstillMillis(standstillMillis.getAsLong()).build(), this::heard);
   }
 
   /** Adds a queue of this peer that queries wait in, such as the engine's. */
@@ -143,12 +144,17 @@ public final class Admission {
 
   /** Whether the site has much more work waiting than most of this peer's neighbours. */
   public boolean isBehindOthers(String site) {
-    long millis = pact.backlogMillisOf(site);
+    long millis = pact.reportOf(site).getBacklogMillis();
     return millis >= BEHIND_MILLIS
         && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
   }
 
-  private void heard(String site, LoadReport report) {
+  /** For how long the site's engine has finished nothing that its roles wait for, by its own word. */
+public long standstillMillisOf(String site) {
+return site.equals(overlay.self()) ? standstillMillis.getAsLong() : pact.reportOf(site).getStandstillMillis();
+}
+
+private void heard(String site, LoadReport report) {
     Cells cells = Cells.of(overlay.roster());
     boolean isMate = cells.cellOf(site) == cells.cellOf(overlay.self());
     pact.heard(site, report, isMate ? 1 : OTHER_CELLS_WEIGHT / cells.count());

@@ -33,11 +33,11 @@ final class PactLoad {
     bySite.put(site, new Heard(report, loop.now(), weight));
   }
 
-  /** Zero for a site that has said nothing lately. */
-  long backlogMillisOf(String site) {
-    Heard heard = bySite.get(site);
-    return heard == null || isStale(heard) ? 0 : heard.report().getBacklogMillis();
-  }
+  /** Empty for a site that has said nothing lately. */
+LoadReport reportOf(String site) {
+Heard heard = bySite.get(site);
+return heard == null || isStale(heard) ? LoadReport.getDefaultInstance() : heard.report();
+}
 
   /** How many other peers have at least this much work waiting. */
   long countBehindBy(long millis) {

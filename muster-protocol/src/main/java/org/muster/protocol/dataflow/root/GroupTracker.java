@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -72,14 +73,18 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   /** Finds an aggregator if there is none, and lets go of a successor that is no longer needed. */
   void review() {
     put.review();
-    boolean hasEarlier = false;
+    // Such a peer holds the role only for want of a better, and would leave even the asker out.
+if (put.isHeld() && workers().stream().allMatch(this::isStarved)) {
+var _ = put.backUp();
+}
+boolean hasEarlier = false;
     for (AggregatorAttempt attempt : attempts.values()) {
       // An earlier aggregator is back, and this one has sealed nothing yet. A burst of load makes
       // many seem silent for a moment, and each of their cells would otherwise send its rows twice.
       if (hasEarlier && attempt.holder.isLive() && attempt.progress(assignment) == 0) {
         put.release(attempt.holder);
       }
-      hasEarlier |= attempt.holder.isLive() && !attempt.isStuck(assignment) && !isAsker(attempt);
+      hasEarlier |= attempt.holder.isLive() && !attempt.isStuck(assignment) && !isAsker(attempt) && !isStarved(attempt.holder.site());
     }
   }
 
@@ -93,21 +98,29 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   /** The aggregator whose seals would cover most of the healthy sites, if there is any. */
   Optional<AggregatorAttempt> best() {
-    return widestOf(attempts.values().stream().filter(attempt -> !isSuperseded(attempt)));
+    return widestOf(attempts.values().stream().filter(attempt -> !isSuperseded(attempt)), this::healthyIn);
   }
 
   /** The aggregator whose seals would make the widest manifest, if there is any. */
   Optional<AggregatorAttempt> widest() {
-    return widestOf(attempts.values().stream());
+    return widestOf(attempts.values().stream(), AggregatorAttempt::covered);
   }
 
-  private Optional<AggregatorAttempt> widestOf(Stream<AggregatorAttempt> candidates) {
+  private long healthyIn(AggregatorAttempt attempt) {
+return attempt.coveredSites().stream().filter(site -> !isStarved(site)).count();
+}
+
+private boolean isStarved(String site) {
+return job.context().overlay().links().isStarved(site);
+}
+
+private Optional<AggregatorAttempt> widestOf(Stream<AggregatorAttempt> candidates, ToLongFunction<AggregatorAttempt> width) {
     return candidates
         .filter(attempt -> attempt.isUsable(assignment))
         .max(
             Comparator.<AggregatorAttempt, Boolean>comparing(
                     attempt -> !attempt.isStuck(assignment))
-                .thenComparingInt(AggregatorAttempt::covered)
+                .thenComparingLong(width).thenComparingInt(AggregatorAttempt::covered)
                 .thenComparing(attempt -> attempt.report.getComplete())
                 .thenComparingInt(attempt -> attempt.progress(assignment)));
   }
@@ -215,7 +228,11 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   }
 
   @Override
-  public boolean hasBackup() {
+public List<String> workers() {
+return put.holders().stream().filter(Holder::isLive).map(Holder::site).toList();}
+
+@Override
+public boolean hasBackup() {
     return put.hasBackup();
   }
 

@@ -121,7 +121,11 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   }
 
   @Override
-  public boolean hasBackup() {
+public List<String> workers() {
+return List.of(requireNonNull(chosen).site());}
+
+@Override
+public boolean hasBackup() {
     return put.hasBackup();
   }
 

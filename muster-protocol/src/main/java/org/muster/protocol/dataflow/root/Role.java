@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.List;
 /** One aggregator's or reducer's place in a query, as {@link Speculation} sees it. */
 interface Role {
   /** Whether a live peer holds it. */
@@ -11,7 +12,10 @@ interface Role {
   /** When its newest holder was given its present work. */
   long appointedAt();
 
-  /** Whether more than one live peer holds it. */
+  /** The live peers whose work on it could still be used. */
+List<String> workers();
+
+/** Whether more than one live peer holds it. */
   boolean hasBackup();
 
   /** Starts a speculative attempt at one more peer. Says whether there was one to take it. */

@@ -1,0 +1,117 @@
+package org.muster.protocol.dataflow.engine;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
+import org.muster.core.query.TypedBatch;
+import org.muster.core.runtime.Cancellable;
+
+import java.util.function.Function;
+import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
+
+/**
+ * An engine that knows when it stands still. A long queue and a hung engine both have much work
+ * waiting, but only the first keeps finishing some.
+ */
+public final class WatchedEngine implements Engine {
+  private final Engine engine;
+  private final Loop loop;
+  private int stepsOfRoles;
+  private long movedAt;
+
+  public WatchedEngine(Engine engine, Loop loop) {
+    this.engine = engine;
+    this.loop = loop;
+  }
+
+  /** For how long some role has waited for the engine, while no work of any kind was finished. */
+  public long standstillMillis() {
+    return stepsOfRoles == 0 ? 0 : loop.now() - movedAt;
+  }
+
+  @Override
+  public PlanVersion planVersion() {
+    return engine.planVersion();
+  }
+
+  @Override
+  public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
+    return engine.contribute(query, started, moving(done));
+  }
+
+  @Override
+  public Cancellable merge(
+      Query query, List<Submission> submissions, Consumer<Computed<Merged>> done) {
+    return step(done, watched -> engine.merge(query, submissions, watched));
+  }
+
+  @Override
+  public Cancellable split(
+      Query query, Bundle merged, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    return step(done, watched -> engine.split(query, merged, layout, watched));
+  }
+
+  @Override
+  public Cancellable reduce(
+      Query query, int stage, List<Bundle> blocks, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+    return step(done, watched -> engine.reduce(query, stage, blocks, layout, watched));
+  }
+
+  @Override
+  public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
+    return step(done, watched -> engine.finish(query, blocks, watched));
+  }
+
+  @Override
+  public Cancellable spill(Query query, Bundle rows, Consumer<Computed<Bundle>> done) {
+    return engine.spill(query, rows, done);
+  }
+
+  @Override
+  public Cancellable encodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
+    return engine.encodeDeltas(batches, done);
+  }
+
+  @Override
+  public Cancellable decodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<Batch>>> done) {
+    return engine.decodeDeltas(batches, done);
+  }
+
+  @Override
+  public long backlogMillis() {
+    return engine.backlogMillis();
+  }
+
+  private <T> Cancellable step(Consumer<T> done, Function<Consumer<T>, Cancellable> work) {
+    if (stepsOfRoles++ == 0) {
+      movedAt = loop.now();
+    }
+    Scope counted = new Scope();
+    counted.add(() -> stepsOfRoles--);
+    Cancellable running =
+        work.apply(
+            moving(
+                result -> {
+                  counted.cancel();
+                  done.accept(result);
+                }));
+    return () -> {
+      counted.cancel();
+      running.cancel();
+    };
+  }
+
+  private <T> Consumer<T> moving(Consumer<T> done) {
+    return result -> {
+      movedAt = loop.now();
+      done.accept(result);
+    };
+  }
+}
