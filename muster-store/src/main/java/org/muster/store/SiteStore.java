@@ -22,6 +22,7 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.SiteNetworks;
 import org.muster.store.ReopeningDatabase.Open;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 
 /**
  * One site's logs and blocklist. Thread-safe. {@link #pin} and {@link #head} return at once; the
@@ -41,6 +42,8 @@ public final class SiteStore implements Closeable {
   private final Pins pins;
   private final ReopeningDatabase storage;
   private final Purge purge;
+  private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
+  private final UnstoredGaps unstoredGaps;
 
   /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
   private record DatedAhead(Duration by, long storedNanos) {}
@@ -58,6 +61,7 @@ public final class SiteStore implements Closeable {
     pins = new Pins(Head.empty(site));
     storage = new ReopeningDatabase(folder, site, limits, pins);
     purge = new Purge(this, storage, pins);
+    unstoredGaps = new UnstoredGaps(folder.unstoredGaps());
   }
 
   public static SiteStore open(Path folder, String site) throws StoreException {
@@ -111,6 +115,14 @@ public final class SiteStore implements Closeable {
     return commit(null, false, transaction -> transaction.withdraw(withdrawal));
   }
 
+  Receipt repeat(SavedWithdrawal saved) throws StoreException {
+    return commit(null, false, transaction -> transaction.repeat(saved));
+  }
+
+  public WithdrawalJournal withdrawals() {
+    return withdrawals;
+  }
+
   /** Stores the rows of held records, or drops them. It is refused if there are none. */
   public Receipt settleHeld(HeldSelection selection, boolean stores) throws StoreException {
     return commit(
@@ -148,33 +160,54 @@ public final class SiteStore implements Closeable {
   private Receipt commit(@Nullable RequestKey key, boolean addsRows, Transaction.Change change)
       throws StoreException {
     AtomicReference<Receipt> attempted = new AtomicReference<>();
-    return storage.exclusively(
-        open -> {
-          Receipt first = attempted.get();
-          if (first != null && head().sequence() >= first.sequence()) {
-            // The first attempt failed only after its commit had reached the disk.
-            return first;
-          }
-          Optional<Receipt> earlier =
-              key == null ? Optional.empty() : open.ledger().receiptFor(key);
-          if (earlier.isPresent()) {
-            return earlier.get();
-          }
-          if (addsRows) {
-            checkRoom(open, 0);
-          }
-          deleteReplacedBlocklists(open);
-          Transaction transaction = new Transaction(open, head(), networks);
-          Receipt receipt = transaction.prepare(key, change);
-          if (receipt.sequence() > head().sequence()) {
-            attempted.set(receipt);
-          }
-          pins.publish(transaction.commit());
-          transaction
-              .farAhead()
-              .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
-          return receipt;
-        });
+    List<SavedWithdrawal> withdrawn = new ArrayList<>();
+    Receipt committed =
+        storage.exclusively(
+            open -> {
+              Receipt first = attempted.get();
+              if (first != null && head().sequence() >= first.sequence()) {
+                // The first attempt failed only after its commit had reached the disk.
+                return first;
+              }
+              Optional<Receipt> earlier =
+                  key == null
+                      ? Optional.empty()
+                      : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
+              if (earlier.isPresent()) {
+                return earlier.get();
+              }
+              if (addsRows) {
+                checkRoom(open, 0);
+              }
+              deleteReplacedBlocklists(open);
+              Transaction transaction = new Transaction(open, head(), networks);
+              Receipt receipt = transaction.prepare(key, change);
+              withdrawn.clear();
+              withdrawn.addAll(transaction.withdrawals());
+              if (receipt.sequence() > head().sequence()) {
+                attempted.set(receipt);
+              }
+              pins.publish(transaction.commit());
+              transaction
+                  .farAhead()
+                  .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
+              return receipt;
+            });
+    // The journal is on another disk, for which other batches must not wait.
+    withdrawn.forEach(withdrawals::add);
+    return committed;
+  }
+
+  /** Rows are hashed with their directions, and the site may have named its networks since. */
+  private Ledger.Rehearsal rehearsalOf(Transaction.Change change, Open open) {
+    return (from, to) -> {
+      for (SiteNetworks then : List.of(networks, new SiteNetworks(List.of()))) {
+        if (new Transaction(open, from, then).rehearse(change).chain().equals(to.chain())) {
+          return true;
+        }
+      }
+      return false;
+    };
   }
 
   /**
@@ -260,10 +293,13 @@ public final class SiteStore implements Closeable {
       }
       throw storage.failure(e);
     }
+    // Taken before the head, so that a gap which is committed meanwhile is in one of the two.
+    List<Gap> unstored = unstoredGaps.shown();
     Head head = pin.get();
     return new Snapshot(
         site,
         head,
+        unstored,
         current,
         connection,
         () -> snapshot(() -> pins.pin(head)),
@@ -271,6 +307,10 @@ public final class SiteStore implements Closeable {
           database.readers().giveBack(connection);
           pins.release(head);
         });
+  }
+
+  public UnstoredGaps unstoredGaps() {
+    return unstoredGaps;
   }
 
   public Head head() {

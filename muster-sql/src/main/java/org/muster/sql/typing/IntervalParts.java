@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.muster.core.plan.Call.Operator;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.core.schema.IntervalText;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.tree.Apply;
@@ -127,7 +129,7 @@ public final class IntervalParts {
             Terms.test(Operator.GREATER_OR_EQUAL, length(longest), DAY),
             Terms.test(Operator.LESS, length(result), BILLION_MICROSECONDS),
             Terms.test(Operator.NOT_EQUAL, length(result), ZERO)),
-        UNKNOWN_DAYS,
+        RaisedError.text(Problem.UNKNOWN_DAYS, UNKNOWN_DAYS),
         result);
   }
 

@@ -17,6 +17,7 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.SortKey;
+import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.store.Period;
 import org.muster.store.Summary;
@@ -96,14 +97,17 @@ record StoredAggregate(Aggregate aggregate, List<Expression> inputs, StoredScan 
     if (scan.definition().endpoints().isEmpty()) {
       return Optional.empty();
     }
+    Table table = scan.definition().table();
     if (scan.seeksOneAddressOnBothSides()) {
       Predicate<String> inBoth =
-          name -> Summary.BY_SOURCE.hasKey(name) && Summary.BY_DESTINATION.hasKey(name);
+          name ->
+              Summary.BY_SOURCE.hasKey(table, name) && Summary.BY_DESTINATION.hasKey(table, name);
       return Optional.of(Summary.BY_SOURCE).filter(_ -> isExactWith(inBoth));
     }
     return Arrays.stream(Summary.values())
-        .filter(summary -> scan.soughtColumns().stream().allMatch(summary::hasKey))
-        .filter(summary -> isExactWith(summary::hasKey))
+        .filter(
+            summary -> scan.soughtColumns().stream().allMatch(name -> summary.hasKey(table, name)))
+        .filter(summary -> isExactWith(name -> summary.hasKey(table, name)))
         .findFirst();
   }
 

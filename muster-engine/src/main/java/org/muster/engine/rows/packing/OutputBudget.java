@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Problem;
 import org.muster.engine.rows.QueryException;
 import org.muster.protocol.dataflow.engine.Engine;
 
@@ -28,7 +29,9 @@ public final class OutputBudget {
   void add(int bytes) {
     writtenBytes += bytes;
     if (writtenBytes > MOST_BYTES) {
-      throw new QueryException("one step of the query makes too many rows; filter or group more");
+      throw new QueryException(
+          Problem.TOO_MANY_ROWS_IN_STEP,
+          "one step of the query makes too many rows; filter or group more");
     }
   }
 
