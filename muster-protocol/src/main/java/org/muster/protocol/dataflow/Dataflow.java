@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow;
 
-import org.muster.protocol.dataflow.engine.WatchedEngine;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
@@ -20,6 +19,7 @@ import org.muster.protocol.dataflow.engine.AnswerCheck;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.SitePolicy;
+import org.muster.protocol.dataflow.engine.WatchedEngine;
 import org.muster.protocol.dataflow.lists.ListStore;
 import org.muster.protocol.dataflow.reducer.Reducer;
 import org.muster.protocol.dataflow.role.Context;
@@ -66,7 +66,7 @@ public final class Dataflow {
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
     WatchedEngine watched = new WatchedEngine(engine, overlay.loop());
-Admission admission = new Admission(overlay, watched::standstillMillis);
+    Admission admission = new Admission(overlay, watched::standstillMillis);
     admission.watch(engine::backlogMillis);
     Stragglers stragglers = new Stragglers(overlay);
     Dht dht = new Dht(overlay, new Dht.Reputation(stragglers::isMute, admission::isBehindOthers));
@@ -75,7 +75,9 @@ Admission admission = new Admission(overlay, watched::standstillMillis);
     this.context =
         new Context(
             overlay,
-            dht, watched, policy,
+            dht,
+            watched,
+            policy,
             new Transfers(overlay.self(), overlay.loop(), dht, engine, limits),
             lists,
             new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),

@@ -37,7 +37,7 @@ final class Starvation {
   private final Queue<Long> stalls = EvictingQueue.create(STALLS);
   private final Map<String, Long> toldAt = new HashMap<>();
   private long lostMillis;
-private long stalledAt = Contact.NEVER;
+  private long stalledAt = Contact.NEVER;
   private long announcedAt = Contact.NEVER;
 
   Starvation(Loop loop, IntSupplier sitesInReach) {
@@ -56,8 +56,8 @@ private long stalledAt = Contact.NEVER;
         () -> {
           if (loop.now() - due > STALL_MILLIS) {
             stalled(loop.now() - due, announce);
-}
-watch(announce);
+          }
+          watch(announce);
         });
   }
 
@@ -74,11 +74,12 @@ watch(announce);
   }
 
   private void stalled(long millis, Runnable announce) {
-stalledAt = loop.now();
-lostMillis += millis;
-long ranMillis = stalledAt - lostMillis;
-stalls.add(ranMillis);
-if (stalls.size() == STALLS && ranMillis - stalls.element() < SPELL_MILLIS
+    stalledAt = loop.now();
+    lostMillis += millis;
+    long ranMillis = stalledAt - lostMillis;
+    stalls.add(ranMillis);
+    if (stalls.size() == STALLS
+        && ranMillis - stalls.element() < SPELL_MILLIS
         && stalledAt - announcedAt >= ANNOUNCING_GAP_MILLIS) {
       announcedAt = stalledAt;
       announce.run();

@@ -35,7 +35,6 @@ import org.muster.core.query.Terms;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 import org.muster.protocol.dataflow.asking.PlannedQuestion;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.World;
 

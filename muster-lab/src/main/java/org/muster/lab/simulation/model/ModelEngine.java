@@ -197,7 +197,8 @@ public final class ModelEngine implements Engine {
       if (flow.stage() == 0) {
         Provenance provenance = Provenance.of(query.getSql(), snapshot, exchange);
         double size = flow.grows() ? site.size() : site.scale();
-        Volume volume = flow.perSite().times(size).mergedTo(flow.commonKeys()).plus(site.spoofedRows(flow));
+        Volume volume =
+            flow.perSite().times(size).mergedTo(flow.commonKeys()).plus(site.spoofedRows(flow));
         bundle.addBatches(
             ModelPartitioner.parcel(query, flow, provenance, volume, Parcel.UNDEALT)
                 .toBatch(exchange, site.paddedBytes()));

@@ -22,11 +22,11 @@ public final class ModelSite implements OwnBatches {
   private static final int HANG_MILLIS = 86_400_000;
 
   /** What a flood adds to a site's scans and to its rare keys, in median sites, as measured. */
-private static final double FLOOD_SCANS = 9;
+  private static final double FLOOD_SCANS = 9;
 
-private static final double FLOOD_KEYS = 50;
+  private static final double FLOOD_KEYS = 50;
 
-private final String site;
+  private final String site;
   private final double size;
   private final double scale;
   private final double cores;
@@ -34,7 +34,10 @@ private final String site;
   private final int phaseMillis;
   private MissingSite.@Nullable Reason absence;
   private PlanVersion planVersion = PlanVersion.CURRENT;
-  private Machine machine = Machine.UNSHARED;private long computingUntil;private boolean flooded;private boolean failing;
+  private Machine machine = Machine.UNSHARED;
+  private long computingUntil;
+  private boolean flooded;
+  private boolean failing;
   private long delayMillis;
   private int paddedBytes;
   private double busyMillis;
@@ -126,29 +129,41 @@ private final String site;
     return size;
   }
 
-  public void flood() {flooded = true;}
+  public void flood() {
+    flooded = true;
+  }
 
-double scannedSize() {return size + (flooded ? FLOOD_SCANS * scale : 0);}
+  double scannedSize() {
+    return size + (flooded ? FLOOD_SCANS * scale : 0);
+  }
 
-/** The rows that a flood adds to the exchange. */
-Volume spoofedRows(ModelExchange flow) {
-return flooded && flow.grows() ? new Volume(0, flow.perSite().rare(), 0).times(FLOOD_KEYS * scale) : Volume.NOTHING;
-}
+  /** The rows that a flood adds to the exchange. */
+  Volume spoofedRows(ModelExchange flow) {
+    return flooded && flow.grows()
+        ? new Volume(0, flow.perSite().rare(), 0).times(FLOOD_KEYS * scale)
+        : Volume.NOTHING;
+  }
 
-void moveTo(Machine shared) {machine = shared;}
+  void moveTo(Machine shared) {
+    machine = shared;
+  }
 
-/** Starts a job of this length, and says how long it takes on the site's machine just now. */
-long occupy(double millis) {
-long stretched = Math.round(millis * machine.slowdown());
-computingUntil = clock.getAsLong() + stretched;
-return stretched;
-}
+  /** Starts a job of this length, and says how long it takes on the site's machine just now. */
+  long occupy(double millis) {
+    long stretched = Math.round(millis * machine.slowdown());
+    computingUntil = clock.getAsLong() + stretched;
+    return stretched;
+  }
 
-void vacate() {computingUntil = 0;}
+  void vacate() {
+    computingUntil = 0;
+  }
 
-boolean isComputing() {return clock.getAsLong() < computingUntil;}
+  boolean isComputing() {
+    return clock.getAsLong() < computingUntil;
+  }
 
-double scale() {
+  double scale() {
     return scale;
   }
 

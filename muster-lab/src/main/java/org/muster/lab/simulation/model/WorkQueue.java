@@ -12,7 +12,7 @@ final class WorkQueue {
   private record Job(long precedence, long key, long number, double millis, Runnable done) {}
 
   private final ModelSite site;
-private final Loop loop;
+  private final Loop loop;
   private final TreeSet<Job> waiting =
       new TreeSet<>(
           Comparator.comparingLong(Job::precedence)
@@ -24,7 +24,8 @@ private final Loop loop;
   private long jobCount;
   private double waitingMillis;
 
-  WorkQueue(ModelSite site, Loop loop) {this.site = site;
+  WorkQueue(ModelSite site, Loop loop) {
+    this.site = site;
     this.loop = loop;
   }
 
@@ -73,7 +74,8 @@ private final Loop loop;
 
   private void finishRunning() {
     runningNumber = -1;
-    busyUntil = 0;site.vacate();
+    busyUntil = 0;
+    site.vacate();
     startNext();
   }
 }

@@ -37,10 +37,10 @@ record Run(Setup setup, Consumer<String> log, boolean narrated) {
 
   Trial found(int sites, double scale, double coresUnlessSet, Consumer<Pact> preparation) {
     return found(new PactSize(sites, scale, setup.cores().orElse(coresUnlessSet)), preparation);
-}
+  }
 
-Trial found(PactSize size, Consumer<Pact> preparation) {
-Trial trial = new Trial(setup.seed(), size, log);
+  Trial found(PactSize size, Consumer<Pact> preparation) {
+    Trial trial = new Trial(setup.seed(), size, log);
     preparation.accept(trial.pact);
     if (narrated) {
       Narrator.attach(trial.pact, trial.clients, log);

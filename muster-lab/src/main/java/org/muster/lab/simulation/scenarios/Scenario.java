@@ -14,7 +14,7 @@ public enum Scenario {
   DURABILITY(Durability::run),
   OVERLOAD(Overload::run),
   ATTACK(Attack::run),
-CORNER(Corner::run),
+  CORNER(Corner::run),
   GROWTH(Growth::run),
   GROUP_LOSSES(GroupLosses::run),
   LOST_WITNESSES(LostDisks::ofWitnesses),

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.Reply;

@@ -14,16 +14,18 @@ import org.muster.lab.simulation.pact.Site;
 /** In a pact this small, two peers are a third of all, and can be all of a site's cell-mates. */
 class TwoStarvedPeersTest {
   private static final int SITES = 6;
-  private static final Terms TERMS = Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(4_000).build();
+  private static final Terms TERMS =
+      Terms.newBuilder().setMinCoverage(0.5).setDeadlineMillis(4_000).build();
 
   /** An answer needs five copies here, so a few cannot be stored in time. */
-@ParameterizedTest @CsvSource({"2, 0", "3, 0", "5, 4", "1, 0"})
-void theyCostNoHealthySite(int first, int second) {
-Tally tally = askBeside(first, second);
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 0", "5, 4", "1, 0"})
+  void theyCostNoHealthySite(int first, int second) {
+    Tally tally = askBeside(first, second);
 
-assertThat(tally.answers()).isGreaterThanOrEqualTo(45);
-assertThat(tally.worstCoverage()).as(tally.worstAnswer()).isEqualTo(1);
-}
+    assertThat(tally.answers()).isGreaterThanOrEqualTo(45);
+    assertThat(tally.worstCoverage()).as(tally.worstAnswer()).isEqualTo(1);
+  }
 
   private static Tally askBeside(int first, int second) {
     Trial trial = new Run(Setup.of(1), _ -> {}, false).found(SITES, 0.01);

@@ -53,7 +53,7 @@ public final class Admission {
   private final Overlay overlay;
   private final List<LongSupplier> queues = new ArrayList<>();
   private final LongSupplier standstillMillis;
-private final OwnLoad own;
+  private final OwnLoad own;
   private final PactLoad pact;
   private final FloodRule rule;
   private long busyUntil = Long.MIN_VALUE;
@@ -61,12 +61,18 @@ private final OwnLoad own;
   private long reviewedAt = Long.MIN_VALUE / 2;
 
   public Admission(Overlay overlay, LongSupplier standstillMillis) {
-    this.overlay = overlay;this.standstillMillis = standstillMillis;
+    this.overlay = overlay;
+    this.standstillMillis = standstillMillis;
     this.rule = new FloodRule(overlay.loop());
     this.own = new OwnLoad(overlay.loop(), this::backlogMillis, rule::isFlooded);
     this.pact = new PactLoad(overlay.loop(), own);
     queues.add(overlay.links()::backlogMillis);
-    overlay.links().shareLoad(() -> own.report().toBuilder().setStandstillMillis(standstillMillis.getAsLong()).build(), this::heard);
+    overlay
+        .links()
+        .shareLoad(
+            () ->
+                own.report().toBuilder().setStandstillMillis(standstillMillis.getAsLong()).build(),
+            this::heard);
   }
 
   /** Adds a queue of this peer that queries wait in, such as the engine's. */
@@ -149,12 +155,16 @@ private final OwnLoad own;
         && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
   }
 
-  /** For how long the site's engine has finished nothing that its roles wait for, by its own word. */
-public long standstillMillisOf(String site) {
-return site.equals(overlay.self()) ? standstillMillis.getAsLong() : pact.reportOf(site).getStandstillMillis();
-}
+  /**
+   * For how long the site's engine has finished nothing that its roles wait for, by its own word.
+   */
+  public long standstillMillisOf(String site) {
+    return site.equals(overlay.self())
+        ? standstillMillis.getAsLong()
+        : pact.reportOf(site).getStandstillMillis();
+  }
 
-private void heard(String site, LoadReport report) {
+  private void heard(String site, LoadReport report) {
     Cells cells = Cells.of(overlay.roster());
     boolean isMate = cells.cellOf(site) == cells.cellOf(overlay.self());
     pact.heard(site, report, isMate ? 1 : OTHER_CELLS_WEIGHT / cells.count());

@@ -34,10 +34,10 @@ final class PactLoad {
   }
 
   /** Empty for a site that has said nothing lately. */
-LoadReport reportOf(String site) {
-Heard heard = bySite.get(site);
-return heard == null || isStale(heard) ? LoadReport.getDefaultInstance() : heard.report();
-}
+  LoadReport reportOf(String site) {
+    Heard heard = bySite.get(site);
+    return heard == null || isStale(heard) ? LoadReport.getDefaultInstance() : heard.report();
+  }
 
   /** How many other peers have at least this much work waiting. */
   long countBehindBy(long millis) {

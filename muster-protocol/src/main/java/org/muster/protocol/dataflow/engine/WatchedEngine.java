@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.engine;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -11,8 +12,6 @@ import org.muster.core.query.Layout;
 import org.muster.core.query.Query;
 import org.muster.core.query.TypedBatch;
 import org.muster.core.runtime.Cancellable;
-
-import java.util.function.Function;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 
@@ -60,7 +59,11 @@ public final class WatchedEngine implements Engine {
 
   @Override
   public Cancellable reduce(
-      Query query, int stage, List<Bundle> blocks, Layout layout, Consumer<Computed<List<Bundle>>> done) {
+      Query query,
+      int stage,
+      List<Bundle> blocks,
+      Layout layout,
+      Consumer<Computed<List<Bundle>>> done) {
     return step(done, watched -> engine.reduce(query, stage, blocks, layout, watched));
   }
 
@@ -75,7 +78,8 @@ public final class WatchedEngine implements Engine {
   }
 
   @Override
-  public Cancellable encodeDeltas(List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
+  public Cancellable encodeDeltas(
+      List<TypedBatch> batches, Consumer<Computed<List<TypedBatch>>> done) {
     return engine.encodeDeltas(batches, done);
   }
 

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.root;
 
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.CoveredSite;
@@ -74,17 +74,21 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void review() {
     put.review();
     // Such a peer holds the role only for want of a better, and would leave even the asker out.
-if (put.isHeld() && workers().stream().allMatch(this::isStarved)) {
-var _ = put.backUp();
-}
-boolean hasEarlier = false;
+    if (put.isHeld() && workers().stream().allMatch(this::isStarved)) {
+      var _ = put.backUp();
+    }
+    boolean hasEarlier = false;
     for (AggregatorAttempt attempt : attempts.values()) {
       // An earlier aggregator is back, and this one has sealed nothing yet. A burst of load makes
       // many seem silent for a moment, and each of their cells would otherwise send its rows twice.
       if (hasEarlier && attempt.holder.isLive() && attempt.progress(assignment) == 0) {
         put.release(attempt.holder);
       }
-      hasEarlier |= attempt.holder.isLive() && !attempt.isStuck(assignment) && !isAsker(attempt) && !isStarved(attempt.holder.site());
+      hasEarlier |=
+          attempt.holder.isLive()
+              && !attempt.isStuck(assignment)
+              && !isAsker(attempt)
+              && !isStarved(attempt.holder.site());
     }
   }
 
@@ -98,7 +102,8 @@ boolean hasEarlier = false;
 
   /** The aggregator whose seals would cover most of the healthy sites, if there is any. */
   Optional<AggregatorAttempt> best() {
-    return widestOf(attempts.values().stream().filter(attempt -> !isSuperseded(attempt)), this::healthyIn);
+    return widestOf(
+        attempts.values().stream().filter(attempt -> !isSuperseded(attempt)), this::healthyIn);
   }
 
   /** The aggregator whose seals would make the widest manifest, if there is any. */
@@ -107,20 +112,22 @@ boolean hasEarlier = false;
   }
 
   private long healthyIn(AggregatorAttempt attempt) {
-return attempt.coveredSites().stream().filter(site -> !isStarved(site)).count();
-}
+    return attempt.coveredSites().stream().filter(site -> !isStarved(site)).count();
+  }
 
-private boolean isStarved(String site) {
-return job.context().overlay().links().isStarved(site);
-}
+  private boolean isStarved(String site) {
+    return job.context().overlay().links().isStarved(site);
+  }
 
-private Optional<AggregatorAttempt> widestOf(Stream<AggregatorAttempt> candidates, ToLongFunction<AggregatorAttempt> width) {
+  private Optional<AggregatorAttempt> widestOf(
+      Stream<AggregatorAttempt> candidates, ToLongFunction<AggregatorAttempt> width) {
     return candidates
         .filter(attempt -> attempt.isUsable(assignment))
         .max(
             Comparator.<AggregatorAttempt, Boolean>comparing(
                     attempt -> !attempt.isStuck(assignment))
-                .thenComparingLong(width).thenComparingInt(AggregatorAttempt::covered)
+                .thenComparingLong(width)
+                .thenComparingInt(AggregatorAttempt::covered)
                 .thenComparing(attempt -> attempt.report.getComplete())
                 .thenComparingInt(attempt -> attempt.progress(assignment)));
   }
@@ -228,11 +235,12 @@ private Optional<AggregatorAttempt> widestOf(Stream<AggregatorAttempt> candidate
   }
 
   @Override
-public List<String> workers() {
-return put.holders().stream().filter(Holder::isLive).map(Holder::site).toList();}
+  public List<String> workers() {
+    return put.holders().stream().filter(Holder::isLive).map(Holder::site).toList();
+  }
 
-@Override
-public boolean hasBackup() {
+  @Override
+  public boolean hasBackup() {
     return put.hasBackup();
   }
 

@@ -121,11 +121,12 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   }
 
   @Override
-public List<String> workers() {
-return List.of(requireNonNull(chosen).site());}
+  public List<String> workers() {
+    return List.of(requireNonNull(chosen).site());
+  }
 
-@Override
-public boolean hasBackup() {
+  @Override
+  public boolean hasBackup() {
     return put.hasBackup();
   }
 

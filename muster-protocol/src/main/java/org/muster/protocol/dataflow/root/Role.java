@@ -1,6 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
 import java.util.List;
+
 /** One aggregator's or reducer's place in a query, as {@link Speculation} sees it. */
 interface Role {
   /** Whether a live peer holds it. */
@@ -13,9 +14,9 @@ interface Role {
   long appointedAt();
 
   /** The live peers whose work on it could still be used. */
-List<String> workers();
+  List<String> workers();
 
-/** Whether more than one live peer holds it. */
+  /** Whether more than one live peer holds it. */
   boolean hasBackup();
 
   /** Starts a speculative attempt at one more peer. Says whether there was one to take it. */

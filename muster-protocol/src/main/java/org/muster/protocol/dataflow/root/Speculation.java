@@ -18,7 +18,8 @@ import org.muster.protocol.dataflow.role.Job;
  * behind, or for a third of the time that was left if that is less. While the pact is busy, falling
  * behind earns no backup, since that would add to the queues that are the likely cause.
  *
- * <p>A role whose holders all say that their engines stand still is in no queue, and needs no comparison. It gets a backup whatever the others do.
+ * <p>A role whose holders all say that their engines stand still is in no queue, and needs no
+ * comparison. It gets a backup whatever the others do.
  */
 final class Speculation {
   /** A role may always be behind for this long, or for a tenth of the deadline if that is more. */
@@ -58,9 +59,9 @@ final class Speculation {
     for (Role role : held) {
 
       if (standsStill(role) && role.backUp()) {
-job.context().counters().add(Counter.BACKUPS, 1);
-}
-Lag lag = lags.get(role);
+        job.context().counters().add(Counter.BACKUPS, 1);
+      }
+      Lag lag = lags.get(role);
       if (!someLag || role.progress() > least) {
         lags.remove(role);
         continue;
@@ -79,12 +80,14 @@ Lag lag = lags.get(role);
   }
 
   /** One large merge also finishes nothing for a while, so it is given a third of the time. */
-private boolean standsStill(Role role) {
-long patience = Math.max(leastLagMillis, (deadline - job.now()) / 3);
-return job.now() - role.appointedAt() >= leastLagMillis && role.workers().stream().allMatch(site -> job.context().admission().standstillMillisOf(site) >= patience);
-}
+  private boolean standsStill(Role role) {
+    long patience = Math.max(leastLagMillis, (deadline - job.now()) / 3);
+    return job.now() - role.appointedAt() >= leastLagMillis
+        && role.workers().stream()
+            .allMatch(site -> job.context().admission().standstillMillisOf(site) >= patience);
+  }
 
-private void backUp(Role role, int budget) {
+  private void backUp(Role role, int budget) {
     boolean isAllowed = backedUp.contains(role) ? !role.hasBackup() : backedUp.size() < budget;
     if (isAllowed && role.backUp()) {
       backedUp.add(role);
