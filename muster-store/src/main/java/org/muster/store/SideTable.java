@@ -14,6 +14,7 @@ interface SideTable {
   ImmutableList<SideTable> ALL =
       ImmutableList.of(
           new Gaps(),
+          new WithdrawalIds(),
           new TotalsTable.Upkeep(),
           RecordHashes.TABLE,
           new TimeSettingsTable(),

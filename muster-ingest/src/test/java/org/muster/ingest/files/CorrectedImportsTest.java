@@ -149,6 +149,22 @@ class CorrectedImportsTest {
     assertThat(hours()).isEqualTo(nCopies(400, "9"));
   }
 
+  @Test
+  void aBackupFromBeforeAReplacementKeepsTheOldRows() throws Exception {
+    load(lines(0, 100), false);
+    store.close();
+    Path backup = Files.createDirectory(folder.resolve("backup"));
+    Files.copy(folder.resolve("store/logs.duckdb"), backup.resolve("logs.duckdb"));
+    open();
+    store.withdrawals().open(folder.resolve("withdrawals"));
+    zone = "Asia/Tokyo";
+    replace(lines(0, 100), new LocalSite(store));
+    store.close();
+    store = SiteStore.open(backup, "site");
+    store.withdrawals().open(folder.resolve("withdrawals"));
+    assertThat(hours()).isEqualTo(nCopies(100, "18"));
+  }
+
   /** Ends a replacement with a malformed batch. */
   private record SpoilingSite(LocalSite site) implements Importer.Site {
     @Override

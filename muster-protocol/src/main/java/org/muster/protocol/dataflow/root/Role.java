@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.List;
+
 /** One aggregator's or reducer's place in a query, as {@link Speculation} sees it. */
 interface Role {
   /** Whether a live peer holds it. */
@@ -10,6 +12,9 @@ interface Role {
 
   /** When its newest holder was given its present work. */
   long appointedAt();
+
+  /** The live peers whose work on it could still be used. */
+  List<String> workers();
 
   /** Whether more than one live peer holds it. */
   boolean hasBackup();
