@@ -170,19 +170,23 @@ public final class AnswerCodec {
   }
 
   private static InputStream decrypt(String id, ByteString ciphertext, long mostBytes)
-      throws GeneralSecurityException {
+      throws GeneralSecurityException, IOException {
     byte[] bytes = ciphertext.toByteArray();
     int length = cipher(Cipher.DECRYPT_MODE, id).doFinal(bytes, 0, bytes.length, bytes);
-    return ByteStreams.limit(
-        new InflaterInputStream(new ByteArrayInputStream(bytes, 0, length)), mostBytes);
+    InputStream inflated = new InflaterInputStream(new ByteArrayInputStream(bytes, 0, length));
+    return ByteStreams.limit(ManifestColumns.restore(inflated), mostBytes);
   }
 
   private static ByteString encrypt(String id, ByteString text) {
     ByteString.Output ciphertext = ByteString.newOutput();
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
       OutputStream encrypting = new CipherOutputStream(ciphertext, cipher(Cipher.ENCRYPT_MODE, id));
-      try (OutputStream output = new DeflaterOutputStream(encrypting, deflater, BUFFER_BYTES)) {
-        text.writeTo(output);
+      try (OutputStream output = new DeflaterOutputStream(encrypting, deflater, BUFFER_BYTES, /* syncFlush= */ true)) {
+        for (ByteString part : ManifestColumns.rearrange(text)) {
+          part.writeTo(output);
+          // This ends a block, so that the next part gets Huffman codes of its own.
+          output.flush();
+        }
       }
       return ciphertext.toByteString();
     } catch (IOException impossible) {

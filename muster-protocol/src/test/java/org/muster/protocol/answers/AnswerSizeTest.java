@@ -50,8 +50,9 @@ class AnswerSizeTest {
         AnswerJson.write(
             Query.getDefaultInstance(), manifest.build(), ByteString.copyFromUtf8("[[1]]"));
 
-    long onDisk = CopyFiles.bytesOnDisk(Copies.of(AnswerCodec.pack(text, 1, 2)));
-    assertThat(onDisk).isBetween(160_000L, 175_000L);
+    var packed = AnswerCodec.pack(text, 1, 2);
+    assertThat(CopyFiles.bytesOnDisk(Copies.of(packed))).isBetween(75_000L, 84_000L);
+    assertThat(AnswerCodec.open(packed).endsWith(text.substring(1))).isTrue();
   }
 
   private Attestation.Builder attestation(int site) {
