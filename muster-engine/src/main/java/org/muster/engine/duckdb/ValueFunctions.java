@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
+import org.muster.core.query.Problem;
 import org.muster.core.schema.IntervalText;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
@@ -135,10 +136,9 @@ final class ValueFunctions {
     for (int row = 0, size = doubles.size(); row < size; row++) {
       double value = Double.longBitsToDouble(bits[row]);
       if (!Double.isFinite(value)) {
-        throw new QueryException(
-            Double.isNaN(value)
-                ? "the result is not a real number"
-                : "value out of range: overflow");
+        throw Double.isNaN(value)
+            ? new QueryException(Problem.NOT_A_REAL_NUMBER, "the result is not a real number")
+            : new QueryException(Problem.OUT_OF_RANGE, "value out of range: overflow");
       }
     }
     VectorMemory.write(doubles, 0, doubles.size(), result, 0);

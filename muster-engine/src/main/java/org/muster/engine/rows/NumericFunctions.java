@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import org.muster.core.query.Problem;
 
 /**
  * Roots, powers and logarithms of numerics, with the digits that PostgreSQL 15 gives them. It
@@ -48,7 +49,7 @@ public final class NumericFunctions {
     int bits = bitsFor(scale + 4 - 2 * Math.min(0, sizeOfLn(base)));
     BigInteger divisor = fixedLn(base, bits);
     if (divisor.signum() == 0) {
-      throw new QueryException("division by zero");
+      throw new QueryException(Problem.DIVISION_BY_ZERO, "division by zero");
     }
     return new BigDecimal(fixedLn(number, bits)).divide(new BigDecimal(divisor), scale, HALF_UP);
   }
@@ -110,7 +111,8 @@ public final class NumericFunctions {
 
   private static double inRange(double size) {
     if (Math.abs(size) > RANGE) {
-      throw new QueryException("value out of range: " + (size > 0 ? "overflow" : "underflow"));
+      throw new QueryException(
+          Problem.OUT_OF_RANGE, "value out of range: " + (size > 0 ? "overflow" : "underflow"));
     }
     return size;
   }

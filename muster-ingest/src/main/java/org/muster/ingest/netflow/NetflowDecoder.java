@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -72,7 +73,7 @@ public final class NetflowDecoder {
   private final @Nullable Consumer<String> collector;
   private final ExporterTemplates templates = new ExporterTemplates();
   private final Announcements announcements = new Announcements();
-  private final Replies replies = new Replies();
+  private final Replies replies;
   private final Numbering numbering;
   private final DataSets dataSets;
   private final WaitingSets waiting;
@@ -101,6 +102,7 @@ public final class NetflowDecoder {
   public NetflowDecoder(RecordSink sink, @Nullable Consumer<String> collector) {
     this.sink = sink;
     this.collector = collector;
+    replies = new Replies(collector != null);
     Consumer<Gap> gaps = collector == null ? _ -> {} : sink::remark;
     numbering =
         new Numbering(
@@ -148,6 +150,11 @@ public final class NetflowDecoder {
     waiting.giveUpBefore(beforeMillis);
   }
 
+  /** Spans the data sets that still wait for their templates. */
+  public Optional<Gap> awaitingTemplates() {
+    return waiting.asGap();
+  }
+
   /** Reports the messages that were missed before this time, and have not come since. */
   public void reportGaps(long beforeMillis) {
     numbering.giveUpBefore(beforeMillis);
@@ -187,6 +194,11 @@ public final class NetflowDecoder {
     announcements.restore(saved);
     numbering.restore(saved);
     replies.restore(saved);
+  }
+
+  /** Takes over which templates another decoder has found to have replies. */
+  public void learnRepliesFrom(NetflowDecoder other) {
+    replies.learnFrom(other.replies);
   }
 
   /** Returns the running totals that state format 3 has saved with the templates. */
