@@ -181,7 +181,8 @@ public final class AnswerCodec {
     ByteString.Output ciphertext = ByteString.newOutput();
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
       OutputStream encrypting = new CipherOutputStream(ciphertext, cipher(Cipher.ENCRYPT_MODE, id));
-      try (OutputStream output = new DeflaterOutputStream(encrypting, deflater, BUFFER_BYTES, /* syncFlush= */ true)) {
+      try (OutputStream output =
+          new DeflaterOutputStream(encrypting, deflater, BUFFER_BYTES, /* syncFlush= */ true)) {
         for (ByteString part : ManifestColumns.rearrange(text)) {
           part.writeTo(output);
           // This ends a block, so that the next part gets Huffman codes of its own.
