@@ -29,3 +29,15 @@ Ingest, relayed frames, files that a replica is reading and the runs that are be
 A peer with 680m peaked at 441 MB in `SmallPeerIT`, in one run. That is far below its limit, since the JVM's 366 MB are what a peer that had long been at work was once seen to hold.
 Four full-size sites with the heap of 700m took the hunt at three questions a second for 90 s, without a flood. None of the 270 questions was missed, the 86 that were checked were right,
 and no peer passed 496 MB. A flood at such a peer was not tried.
+
+## Did the tree take room from operators?
+
+The corner missed more questions after this change, with 133 fallbacks for `heap_full`, and we suspected the pool. **It was not the cause.** Operators have the same limit as in 3acf31bf, 186 MB of a peer's heap of 697.
+That build did not count its fallbacks, but `bench/site flooded` shows that it had them: 600 questions took 155 ms each, 22.9 of them in DuckDB, against 152 and 22.7 with the tree, and all 831 passes sent equal rows.
+The 28 fallbacks there were of one job alone, which held a million groups several times over. Kept rows had 126 MB, so other uses would have had to borrow another 180 MB before operators lost any.
+
+They could lose it once the copy of the logs is at its limit, as in a flood of over an hour: the copy and the caches then borrow all but 141 MB, operators need 144, and every byte in transit came out of that.
+So what can as well be dropped or spilled (caches, kept contributions, rows in transit) now takes only the *spare* room, which leaves out what operators have yet to borrow.
+A share of 27% for operators would do the same, but it would be idle when a long statement or a large answer needs it.
+
+This also narrows the overdraft. Those holders together borrow at most 34% of the heap, and a copy that grows afterwards 32% at most, which can pass the pool only until they expire or are sent. Frames can still overdraw it.

@@ -36,8 +36,7 @@ import org.muster.testkit.synthetic.LogDesign;
 import org.muster.testkit.synthetic.SiteLogs;
 
 /**
- * Two sites hold the same masked logs. One has no memory, so DuckDB does all of its work. They must
- * send the same bytes, or both fail.
+ * Holds the in-memory engine to the bytes that DuckDB sends.
  *
  * <p>For a long run: {@code -Dtest=InMemoryEngineTest -Dhunt.rounds=10 -Dhunt.scale=0.3}.
  */
@@ -45,24 +44,14 @@ import org.muster.testkit.synthetic.SiteLogs;
 class InMemoryEngineTest {
   private static final int ROUNDS = Integer.getInteger("hunt.rounds", 1);
   private static final double SCALE = Double.parseDouble(System.getProperty("hunt.scale", "0.1"));
-  private static final String SITE = "site-0000";
 
   private final LogDesign design =
       new LogDesign(1, SCALE, 4_000_000_000_000L, 25, new LogDesign.TwoWay(0, 0));
-  private long nowMillis = design.originMillis();
-
-  @AutoClose LocalPact inMemory;
-  @AutoClose LocalPact inDuckDb;
+  @AutoClose TwinSites twins;
 
   @BeforeAll
   void start(@TempDir Path directory) throws IOException {
-    Pseudonyms pseudonyms = new Pseudonyms(SITE.getBytes(UTF_8), design.site(0).networks());
-    List<SiteProfile> site = List.of(new SiteProfile(SITE, "isp", "eu", pseudonyms));
-    inMemory = new LocalPact(directory.resolve("memory"), site, 512 << 20);
-    inDuckDb = new LocalPact(directory.resolve("duckdb"), site, 0);
-    for (LocalPact pact : List.of(inMemory, inDuckDb)) {
-      Feeder.start(pact.store(0), design, SITE).close();
-    }
+    twins = new TwinSites(directory, design, 0, 512 << 20);
   }
 
   /** The spellings of a question share conjuncts and totals, and logs arrive between them. */
@@ -72,12 +61,12 @@ class InMemoryEngineTest {
     for (int round = 0; round < ROUNDS; round++) {
       for (Shape shape : new HuntQuestions(design, 3000).shapes()) {
         for (BenchQuestion question : shape.draw(random)) {
-          ingestFor(random.nextInt(4000));
-          assertThat(agreed(question.sql()).hasRows()).as(question.sql()).isTrue();
+          twins.ingestFor(random.nextInt(4000));
+          assertThat(twins.agreed(question.sql()).hasRows()).as(question.sql()).isTrue();
         }
       }
     }
-    assertThat(inMemory.workers().memory().copiedBytes()).isPositive();
+    assertThat(twins.inMemory.workers().memory().copiedBytes()).isPositive();
   }
 
   @ParameterizedTest
@@ -93,7 +82,7 @@ class InMemoryEngineTest {
         "SELECT max(action::integer) FROM firewall WHERE %s"
       })
   void aValueThatFailsInDuckDbFailsInMemory(String sql) {
-    assertThat(agreed(recent(sql)).hasFailure()).isTrue();
+    assertThat(twins.agreed(recent(sql)).hasFailure()).isTrue();
   }
 
   @ParameterizedTest
@@ -107,7 +96,7 @@ class InMemoryEngineTest {
         "SELECT max(CASE WHEN action = '1' THEN action::integer END) FROM firewall WHERE %s"
       })
   void aRowThatIsExcludedFailsInNeither(String sql) {
-    assertThat(agreed(recent(sql)).hasRows()).isTrue();
+    assertThat(twins.agreed(recent(sql)).hasRows()).isTrue();
   }
 
   @ParameterizedTest
@@ -133,7 +122,7 @@ class InMemoryEngineTest {
         WHERE place < 3"""
       })
   void oddValuesMeanTheSameInBoth(String sql) {
-    assertThat(agreed(recent(sql)).hasRows()).isTrue();
+    assertThat(twins.agreed(recent(sql)).hasRows()).isTrue();
   }
 
   @ParameterizedTest
@@ -156,37 +145,21 @@ class InMemoryEngineTest {
   void functionsOfTextsNeedNoDuckDb(String expression) {
     String sql = "SELECT " + expression + recent(", count(*) FROM firewall WHERE %s GROUP BY 1");
     assertThat(PhysicalPlanner.plan(new Planner().plan(sql, Instant.EPOCH), 0).inMemory()).isTrue();
-    assertThat(fallbacksOf(sql)).isEmpty();
+    assertThat(twins.fallbacksOf(sql)).isEmpty();
   }
 
   @Test
   void aPlanThatFallsBackIsCountedOnceWithItsReason() {
-    assertThat(fallbacksOf(recent("SELECT proto, sum(bytes) FROM flows WHERE %s GROUP BY 1")))
+    assertThat(twins.fallbacksOf(recent("SELECT proto, sum(bytes) FROM flows WHERE %s GROUP BY 1")))
         .isEmpty();
     assertThat(
-            fallbacksOf(
+            twins.fallbacksOf(
                 recent("SELECT proto, sum(bytes / (proto - 6)) FROM flows WHERE %s GROUP BY 1")))
         .containsExactly(Fallback.Reason.UNUSUAL_VALUE);
-    assertThat(fallbacksOf(recent("SELECT * FROM flows WHERE %s ORDER BY proto LIMIT 3")))
+    assertThat(twins.fallbacksOf(recent("SELECT * FROM flows WHERE %s ORDER BY proto LIMIT 3")))
         .containsExactly(Fallback.Reason.TIES);
-    assertThat(inDuckDb.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK))
+    assertThat(twins.inDuckDb.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK))
         .isPositive();
-  }
-
-  private Multiset<Fallback.Reason> fallbacksOf(String sql) {
-    Multiset<Fallback.Reason> before = fallbacks();
-    long plans = inMemory.engine(0).planCounts().plans();
-    agreed(sql);
-    assertThat(inMemory.engine(0).planCounts().plans()).isEqualTo(plans + 1);
-    return Multisets.difference(fallbacks(), before);
-  }
-
-  private Multiset<Fallback.Reason> fallbacks() {
-    Multiset<Fallback.Reason> all = HashMultiset.create();
-    for (Fallback.Reason reason : Fallback.Reason.values()) {
-      all.add(reason, (int) inMemory.engine(0).planCounts().fallbacks(reason));
-    }
-    return all;
   }
 
   /** The second pass finds the totals of the first, and extremes cannot be taken out of those. */
@@ -196,11 +169,11 @@ class InMemoryEngineTest {
     Random random = new Random(2);
     for (String measure : List.of("sum(bytes) FILTER (WHERE reply)", "min(ts), max(bytes)")) {
       for (int pass = 0; pass < 8; pass++) {
-        ingestFor(random.nextInt(12_000));
+        twins.ingestFor(random.nextInt(12_000));
         String sql =
             "SELECT %1$s, %2$s FROM flows WHERE ts >= now() - INTERVAL '%3$d seconds' GROUP BY %1$s"
                 .formatted(keys, measure, 900 + random.nextInt(100));
-        assertThat(agreed(sql).hasRows()).isTrue();
+        assertThat(twins.agreed(sql).hasRows()).isTrue();
       }
     }
   }
@@ -228,7 +201,7 @@ class InMemoryEngineTest {
             SELECT site, src_ip, dst_ip, %s FROM flows WHERE ts >= now() - INTERVAL '20 minutes'
             GROUP BY 1, 2, 3 ORDER BY 4 %s LIMIT %s"""
                 .formatted(measure, order, limit);
-        assertThat(agreed(sql).hasRows()).isTrue();
+        assertThat(twins.agreed(sql).hasRows()).isTrue();
       }
     }
   }
@@ -253,7 +226,7 @@ class InMemoryEngineTest {
         String sql =
             "SELECT site, %1$s, count(*) FROM %2$s GROUP BY site, %1$s HAVING %3$s"
                 .formatted(keys, recent(rows), test);
-        assertThat(agreed(sql).hasRows()).isTrue();
+        assertThat(twins.agreed(sql).hasRows()).isTrue();
       }
     }
   }
@@ -277,7 +250,7 @@ class InMemoryEngineTest {
           WHERE f.ts >= now() - INTERVAL '15 minutes' AND w.ts >= now() - INTERVAL '15 minutes'
           GROUP BY 1, 2, 3, 4"""
               .formatted(sides, condition);
-      assertThat(rowCounts(agreed(sql))).as(sql).anyMatch(rows -> rows > 0);
+      assertThat(TwinSites.rowCounts(twins.agreed(sql))).as(sql).anyMatch(rows -> rows > 0);
     }
   }
 
@@ -285,47 +258,4 @@ class InMemoryEngineTest {
     return sql.formatted("ts >= now() - INTERVAL '10 minutes'");
   }
 
-  private Contribution agreed(String sql) {
-    Query query =
-        Query.newBuilder()
-            .setPlan(new Planner().plan(sql, Instant.ofEpochMilli(nowMillis)))
-            .build();
-    Contribution expected = inDuckDb.contribute(0, query);
-    Contribution actual = inMemory.contribute(0, query);
-    boolean sendsDoubles =
-        query.getPlan().getExchangesList().stream()
-            .filter(exchange -> exchange.getStage() == 0)
-            .flatMap(exchange -> exchange.getTypesList().stream())
-            .anyMatch(type -> type.getKind() == Type.Kind.DOUBLE);
-    // The value that an error quotes, and the last bits of a sum of doubles, depend on the rows'
-    // order.
-    boolean same =
-        (expected.hasFailure() || sendsDoubles)
-            ? actual.hasFailure() == expected.hasFailure()
-                && rowCounts(actual).equals(rowCounts(expected))
-            : actual.equals(expected);
-    assertThat(same).as("the engines agree on %s", sql).isTrue();
-    return expected;
-  }
-
-  private static List<Long> rowCounts(Contribution contribution) {
-    return contribution.getRows().getBundle().getBatchesList().stream()
-        .map(batch -> batch.getRows())
-        .toList();
-  }
-
-  private void ingestFor(long millis) throws IOException {
-    nowMillis += millis;
-    SiteLogs logs = design.site(0);
-    for (LocalPact pact : List.of(inMemory, inDuckDb)) {
-      while (true) {
-        Batch batch = logs.batch(pact.store(0).head().sequence() + 1);
-        if (logs.dueMillis(batch) > nowMillis) {
-          break;
-        }
-        byte[] csv = BatchText.csv(logs, batch).getBytes(UTF_8);
-        pact.store(0).appendCsv(batch.table(), new ByteArrayInputStream(csv), null);
-      }
-    }
-  }
 }

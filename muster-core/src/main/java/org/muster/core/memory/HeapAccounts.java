@@ -28,6 +28,7 @@ public final class HeapAccounts {
   private final long uncountedBytes;
   private final long poolBytes;
   private final List<Branch> branches;
+  private final Branch operators;
 
   private record Branch(HeapUse use, long share, AtomicLong held) {
     long borrowed() {
@@ -41,6 +42,7 @@ public final class HeapAccounts {
         Stream.of(HeapUse.values())
             .map(use -> new Branch(use, bytes / 100 * use.sharePercent, new AtomicLong()))
             .toList();
+    operators = branchOf(HeapUse.OPERATORS);
     uncountedBytes =
         Math.max(bytes / 100 * UNCOUNTED_PERCENT, Math.min(LEAST_UNCOUNTED_BYTES, bytes / 3));
     poolBytes = bytes - uncountedBytes - branches.stream().mapToLong(Branch::share).sum();
@@ -53,8 +55,25 @@ public final class HeapAccounts {
 
   /** A new account, with the use's usual limit. */
   public MemoryAccount open(HeapUse use) {
-    Branch branch = branches.stream().filter(each -> each.use == use).findFirst().orElseThrow();
-    return new MemoryAccount(Math.round(bytes * use.limit), branch.held, () -> roomOf(branch));
+    Branch branch = branchOf(use);
+    return new MemoryAccount(
+        limitOf(use),
+        branch.held,
+        () -> roomOf(branch, 0),
+        () -> roomOf(branch, owedToOperators()));
+  }
+
+  private Branch branchOf(HeapUse use) {
+    return branches.stream().filter(each -> each.use == use).findFirst().orElseThrow();
+  }
+
+  private long limitOf(HeapUse use) {
+    return Math.round(bytes * use.limit);
+  }
+
+  /** What they have yet to borrow to reach their limit. */
+  private long owedToOperators() {
+    return Math.max(0, limitOf(operators.use) - operators.share - operators.borrowed());
   }
 
   /** A limit on the size of one thing, which is lowered in proportion if the heap is small. */
@@ -76,9 +95,9 @@ public final class HeapAccounts {
   }
 
   /** Negative if it has borrowed, and bytes that could not wait have overdrawn the pool. */
-  private long roomOf(Branch branch) {
+  private long roomOf(Branch branch, long leftBytes) {
     long own = branch.share - branch.held.get();
-    long free = poolBytes - borrowed();
+    long free = poolBytes - borrowed() - leftBytes;
     return own < 0 ? free : own + Math.max(0, free);
   }
 

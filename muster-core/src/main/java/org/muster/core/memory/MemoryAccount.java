@@ -12,8 +12,10 @@ public final class MemoryAccount {
   private final AtomicLong held = new AtomicLong();
   private final AtomicLong heldByUse;
   private final LongSupplier roomOfUse;
+  private final LongSupplier spareRoomOfUse;
 
-  MemoryAccount(long limit, AtomicLong heldByUse, LongSupplier roomOfUse) {
+  MemoryAccount(long limit, AtomicLong heldByUse, LongSupplier roomOfUse, LongSupplier spareRoomOfUse) {
+    this.spareRoomOfUse = spareRoomOfUse;
     this.limit = limit;
     this.heldByUse = heldByUse;
     this.roomOfUse = roomOfUse;
@@ -21,12 +23,12 @@ public final class MemoryAccount {
 
   /** An account that shares its memory with no other. */
   public static MemoryAccount alone(long limit) {
-    return new MemoryAccount(limit, new AtomicLong(), () -> Long.MAX_VALUE);
+    return new MemoryAccount(limit, new AtomicLong(), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
   }
 
   /** A further account for the same use. */
   public MemoryAccount sibling(long otherLimit) {
-    return new MemoryAccount(otherLimit, heldByUse, roomOfUse);
+    return new MemoryAccount(otherLimit, heldByUse, roomOfUse, spareRoomOfUse);
   }
 
   /** The most that it may hold while the heap has room. */
@@ -46,6 +48,19 @@ public final class MemoryAccount {
   /** The same, whatever its own limit says. */
   public long roomOnHeap() {
     return roomOfUse.getAsLong();
+  }
+
+  /**
+   * As {@link #room}, for bytes that could as well be dropped or spilled. They are held for long,
+   * so they may not take what operators need: an operator without room costs ten times as much.
+   */
+  public long spareRoom() {
+    return Math.min(limit - held(), spareRoomOnHeap());
+  }
+
+  /** The same, whatever its own limit says. */
+  public long spareRoomOnHeap() {
+    return spareRoomOfUse.getAsLong();
   }
 
   /** Takes the bytes if that leaves at least so much room. */

@@ -62,6 +62,19 @@ class PeerMemoryTest {
   }
 
   @Test
+  void whatCanBeDroppedOrSpilledLeavesOperatorsTheirLimitBesideAFullCopyOfTheLogs() {
+    HeapAccounts heap = new HeapAccounts(1000L << 20);
+    heap.open(HeapUse.KEPT_ROWS).add(320L << 20);
+    for (HeapUse use :
+        List.of(HeapUse.ROWS_IN_TRANSIT, HeapUse.ROWS_IN_TRANSIT, HeapUse.KEPT_ROWS)) {
+      MemoryAccount account = heap.open(use);
+      account.add(account.spareRoom());
+    }
+    MemoryAccount operators = heap.open(HeapUse.OPERATORS);
+    assertThat(operators.room()).isEqualTo(operators.limit());
+  }
+
+  @Test
   void onlyAPeerWithLessThanAGigabyteHasLowerLimits() {
     assertThat(given(1024).heap().fitted(2_000_000)).isEqualTo(2_000_000);
     assertThat(given(700).heap().fitted(2_000_000)).isBetween(500_000L, 1_000_000L);

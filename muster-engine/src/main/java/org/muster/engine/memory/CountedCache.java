@@ -35,7 +35,7 @@ public final class CountedCache {
   /** Does nothing if the heap has no room. The key must name all that the value depends on. */
   public void keep(Record key, Object value, long bytes) {
     Entry entry = new Entry(value, Ints.saturatedCast(OVERHEAD_BYTES + bytes));
-    if (entry.bytes <= account.roomOnHeap()) {
+    if (entry.bytes <= account.spareRoomOnHeap()) {
       account.add(entry.bytes);
       entries.put(key, entry);
     }

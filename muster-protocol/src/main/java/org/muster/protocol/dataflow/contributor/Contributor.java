@@ -198,7 +198,7 @@ public final class Contributor {
     long onHeap = Transfers.bytesOnHeap(contribution.getRows().getBundle());
     // A second root asks again after a failure or a refusal, and must cost the site nothing more.
     if ((!contribution.hasAbsent() || contribution.getAbsent() == Reason.DECLINED)
-        && onHeap <= Math.max(0, kept.room())
+        && onHeap <= Math.max(0, kept.spareRoom())
         && entries.size() < MOST_QUERIES / 2) {
       entry.result = result;
       entry.keptBytes = onHeap;

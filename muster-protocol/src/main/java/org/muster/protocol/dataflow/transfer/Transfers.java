@@ -222,7 +222,7 @@ public final class Transfers {
   }
 
   private boolean staysOnHeap(long bytes, MemoryAccount account) {
-    return bytes < limits.chunkBytes() / 64 || bytes <= account.room();
+    return bytes < limits.chunkBytes() / 64 || bytes <= account.spareRoom();
   }
 
   private void received(Chunk chunk, Responder<Empty> responder) {
