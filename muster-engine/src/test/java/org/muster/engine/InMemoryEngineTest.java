@@ -1,12 +1,7 @@
 package org.muster.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,21 +14,13 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.masking.Pseudonyms;
-import org.muster.core.plan.Type;
-import org.muster.core.query.Contribution;
-import org.muster.core.query.Query;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rules.PhysicalPlanner;
 import org.muster.sql.Planner;
 import org.muster.testkit.questions.BenchQuestion;
 import org.muster.testkit.questions.Shape;
-import org.muster.testkit.synthetic.Batch;
-import org.muster.testkit.synthetic.BatchText;
-import org.muster.testkit.synthetic.Feeder;
 import org.muster.testkit.synthetic.HuntQuestions;
 import org.muster.testkit.synthetic.LogDesign;
-import org.muster.testkit.synthetic.SiteLogs;
 
 /**
  * Holds the in-memory engine to the bytes that DuckDB sends.
@@ -257,5 +244,4 @@ class InMemoryEngineTest {
   private static String recent(String sql) {
     return sql.formatted("ts >= now() - INTERVAL '10 minutes'");
   }
-
 }

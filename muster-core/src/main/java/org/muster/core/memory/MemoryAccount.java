@@ -14,7 +14,8 @@ public final class MemoryAccount {
   private final LongSupplier roomOfUse;
   private final LongSupplier spareRoomOfUse;
 
-  MemoryAccount(long limit, AtomicLong heldByUse, LongSupplier roomOfUse, LongSupplier spareRoomOfUse) {
+  MemoryAccount(
+      long limit, AtomicLong heldByUse, LongSupplier roomOfUse, LongSupplier spareRoomOfUse) {
     this.spareRoomOfUse = spareRoomOfUse;
     this.limit = limit;
     this.heldByUse = heldByUse;

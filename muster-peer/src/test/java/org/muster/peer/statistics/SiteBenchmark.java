@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Bundle;
@@ -45,13 +46,12 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.packing.Batches;
+import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.runtime.loop.EventLoops;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.passes.Pass;
 import org.muster.sql.passes.PassPlanner;
-import org.muster.protocol.dataflow.engine.Computed;
-import java.util.regex.Pattern;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
 import org.muster.testkit.questions.BenchQuestion;
@@ -307,7 +307,9 @@ public final class SiteBenchmark {
     return rows;
   }
 
-  /** All that has been spent so far, but by the thread that asks. Threads that ended still count. */
+  /**
+   * All that has been spent so far, but by the thread that asks. Threads that ended still count.
+   */
   private Bill meters() {
     for (long thread : THREADS.getAllThreadIds()) {
       if (thread != Thread.currentThread().threadId()) {
