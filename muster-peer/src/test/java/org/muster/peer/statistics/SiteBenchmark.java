@@ -1,6 +1,7 @@
 package org.muster.peer.statistics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Multiset;
@@ -127,7 +128,7 @@ public final class SiteBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException, SQLException {
-    SiteLogs logs = LOGS.site(SITES.get(arguments[0]));
+    SiteLogs logs = LOGS.site(requireNonNull(SITES.get(arguments[0]), "no such site"));
     SiteProfile profile = profileOf(logs);
     String name = profile.site();
     HuntQuestions hunt = new HuntQuestions(LOGS, FULL_SIZE);
