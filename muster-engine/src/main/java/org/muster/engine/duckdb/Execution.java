@@ -13,6 +13,8 @@ import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.BucketSet;
+import org.muster.core.query.Problem;
+import org.muster.core.query.RaisedError;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.duckdb.sql.Statements;
 import org.muster.engine.rows.Field;
@@ -57,6 +59,12 @@ public final class Execution {
           "Mismatch Type",
           "Invalid type",
           "Not implemented");
+
+  private static final Map<String, Problem> PROBLEMS =
+      Map.of(
+          "Out of Range", Problem.OUT_OF_RANGE,
+          "Conversion", Problem.FAILED_CAST,
+          "Divide by Zero", Problem.DIVISION_BY_ZERO);
 
   private final String site;
   private final List<RowSource> inputs;
@@ -174,7 +182,8 @@ public final class Execution {
       String message = DuckDbErrors.reason(e);
       for (String kind : QUERY_ERRORS) {
         if (message.startsWith(kind + " Error: ")) {
-          throw new QueryException(message.substring((kind + " Error: ").length()));
+          RaisedError raised = RaisedError.parse(message.substring((kind + " Error: ").length()));
+          throw new QueryException(PROBLEMS.getOrDefault(kind, raised.problem()), raised.message());
         }
       }
       throw e;

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.core.query.Problem;
 import org.muster.engine.rows.QueryException;
 
 /**
@@ -90,7 +91,7 @@ final class RegexSize {
 
   private static void check(boolean withinLimit) {
     if (!withinLimit) {
-      throw new QueryException(Texts.PATTERN_TOO_LARGE);
+      throw new QueryException(Problem.PATTERN_TOO_LARGE, Texts.PATTERN_TOO_LARGE);
     }
   }
 }

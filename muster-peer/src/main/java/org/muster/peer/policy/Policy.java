@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.Immutable;
 import java.util.EnumSet;
 import java.util.Map;
+import org.muster.core.query.Problem;
 
 /**
  * What a site is willing to release.
@@ -56,8 +57,8 @@ public record Policy(
   }
 
   /** What the asker may be told of a failure. */
-  String shown(String failure) {
-    return quotesData ? failure : Failures.censored(failure);
+  String shown(String failure, Problem problem) {
+    return quotesData ? failure : Failures.censored(problem);
   }
 
   public Policy with(Resource resource, Allowance allowance) {
