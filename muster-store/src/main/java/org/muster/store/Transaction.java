@@ -97,7 +97,8 @@ public final class Transaction {
    * that, since it lacks the new rows.
    */
   Receipt supersede(Collection<Long> batches) throws SQLException {
-    return add(new Withdrawing(open.ledger(), connection(), head).run(Withdrawal.ofBatches(batches)));
+    return add(
+        new Withdrawing(open.ledger(), connection(), head).run(Withdrawal.ofBatches(batches)));
   }
 
   /** Carries out a withdrawal that another copy of this store has made. */
