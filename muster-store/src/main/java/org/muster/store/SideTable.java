@@ -17,7 +17,9 @@ interface SideTable {
           new WithdrawalIds(),
           new TotalsTable.Upkeep(),
           RecordHashes.TABLE,
-          new TimeSettingsTable());
+          new TimeSettingsTable(),
+          SharedBatches.TABLE,
+          ImportedReports.TABLE);
 
   String name();
 

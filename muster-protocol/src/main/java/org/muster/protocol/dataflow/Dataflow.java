@@ -19,6 +19,7 @@ import org.muster.protocol.dataflow.engine.AnswerCheck;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.engine.Engine;
 import org.muster.protocol.dataflow.engine.SitePolicy;
+import org.muster.protocol.dataflow.engine.WatchedEngine;
 import org.muster.protocol.dataflow.lists.ListStore;
 import org.muster.protocol.dataflow.reducer.Reducer;
 import org.muster.protocol.dataflow.role.Context;
@@ -64,7 +65,8 @@ public final class Dataflow {
       AnswerCheck answerCheck,
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
-    Admission admission = new Admission(overlay);
+    WatchedEngine watched = new WatchedEngine(engine, overlay.loop());
+    Admission admission = new Admission(overlay, watched::standstillMillis);
     admission.watch(engine::backlogMillis);
     Stragglers stragglers = new Stragglers(overlay);
     Dht dht = new Dht(overlay, new Dht.Reputation(stragglers::isMute, admission::isBehindOthers));
@@ -74,7 +76,7 @@ public final class Dataflow {
         new Context(
             overlay,
             dht,
-            engine,
+            watched,
             policy,
             new Transfers(overlay.self(), overlay.loop(), dht, engine, limits),
             lists,

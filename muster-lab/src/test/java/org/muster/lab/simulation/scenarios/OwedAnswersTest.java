@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.Reply;
@@ -112,7 +111,6 @@ class OwedAnswersTest {
   }
 
   @Test
-  @ExpectedFailure("long-stalls-were-no-starvation")
   void aFewPeersThatKeepStallingForSecondsCostNoHealthySiteAndNoAnswer() {
     Trial trial = settledPact(0.2, 1);
     List<Site> starved = Stream.of(5, 11, 17).map(trial.pact.sites()::get).toList();
@@ -126,7 +124,6 @@ class OwedAnswersTest {
 
   /** Their queues make the pact seem busy. */
   @Test
-  @ExpectedFailure("stuck-roles-got-no-backup")
   void aQuestionIsAnsweredThoughMostOfItsAggregatorsHang() {
     Trial trial = settledPact(0.2, 1);
     Site asker = trial.anyServing();
