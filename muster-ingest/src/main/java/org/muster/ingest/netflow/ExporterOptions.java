@@ -15,8 +15,9 @@ import org.muster.ingest.totals.RunningTotal;
 
 /**
  * Decides which {@link Announcements} hold for a flow. A port uses another's only if it goes on
- * with that one's sequence numbers, or if that one sends no flows and this one no options. Otherwise it may be a second
- * device or the same one after a restart, and its flows await its own options.
+ * with that one's sequence numbers, or if that one sends no flows and this one no options.
+ * Otherwise it may be a second device or the same one after a restart, and its flows await its own
+ * options.
  */
 final class ExporterOptions {
   /**

@@ -50,7 +50,8 @@ final class ExporterTemplates {
 
   private void remember(PortKey key, Template template) {
     if (key.port() != 0) {
-      (template.options() ? sendersOfOptions : sendersOfFlows).put(new Sender(key.key().exporter(), key.port()), true);
+      (template.options() ? sendersOfOptions : sendersOfFlows)
+          .put(new Sender(key.key().exporter(), key.port()), true);
     }
     if (!template.equals(templates.getIfPresent(key))) {
       templates.put(key, template);

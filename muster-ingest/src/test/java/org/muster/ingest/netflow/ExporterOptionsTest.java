@@ -119,7 +119,8 @@ class ExporterOptionsTest {
     }
     restart();
     flow(2);
-    assertThat(flows().map(Flow::sampling).toList()).hasToString(sentAFlow ? "[10, null]" : "[null]");
+    assertThat(flows().map(Flow::sampling).toList())
+        .hasToString(sentAFlow ? "[10, null]" : "[null]");
   }
 
   @Test
