@@ -1,5 +1,11 @@
 package org.muster.engine.memory;
 
+import java.util.BitSet;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import org.muster.engine.rows.operators.NetworkSet;
+import org.muster.engine.kernels.Widening;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -10,13 +16,16 @@ import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.Groups;
 
 /**
- * The distinct addresses of one column of a site's recent rows, which store only each address's
- * <em>code</em> (dictionary encoding). A code takes two or four bytes, where an address would take
- * seventeen, and it can index an array.
+ * The distinct addresses of one column of a site's recent rows (dictionary encoding). It is
+ * immutable.
  *
- * <p>A dictionary is immutable. Codes are given from zero as addresses arrive, so a code keeps its
- * meaning in the dictionaries that grow out of this one. An address's <em>rank</em> is its place in
- * the order in which rows are sent: IPv4 first, and then by each half as a signed number.
+ * <p>An address's <em>code</em> is its place in the order in which rows are sent: IPv4 first, and
+ * then by each half as a signed number. So codes can index an array, groups by code are in order
+ * already, and a network is a range of codes. Queries see only codes.
+ *
+ * <p>Each new address changes the codes of all that follow it. Segments therefore store its
+ * <em>serial number</em>, which is given as it arrives and keeps its meaning in the dictionaries
+ * that grow out of this one.
  */
 final class AddressDictionary {
   static final AddressDictionary EMPTY =
@@ -25,42 +34,83 @@ final class AddressDictionary {
   /** The family, the high half and the low half. */
   static final List<Field> FIELDS = List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT);
 
-  /** A dictionary that has all of some addresses, and the code of each of them in it. */
-  record Encoded(AddressDictionary dictionary, Vector codes) {}
+  /** A dictionary that has all of some addresses, and the serial number of each. */
+  record Encoded(AddressDictionary dictionary, Vector serials) {}
 
-  /** Unsigned, by rank. */
+  /** A smaller dictionary, and the new serial number for each old one that it has. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Compacted(AddressDictionary dictionary, int[] newSerials) {}
+
+  private static final int MOST_MARKED_SETS = 4;
+
+  /** Unsigned, by code. */
   private final int[] ipv4;
 
-  // The halves of the IPv6 addresses, whose ranks follow.
+  // The halves of the IPv6 addresses, whose codes follow.
   private final long[] highs;
   private final long[] lows;
 
-  private final int[] codeOfRank;
-  private final int[] rankOfCode;
+  private final int[] serialOfCode;
+  private final int[] codeOfSerial;
 
-  private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] codeOfRank) {
+  /** A blocklist's set lasts for hours, so its addresses are marked once for each batch. */
+  private final Cache<NetworkSet, CodeSet> marks = CacheBuilder.newBuilder().concurrencyLevel(1).weakKeys().maximumSize(MOST_MARKED_SETS).build();
+
+  private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode) {
     this.ipv4 = ipv4;
     this.highs = highs;
     this.lows = lows;
-    this.codeOfRank = codeOfRank;
-    int[] ranks = new int[codeOfRank.length];
-    for (int rank = 0; rank < ranks.length; rank++) {
-      ranks[codeOfRank[rank]] = rank;
+    this.serialOfCode = serialOfCode;
+    int[] codes = new int[serialOfCode.length];
+    for (int code = 0; code < codes.length; code++) {
+      codes[serialOfCode[code]] = code;
     }
-    rankOfCode = ranks;
+    codeOfSerial = codes;
   }
 
   int size() {
-    return codeOfRank.length;
+    return serialOfCode.length;
   }
 
   long bytes() {
     return Integer.BYTES * (ipv4.length + 2L * size()) + 2L * Long.BYTES * highs.length;
   }
 
-  /** Every code, in the order of the addresses. The caller must not change the array. */
-  int[] codesInOrder() {
-    return codeOfRank;
+  /** The caller must not change the array. */
+  int[] codesOfSerials() {
+    return codeOfSerial;
+  }
+
+  int serialOf(int code) {
+    return serialOfCode[code];
+  }
+
+  /** Those of its addresses that are among some others, or in some networks. */
+  CodeSet codesIn(Rows networks) {
+    long[] first = new long[FIELDS.size()];
+    long[] last = new long[first.length];
+    BitSet codes = new BitSet();
+    for (int row = 0; row < networks.size(); row++) {
+      Band.endsOf(networks, row, first, last);
+      codes.set(countBefore(first[0], first[1], first[2], false), countBefore(last[0], last[1], last[2], true));
+    }
+    return new CodeSet(codes, size());
+  }
+
+  CodeSet codesIn(NetworkSet networks) {
+    CodeSet found = marks.getIfPresent(networks);
+    if (found == null) {
+      found = new CodeSet(networks.holdsEach(ipv4, highs, lows), size());
+      marks.put(networks, found);
+    }
+    return found;
+  }
+
+  CodeSet codesOfFamilies(List<Long> families) {
+    BitSet codes = new BitSet();
+    codes.set(0, ipv4.length, families.contains(4L));
+    codes.set(ipv4.length, size(), families.contains(6L));
+    return new CodeSet(codes, size());
   }
 
   /** The number of addresses that come before this one or, past equals, not after it. */
@@ -81,120 +131,117 @@ final class AddressDictionary {
 
   /** The code of the address that has this code in another dictionary, or -1 if there is none. */
   int codeOf(AddressDictionary other, int otherCode) {
-    int otherRank = other.rankOfCode[otherCode];
-    int wide = otherRank - other.ipv4.length;
+    int wide = otherCode - other.ipv4.length;
     long family = wide < 0 ? 4 : 6;
     long high = wide < 0 ? 0 : other.highs[wide];
-    long low = wide < 0 ? other.ipv4[otherRank] & 0xffff_ffffL : other.lows[wide];
+    long low = wide < 0 ? other.ipv4[otherCode] & 0xffff_ffffL : other.lows[wide];
     return codeOf(countBefore(family, high, low, false), family, high, low);
   }
 
   /** The code of an address, given how many come before it, or -1 if it is not here. */
-  private int codeOf(int rank, long family, long high, long low) {
-    return rank < (family == 4 ? ipv4.length : size()) && compare(rank, high, low) == 0
-        ? codeOfRank[rank]
-        : -1;
+  private int codeOf(int code, long family, long high, long low) {
+    return code < (family == 4 ? ipv4.length : size()) && compare(code, high, low) == 0
+        ? code : -1;
   }
 
-  /** Compares the address of this rank with another of its family. */
-  private int compare(int rank, long high, long low) {
-    if (rank < ipv4.length) {
-      return Long.compare(ipv4[rank] & 0xffff_ffffL, low);
+  /** Compares the address of this code with another of its family. */
+  private int compare(int code, long high, long low) {
+    if (code < ipv4.length) {
+      return Long.compare(ipv4[code] & 0xffff_ffffL, low);
     }
-    int order = Long.compare(highs[rank - ipv4.length], high);
-    return order != 0 ? order : Long.compare(lows[rank - ipv4.length], low);
+    int order = Long.compare(highs[code - ipv4.length], high);
+    return order != 0 ? order : Long.compare(lows[code - ipv4.length], low);
   }
 
   /** Replaces the codes in a vector, from a row on, with one of their addresses' fields. */
   void decode(int field, Vector vector, int firstRow) {
     long[] values = vector.values();
     int end = vector.size();
-    int[] ranks = rankOfCode;
     int[] narrow = ipv4;
     long[] wide = field == 1 ? highs : lows;
-    // In a loop without branches, the processor waits for many cache misses at once.
-    for (int row = firstRow; row < end; row++) {
-      values[row] = ranks[(int) values[row]];
-    }
-    if (field == 0) {
+    boolean onlyIpv4 = highs.length == 0 || Widening.allBelow(values, firstRow, end, narrow.length);
+    if (onlyIpv4 && field == 2) {
+      Widening.replace(values, firstRow, end, narrow);
+    } else if (onlyIpv4 && firstRow == 0) {
+      vector.clear();
+      vector.repeat(field == 0 ? 4 : 0, end);
+    } else if (field == 0) {
       for (int row = firstRow; row < end; row++) {
         values[row] = 6 + 2 * ((values[row] - narrow.length) >> 63);
       }
     } else if (field == 1) {
       for (int row = firstRow; row < end; row++) {
-        int rank = (int) values[row];
-        values[row] = rank < narrow.length ? 0 : wide[rank - narrow.length];
+        int code = (int) values[row];
+        values[row] = code < narrow.length ? 0 : wide[code - narrow.length];
       }
     } else {
       for (int row = firstRow; row < end; row++) {
-        int rank = (int) values[row];
+        int code = (int) values[row];
         values[row] =
-            rank < narrow.length ? narrow[rank] & 0xffff_ffffL : wide[rank - narrow.length];
+            code < narrow.length ? narrow[code] & 0xffff_ffffL : wide[code - narrow.length];
       }
     }
   }
 
-  /** Finds the code of each address, none of which may be NULL, and gives new ones the next. */
+  /** Finds the serial number of each address, none of which may be NULL, and gives new ones the next. */
   Encoded encode(Rows addresses) {
     Groups groups = Groups.of(addresses, Rows.numbers(0, FIELDS.size()));
     Rows distinct = groups.keys();
-    int[] codeOfGroup = new int[distinct.size()];
+    int[] serialOfGroup = new int[distinct.size()];
     // For each new address: its group, and how many known addresses come before it.
     IntList newGroups = new IntArrayList();
     IntList gaps = new IntArrayList();
-    for (int group = 0; group < codeOfGroup.length; group++) {
+    for (int group = 0; group < serialOfGroup.length; group++) {
       long family = distinct.vector(0).value(group);
       long high = distinct.vector(1).value(group);
       long low = distinct.vector(2).value(group);
-      int rank = countBefore(family, high, low, false);
-      codeOfGroup[group] = codeOf(rank, family, high, low);
-      if (codeOfGroup[group] < 0) {
-        codeOfGroup[group] = size() + gaps.size();
+      int code = countBefore(family, high, low, false);
+      if (codeOf(code, family, high, low) >= 0) {
+serialOfGroup[group] = serialOfCode[code];
+} else {
+        serialOfGroup[group] = size() + gaps.size();
         newGroups.add(group);
-        gaps.add(rank);
+        gaps.add(code);
       }
     }
-    Vector codes = new Vector(Field.INTEGER);
-    codes.grow(addresses.size());
-    long[] values = codes.values();
+    Vector serials = new Vector(Field.INTEGER); serials.grow(addresses.size()); long[] values = serials.values();
     int[] groupOfRow = groups.groupOfRow();
     for (int row = 0; row < groupOfRow.length; row++) {
-      values[row] = codeOfGroup[groupOfRow[row]];
+      values[row] = serialOfGroup[groupOfRow[row]];
     }
     return new Encoded(
         gaps.isEmpty()
             ? this
-            : inserting(distinct.pick(newGroups.toIntArray(), gaps.size()), gaps.toIntArray()),
-        codes);
+            : inserting(distinct.pick(newGroups.toIntArray(), gaps.size()), gaps.toIntArray()), serials);
   }
 
-  /** This dictionary with more addresses, each of which goes before the one of a rank. */
-  private AddressDictionary inserting(Rows added, int[] ranks) {
+  /** This dictionary with more addresses, each of which goes before the one of a code. */
+  private AddressDictionary inserting(Rows added, int[] codes) {
     int narrow = 0;
-    while (narrow < ranks.length && added.vector(0).value(narrow) == 4) {
+    while (narrow < codes.length && added.vector(0).value(narrow) == 4) {
       narrow++;
     }
     int[] wideGaps =
-        Arrays.stream(ranks, narrow, ranks.length).map(rank -> rank - ipv4.length).toArray();
+        Arrays.stream(codes, narrow, codes.length).map(code -> code - ipv4.length).toArray();
     int[] moreIpv4 = new int[ipv4.length + narrow];
     long[] moreHighs = new long[highs.length + wideGaps.length];
     long[] moreLows = new long[moreHighs.length];
-    int[] moreCodes = new int[size() + ranks.length];
-    spread(ipv4, ipv4.length, Arrays.copyOf(ranks, narrow), moreIpv4);
+    int[] moreSerials = new int[size() + codes.length];
+    spread(ipv4, ipv4.length, Arrays.copyOf(codes, narrow), moreIpv4);
     spread(highs, highs.length, wideGaps, moreHighs);
     spread(lows, lows.length, wideGaps, moreLows);
-    spread(codeOfRank, size(), ranks, moreCodes);
-    for (int i = 0; i < ranks.length; i++) {
-      int rank = ranks[i] + i;
-      moreCodes[rank] = size() + i;
+    spread(serialOfCode, size(), codes, moreSerials);
+    for (int i = 0; i < codes.length; i++) {
+      int code = codes[i] + i;
+      moreSerials[code] = size() + i;
       if (i < narrow) {
-        moreIpv4[rank] = (int) added.vector(2).value(i);
+        moreIpv4[code] = (int) added.vector(2).value(i);
       } else {
-        moreHighs[rank - moreIpv4.length] = added.vector(1).value(i);
-        moreLows[rank - moreIpv4.length] = added.vector(2).value(i);
+        moreHighs[code - moreIpv4.length] = added.vector(1).value(i);
+        moreLows[code - moreIpv4.length] = added.vector(2).value(i);
       }
     }
-    return new AddressDictionary(moreIpv4, moreHighs, moreLows, moreCodes);
+    return new AddressDictionary(moreIpv4, moreHighs, moreLows, moreSerials);
   }
 
   /** Copies an array, and leaves a gap before each of the places. */
@@ -207,26 +254,25 @@ final class AddressDictionary {
     }
   }
 
-  /**
-   * A dictionary of only the addresses whose codes are in use. Its codes differ, so the result also
-   * has the new code for each old one that is in use.
-   */
-  Encoded keepingOnly(boolean[] used) {
-    int[] ranks = Arrays.stream(Rows.numbers(0, size())).filter(r -> used[codeOfRank[r]]).toArray();
-    int[] narrow = Arrays.stream(ranks).filter(rank -> rank < ipv4.length).toArray();
-    int[] wide =
-        Arrays.stream(ranks, narrow.length, ranks.length).map(rank -> rank - ipv4.length).toArray();
-    Vector codes = new Vector(Field.INTEGER);
-    codes.grow(size());
-    for (int code = 0; code < ranks.length; code++) {
-      codes.values()[codeOfRank[ranks[code]]] = code;
+  /** A dictionary of only the addresses whose serial numbers are in use. Its own are its codes. */
+  Compacted keepingOnly(boolean[] used) {
+    int[] newSerials = new int[size()];
+    IntArrayList keptIpv4 = new IntArrayList(ipv4.length);
+    LongArrayList keptHighs = new LongArrayList();
+    LongArrayList keptLows = new LongArrayList();
+    int count = 0;
+    for (int code = 0; code < serialOfCode.length; code++) {
+      if (!used[serialOfCode[code]]) {
+        continue;
+      }
+      newSerials[serialOfCode[code]] = count++;
+      if (code < ipv4.length) {
+        keptIpv4.add(ipv4[code]);
+      } else {
+        keptHighs.add(highs[code - ipv4.length]);
+        keptLows.add(lows[code - ipv4.length]);
+      }
     }
-    return new Encoded(
-        new AddressDictionary(
-            Arrays.stream(narrow).map(rank -> ipv4[rank]).toArray(),
-            Arrays.stream(wide).mapToLong(place -> highs[place]).toArray(),
-            Arrays.stream(wide).mapToLong(place -> lows[place]).toArray(),
-            Rows.numbers(0, ranks.length)),
-        codes);
+    return new Compacted(new AddressDictionary(keptIpv4.toIntArray(), keptHighs.toLongArray(), keptLows.toLongArray(), Rows.numbers(0, count)), newSerials);
   }
 }

@@ -43,11 +43,20 @@ final class AddressMemo {
     if (missing == 0) {
       return;
     }
-    calculation.apply(unknown.turnToSome(page, places, missing), calculated);
+    // A source's rows follow one another, so each new address usually comes many times at once.
+    int distinct = 0;
+    long last = -1;
     for (int i = 0; i < missing; i++) {
-      numbers[places[i]] = calculated[i];
+      int place = places[i];
+      places[distinct] = place;
+      distinct += rowCodes[place] == last ? 0 : 1;
+      last = rowCodes[place];
+    }
+    calculation.apply(unknown.turnToSome(page, places, distinct), calculated);
+    for (int i = 0; i < distinct; i++) {
       known[(int) rowCodes[places[i]]] = calculated[i] + 1;
     }
+    var _ = recall(known, rowCodes, page.size(), numbers, places);
   }
 
   /** Also writes the places of the rows whose numbers are not known, and counts those. */

@@ -26,42 +26,12 @@ import org.muster.engine.rows.operators.Totals;
 /**
  * Runs a {@link Grouping} over a pipeline. Each row is given the number of its group, and is then
  * added into arrays.
- *
- * <p>The totals over a site's logs are kept. A later query that differs only in its window starts
- * from them, and adds or subtracts the rows between the two windows' edges. So a second pass over
- * the same window reads only the rows that have arrived since the first.
  */
 final class Aggregation {
   /** With fewer rows than this share of a dictionary, hashing is quicker than an array by code. */
   private static final int MOST_CODES_PER_ROW = 8;
 
-  /** The totals of fewer rows are made again about as quickly as they are brought up to date. */
-  private static final int LEAST_ROWS_TO_KEEP = 2 * Segment.MOST_ROWS;
-
-  private record Name(
-      Object lineage,
-      Set<Expression> conditions,
-      List<Expression> columns,
-      int keyCount,
-      List<? extends Record> measures,
-      List<CodedSource.Search> searches) {}
-
-  private record Kept(Totals totals, Optional<KeyTable> table, Position end, TimeWindow window) {}
-
-  /** A place among the rows of a lineage, which only ever gain rows at their end. */
-  private record Position(int segment, int row) {
-    static final Position START = new Position(0, 0);
-
-    static Position endOf(List<Segment> segments) {
-      return segments.isEmpty()
-          ? START
-          : new Position(segments.size() - 1, segments.getLast().size());
-    }
-
-    boolean isAfter(Position other) {
-      return segment != other.segment ? segment > other.segment : row > other.row;
-    }
-  }
+  
 
   private final Pipeline input;
   private final List<Type> resultTypes;
@@ -99,10 +69,7 @@ final class Aggregation {
 
   Pipeline.Source run() {
     Pages pages = Pages.of(input, resources);
-    Rows groups =
-        pages instanceof StoredPages stored && !stored.isSelection()
-            ? runOverLogs(stored, resources.memory().orElseThrow())
-            : runOver(pages);
+    Rows groups = runOver(pages);
     resources.releaseHeap(reservedBytes - groups.bytes());
     Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
     for (int key = 0; key < keys.outputs().size(); key++) {
@@ -124,7 +91,7 @@ final class Aggregation {
           case Pipeline.Encoded encoded when encoded.codes() instanceof Pipeline.Held held ->
               held.count();
           case Pipeline.Held held -> held.count();
-          default -> pages instanceof StoredPages stored ? stored.count() : 0;
+          default -> pages instanceof StoredPages stored ? stored.mostRows() : 0;
         };
     begin(pages, rows);
     pages
@@ -132,7 +99,7 @@ final class Aggregation {
         .forEachRemaining(
             page -> {
               numbers.number(page, groups);
-              change(page, false);
+              add(page);
             });
     return result();
   }
@@ -165,91 +132,6 @@ final class Aggregation {
                         || keys.outputs().get(key).hasColumn());
   }
 
-  private Rows runOverLogs(StoredPages pages, Memory memory) {
-    CodedRows coded = pages.coded().orElseThrow();
-    Name name =
-        new Name(
-            pages.recent().lineage(),
-            pages.timeless(),
-            input.outputs(),
-            keys.outputs().size(),
-            combiner.measures(),
-            coded.source().searches());
-    Position end = Position.endOf(pages.recent().segments());
-    Optional<Kept> kept =
-        memory.takeTotals(name, Kept.class).filter(earlier -> helps(earlier, pages, end));
-    boolean worthKeeping = kept.isPresent();
-    if (worthKeeping) {
-      Kept earlier = kept.get();
-      totals = earlier.totals;
-      numbers =
-          readsCodes(pages)
-              ? GroupNumbers.of(keys, coded, earlier.table, earlier.table.isEmpty())
-              : GroupNumbers.of(keys, coded.interpreter(), earlier.table);
-      for (TimeWindow lost : earlier.window.without(pages.window())) {
-        change(pages, Position.START, earlier.end, lost, true);
-      }
-      for (TimeWindow gained : pages.window().without(earlier.window)) {
-        change(pages, Position.START, earlier.end, gained, false);
-      }
-      change(pages, earlier.end, end, pages.window(), false);
-    } else {
-      long rows = pages.count();
-      worthKeeping = rows >= LEAST_ROWS_TO_KEEP;
-      begin(pages, rows);
-      change(pages, Position.START, end, pages.window(), false);
-    }
-    Rows result = result();
-
-    // A table never loses a key, so it is dropped once most of its keys have left the window.
-    if (worthKeeping
-        && numbers.table().map(KeyTable::count).orElse(0) <= 2 * result.size() + Page.MOST_ROWS) {
-
-      long bytesOfName =
-          Stream.concat(name.conditions.stream(), name.columns.stream())
-                  .mapToLong(expression -> 10L * expression.getSerializedSize())
-                  .sum()
-              + name.searches.stream().mapToLong(search -> search.networks().bytes()).sum();
-      memory.keepTotals(
-          name, new Kept(totals, numbers.table(), end, pages.window()), bytes() + bytesOfName);
-    }
-    return result;
-  }
-
-  /** Whether the totals can be brought to this window, by reading fewer segments than it has. */
-  private boolean helps(Kept kept, StoredPages pages, Position end) {
-    TimeWindow window = pages.window();
-    List<TimeWindow> lost = kept.window.without(window);
-    if (kept.end.isAfter(end) || window.isEmpty() || !(lost.isEmpty() || combiner.isReversible())) {
-      return false;
-    }
-    List<Segment> segments = pages.recent().segments();
-    ToLongFunction<TimeWindow> cost =
-        part -> segments.stream().filter(segment -> segment.overlaps(part)).count();
-    return Stream.concat(lost.stream(), window.without(kept.window).stream()).mapToLong(cost).sum()
-        < cost.applyAsLong(window);
-  }
-
-  /** Adds or subtracts the rows between two positions that are in a window. */
-  private void change(
-      StoredPages pages, Position start, Position end, TimeWindow window, boolean subtracting) {
-    List<Segment> segments = pages.recent().segments();
-    Page page = new Page(input.source().types());
-    int[] rows = new int[Page.MOST_ROWS];
-    for (int place = start.segment; place <= end.segment && place < segments.size(); place++) {
-      int first = place == start.segment ? start.row : 0;
-      int last = place == end.segment ? end.row : Page.MOST_ROWS;
-      int count = pages.select(place, first, last, window, rows);
-      if (count == 0) {
-        continue;
-      }
-      numbers.number(
-          page.turnTo(pages.coded().orElseThrow().blockOf(segments.get(place)), rows, count),
-          groups);
-      change(page, subtracting);
-    }
-  }
-
   private long bytes() {
     return totals.bytes() + numbers.table().map(KeyTable::bytes).orElse(0L);
   }
@@ -275,14 +157,10 @@ final class Aggregation {
     }
   }
 
-  private void change(Page page, boolean subtracting) {
+  private void add(Page page) {
     makeRoom();
     List<Vector> fields = new ArrayList<>(unreadKeys);
     fields.addAll(arguments.evaluate(page));
-    if (subtracting) {
-      totals.subtract(groups, page.size(), new Rows(fields));
-    } else {
-      totals.add(groups, page.size(), new Rows(fields));
-    }
+    totals.add(groups, page.size(), new Rows(fields));
   }
 }

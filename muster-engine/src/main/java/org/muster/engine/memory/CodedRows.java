@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.memory.expressions.Combinations;
+import org.muster.engine.kernels.Widening;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -28,15 +30,20 @@ final class CodedRows {
   private final IntFunction<AddressDictionary> dictionaries;
   private final Interpreter interpreter;
   private final List<Origin> fields = new ArrayList<>();
-  private final List<Scalar> searches = new ArrayList<>();
-  private final Page searched;
+  private final int[] vectors;
+  private final int[] fieldsOfCodes;
 
   /** The function gives the dictionary of a column of addresses. */
   CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Resources resources) {
     this.source = source;
     this.dictionaries = dictionaries;
     List<Origin> codes = new ArrayList<>();
-    for (int column = 0, vector = 0; column < source.columns().size(); column++) {
+    vectors = new int[source.columns().size()];
+    fieldsOfCodes = new int[vectors.length];
+    int firstCode = Field.of(source.columns()).size();
+    for (int column = 0, vector = 0; column < vectors.length; column++) {
+      vectors[column] = vector;
+      fieldsOfCodes[column] = firstCode + codes.size();
       for (int part = 0; part < Field.of(source.columns().get(column)).size(); part++) {
         fields.add(
             source.isAddress(column)
@@ -49,14 +56,7 @@ final class CodedRows {
     }
     fields.addAll(codes);
     interpreter = new Interpreter(source.types(), resources);
-    searched = new Page(source.types());
-    for (CodedSource.Search search : source.searches()) {
-      Scalar addresses = interpreter.compile(Expressions.column(search.column()));
-      searches.add(
-          onceForEachAddress(
-              search.column(),
-              page -> List.of(search.networks().holds(new Rows(addresses.evaluate(page))))));
-    }
+    
   }
 
   CodedSource source() {
@@ -71,13 +71,42 @@ final class CodedRows {
     return interpreter;
   }
 
+  /** As {@link CodedSource#vectorOf}. */
+  int vectorOf(int column) {
+    return vectors[column];
+  }
+
+  /** The field that has the codes of a column of addresses. */
+  int fieldOfCodes(int column) {
+    return fieldsOfCodes[column];
+  }
+
+  private void appendFound(CodedSource.Search search, Page.Block held, Vector target, int[] rows, int count) {
+    long[] bits = dictionaryOf(search.column()).codesIn(search.networks()).bits();
+    int first = target.size();
+    held.appendTo(vectors[search.column()], target, rows, count);
+    Widening.replaceWithBits(target.values(), first, first + count, bits);
+  }
+
   Page.Block blockOf(Page.Block held) {
     return new Page.Block() {
       @Override
+      public @Nullable Combinations combinationsOf(int[] wanted) {
+        int[] places = new int[wanted.length];
+        for (int i = 0; i < places.length; i++) {
+          if (wanted[i] >= fields.size()) {
+            return null;
+          }
+          places[i] = fields.get(wanted[i]).vector;
+        }
+        Combinations found = held.combinationsOf(places);
+        return found == null ? null : new Combinations(found.ofRows(), found.count(), blockOf(found.values()));
+      }
+
+      @Override
       public void appendTo(int field, Vector target, int[] rows, int count) {
         if (field >= fields.size()) {
-          Scalar search = searches.get(field - fields.size());
-          target.append(search.evaluate(searched.turnTo(this, rows, count)).getFirst(), 0, count);
+          appendFound(source.searches().get(field - fields.size()), held, target, rows, count);
           return;
         }
         Origin origin = fields.get(field);

@@ -65,9 +65,10 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
         : expression;
   }
 
-  /** The searches that must be the same for this expression to mean the same. */
-  default List<Search> searchesOf(Expression expression) {
-    return Expressions.readsOnly(expression, columns().size()) ? List.of() : searches();
+  /** The search whose result the expression is, if it is one. */
+  default Optional<Search> searchOf(Expression expression) {
+    int search = expression.getColumn() - columns().size() - addressesBefore(columns().size());
+    return expression.hasColumn() && search >= 0 ? Optional.of(searches().get(search)) : Optional.empty();
   }
 
   default boolean isAddress(int column) {

@@ -101,7 +101,7 @@ sealed interface GroupNumbers {
 
     @Override
     public Rows result(Totals totals) {
-      int[] present = totals.withRows(dictionary.codesInOrder());
+      int[] present = totals.withRows(Rows.numbers(0, dictionary.size()));
       Vector keys = new Vector(Field.INTEGER);
       keys.append(present, present.length);
       return totals.result(List.of(keys), present);

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.Iterator;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ import org.muster.engine.rows.ordering.KeyHashes;
  */
 final class GroupSketch {
   /** Fewer rows are grouped about as quickly as they are sketched. */
-  private static final int LEAST_ROWS = 2 * Segment.MOST_ROWS;
+  private static final int LEAST_ROWS = 2 * Page.MOST_ROWS;
 
   /** A bucket that reaches this weight stays there, and so is heavy by any threshold. */
   private static final long UNBOUNDED = 1L << 61;
@@ -34,7 +35,7 @@ final class GroupSketch {
   private final StoredPages pages;
   private final long[] weights;
 
-  /** For each segment, the bucket of each row that the input has in it. */
+  /** For each page, the bucket of each row. */
   private final List<int[]> bucketsOfRows = new ArrayList<>();
 
   private GroupSketch(Pipeline input, StoredPages pages, int buckets) {
@@ -116,15 +117,10 @@ final class GroupSketch {
     for (int bucket = 0; bucket < isHeavy.length; bucket++) {
       isHeavy[bucket] = (byte) (weights[bucket] >= least ? 1 : 0);
     }
-    List<long[]> bitmaps = new ArrayList<>();
-    int[] rows = new int[Page.MOST_ROWS];
-    for (int[] buckets : bucketsOfRows) {
-      var _ = pages.select(bitmaps.size(), 0, Page.MOST_ROWS, pages.window(), rows);
-      bitmaps.add(Bitmaps.ofRows(rows, keep(isHeavy, buckets, rows)));
-    }
+    Iterator<int[]> buckets = bucketsOfRows.iterator();
     Pipeline.Stored all = (Pipeline.Stored) input.source();
     return new Pipeline(
-        all.only(new Pipeline.Selection(pages.recent(), bitmaps)),
+        all.only(pages.keeping((_, places) -> keep(isHeavy, buckets.next(), places))),
         input.conditions(),
         input.outputs());
   }
@@ -132,22 +128,22 @@ final class GroupSketch {
   private static int keep(byte[] isHeavy, int[] buckets, int[] rows) {
     int kept = 0;
     for (int i = 0; i < buckets.length; i++) {
-      rows[kept] = rows[i];
+      rows[kept] = i;
       kept += isHeavy[buckets[i]];
     }
     return kept;
   }
 
   private void fill(Scalar keys, Optional<Scalar> weight) {
-    Page page = new Page(input.source().types());
-    int[] rows = new int[Page.MOST_ROWS];
+    
     long[] hashes = new long[Page.MOST_ROWS];
-    for (Segment segment : pages.recent().segments()) {
-      int count = pages.select(bucketsOfRows.size(), 0, Page.MOST_ROWS, pages.window(), rows);
+    for (Iterator<Page> all = pages.read(); all.hasNext(); ) {
+Page page = all.next();
+int count = page.size();
       int[] buckets = new int[count];
       bucketsOfRows.add(buckets);
       if (count > 0) {
-        page.turnTo(pages.coded().orElseThrow().blockOf(segment), rows, count);
+        
         Arrays.fill(hashes, 0, count, 0);
         keys.evaluate(page).forEach(field -> KeyHashes.include(hashes, field));
         toBuckets(hashes, weights.length - 1, buckets);

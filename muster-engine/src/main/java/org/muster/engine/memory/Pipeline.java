@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.core.schema.TableDefinition;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -58,6 +59,12 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
       return Schema.definition(table).storedTime();
     }
 
+    /** The column of addresses by which each segment is sorted, if the table has such. */
+    Optional<Integer> source() {
+      TableDefinition definition = Schema.definition(table);
+      return definition.endpoints().map(ends -> definition.position(ends.source()) - 1);
+    }
+
     @Override
     public Stored withSearches(List<Search> others) {
       return new Stored(table, columns, others, selection);
@@ -68,8 +75,8 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     }
   }
 
-  /** Some of a copy's rows, as a bitmap for each of its segments. */
-  record Selection(RecentRows recent, List<long[]> bitmaps) {}
+  /** Some of a copy's rows: their numbers, for each segment that has any. */
+  record Selection(RecentRows recent, Map<Segment, int[]> rows) {}
 
   /**
    * The result of an operator, whose addresses are still codes. The dictionaries are by column.

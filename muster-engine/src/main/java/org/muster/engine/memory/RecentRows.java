@@ -1,160 +1,108 @@
 package org.muster.engine.memory;
 
+import java.util.Collection;
 import java.util.ArrayList;
+import org.muster.engine.rows.Field;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.muster.core.plan.Table;
-import org.muster.core.plan.Type;
-import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import org.muster.core.plan.Table;
 import org.muster.engine.rows.Vector;
-
 /**
- * An immutable copy of a table's later rows. Copies that follow one another share segments, and
- * agree on the codes of addresses.
+ * An immutable copy of a table's later rows. Copies that follow one another share most of their
+ * segments.
  */
 public final class RecentRows {
-  private final Pipeline.Stored layout;
-  private final List<Segment> segments;
+  private final Pipeline.Stored table;
+  private final SegmentFormat format;
+  private final Minutes minutes;
 
-  /** By the column. */
-  private final Map<Integer, AddressDictionary> dictionaries;
-
-  private final long bytes;
-  private final Object lineage;
-
-  private RecentRows(
-      Pipeline.Stored layout,
-      List<Segment> segments,
-      Map<Integer, AddressDictionary> dictionaries,
-      Object lineage) {
-    this.lineage = lineage;
-    this.layout = layout;
-    this.segments = segments;
-    this.dictionaries = dictionaries;
-    bytes =
-        segments.stream().mapToLong(Segment::bytes).sum()
-            + dictionaries.values().stream().mapToLong(AddressDictionary::bytes).sum();
+  private RecentRows(Pipeline.Stored table, SegmentFormat format, Minutes minutes) {
+    this.table = table;
+    this.format = format;
+    this.minutes = minutes;
   }
 
   static RecentRows none(Table table) {
-    return new RecentRows(new Pipeline.Stored(table), List.of(), Map.of(), new Object());
+    Pipeline.Stored stored = new Pipeline.Stored(table);
+    return new RecentRows(stored, SegmentFormat.of(stored), Minutes.NONE);
   }
 
-  /** The same for copies of which one is the other with more rows at its end. */
-  Object lineage() {
-    return lineage;
+  SegmentFormat format() {
+    return format;
   }
 
-  List<Segment> segments() {
-    return segments;
+  Minutes minutes() {
+    return minutes;
   }
 
-  long bytes() {
-    return bytes;
+  /** Together with those segments of some earlier copies that this one lacks. */
+  long bytes(Collection<Minutes> earlier) {
+    Set<Segment> all = Sets.newIdentityHashSet();
+    all.addAll(minutes.segments());
+    earlier.forEach(each -> all.addAll(each.segments()));
+    return all.stream().mapToLong(Segment::bytes).sum()
+        + format.dictionaries().values().stream().mapToLong(AddressDictionary::bytes).sum();
   }
 
-  long count() {
-    return segments.stream().mapToLong(Segment::size).sum();
-  }
-
-  /** The copy as it was when it had so many rows, though with the addresses that came later. */
-  RecentRows first(long count) {
-    List<Segment> kept = new ArrayList<>();
-    for (long left = count; left > 0; left -= kept.getLast().size()) {
-      Segment next = segments.get(kept.size());
-      kept.add(next.size() <= left ? next : segmentOf(next.pick(Segment.EVERY_ROW, (int) left)));
-    }
-    return new RecentRows(layout, kept, dictionaries, lineage);
+  /** A copy from which this one grew by {@link #plus}, though with the addresses that came later. */
+  RecentRows earlier(Minutes itsMinutes) {
+    return new RecentRows(table, format, itsMinutes);
   }
 
   /** The dictionary of a column of addresses. */
   AddressDictionary dictionaryOf(int column) {
-    return dictionaries.getOrDefault(column, AddressDictionary.EMPTY);
+    return format.dictionaryAt(table.vectorOf(column));
   }
 
-  /** Fills up the last segment first, so that many small batches do not make many segments. */
   RecentRows plus(Rows run) {
-    Map<Integer, AddressDictionary> larger = new HashMap<>(dictionaries);
-    Rows more = encode(run, larger);
-    List<Segment> longer = new ArrayList<>(segments);
-    Rows open = Rows.empty(more.fields());
-    if (!longer.isEmpty() && longer.getLast().size() < Segment.MOST_ROWS) {
-      Segment last = longer.removeLast();
-      open = last.pick(Segment.EVERY_ROW, last.size());
+    if (run.size() == 0) {
+      return this;
     }
-    for (int next = 0; next < more.size(); open.clear()) {
-      int taken = Math.min(Segment.MOST_ROWS - open.size(), more.size() - next);
-      open.append(more, next, next + taken);
-      longer.add(segmentOf(open));
-      next += taken;
-    }
-    return new RecentRows(layout, longer, larger, lineage);
-  }
-
-  private Segment segmentOf(Rows rows) {
-    return Segment.of(rows, layout.time().map(layout::vectorOf));
-  }
-
-  /** The rows with codes in the place of addresses. The map is given the dictionaries of those. */
-  private Rows encode(Rows run, Map<Integer, AddressDictionary> larger) {
+    Map<Integer, AddressDictionary> larger = new HashMap<>();
     List<Vector> vectors = new ArrayList<>();
-    for (int column = 0, field = 0; column < layout.columns().size(); column++) {
-      Type type = layout.columns().get(column);
-      List<Vector> parts = run.vectors().subList(field, field + Field.of(type).size());
+    for (int column = 0, field = 0; column < table.columns().size(); column++) {
+      List<Vector> parts = run.vectors().subList(field, field + Field.of(table.columns().get(column)).size());
       field += parts.size();
-      if (layout.isAddress(column)) {
+      if (table.isAddress(column)) {
         AddressDictionary.Encoded encoded = dictionaryOf(column).encode(new Rows(parts));
-        larger.put(column, encoded.dictionary());
-        vectors.add(encoded.codes());
+        larger.put(vectors.size(), encoded.dictionary());
+        vectors.add(encoded.serials());
       } else {
         vectors.addAll(parts);
       }
     }
-    return new Rows(vectors);
+    SegmentFormat next = format.with(larger);
+    return new RecentRows(table, next, minutes.plus(new Rows(vectors), next));
   }
 
-  /** Without any row from before this time, or the addresses that only such rows had. */
+  /**
+   * Without any row from before this time, or the addresses that only such rows had. The result is
+   * also as quick to read as it can be: each minute is one segment, and serial numbers are codes.
+   */
   RecentRows since(long micros) {
-    TimeWindow later = TimeWindow.since(micros);
-    List<Segment> kept = new ArrayList<>();
-    for (Segment segment : segments) {
-      if (segment.isWithin(later)) {
-        kept.add(segment);
-      } else if (segment.overlaps(later)) {
-        int[] rows = Rows.numbers(0, segment.size());
-        kept.add(segmentOf(segment.pick(rows, segment.keepWithin(later, rows, rows.length))));
-      }
-    }
+    Minutes kept = minutes.since(micros, format).settled(format);
     Map<Integer, AddressDictionary> smaller = new HashMap<>();
-    dictionaries.forEach(
-        (column, dictionary) ->
-            smaller.put(column, recode(kept, layout.vectorOf(column), dictionary)));
-    return new RecentRows(layout, kept, smaller, new Object());
+    for (int place : format.dictionaries().keySet()) {
+      AddressDictionary.Compacted compacted = format.dictionaryAt(place).keepingOnly(serialsIn(kept, place));
+      smaller.put(place, compacted.dictionary());
+      kept = kept.map(segment -> segment.renumbered(place, compacted.newSerials(), format));
+    }
+    return new RecentRows(table, format.with(smaller), kept);
   }
 
-  /** Gives the dictionary of just these segments' addresses, and changes the list to its codes. */
-  private static AddressDictionary recode(
-      List<Segment> segments, int vector, AddressDictionary dictionary) {
-    Vector codes = new Vector(Field.INTEGER);
-    boolean[] used = new boolean[dictionary.size()];
-    for (Segment segment : segments) {
-      long[] values = segment.read(vector, codes);
-      for (int row = 0; row < segment.size(); row++) {
-        used[(int) values[row]] = true;
+  private boolean[] serialsIn(Minutes kept, int place) {
+    Vector room = new Vector(Field.INTEGER);
+    boolean[] used = new boolean[format.dictionaryAt(place).size()];
+    for (Segment segment : kept.segments()) {
+      long[] serials = segment.serials(place, room);
+      for (int row = 0, size = segment.size(); row < size; row++) {
+        used[(int) serials[row]] = true;
       }
     }
-    AddressDictionary.Encoded smaller = dictionary.keepingOnly(used);
-    long[] newCodes = smaller.codes().values();
-    segments.replaceAll(
-        segment -> {
-          long[] values = segment.read(vector, codes);
-          for (int row = 0; row < segment.size(); row++) {
-            values[row] = newCodes[(int) values[row]];
-          }
-          return segment.with(vector, codes);
-        });
-    return smaller.dictionary();
+    return used;
   }
 }

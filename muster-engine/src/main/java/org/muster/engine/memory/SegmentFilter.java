@@ -1,40 +1,196 @@
 package org.muster.engine.memory;
 
-import java.util.List;
-import java.util.function.Function;
-import org.muster.core.plan.Call;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.muster.engine.memory.expressions.Combinations;
 import org.muster.core.plan.Expression;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
+import org.muster.engine.kernels.Filters;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Picks;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.ValueSet;
+import org.muster.engine.rows.Vector;
+import com.google.common.primitives.Bytes;
 
-/** Tests a site's recent rows, a segment at a time. */
-interface SegmentFilter {
-  /** Whether it asks for particular addresses, and so is likely to leave the fewest rows. */
-  boolean isLookUp();
+import org.muster.engine.memory.StoredCondition.All;
+import org.muster.engine.memory.StoredCondition.Any;
+import org.muster.engine.memory.StoredCondition.HasAddress;
+import org.muster.engine.memory.StoredCondition.HasValue;
+import org.muster.engine.memory.StoredCondition.IsTrue;
 
-  /** Of the rows in the bitmap, which are of the segment at this place, those that pass. */
-  long[] narrow(int place, long[] bitmap);
-
-  /** An OR is taken apart, since each alternative may read a single address, or have been kept. */
-  static SegmentFilter of(Expression condition, Function<Expression, SegmentFilter> whole) {
-    Call call = condition.getCall();
-    return call.getOperator() == Call.Operator.OR
-        ? new AnyOf(call.getArgumentsList().stream().map(each -> of(each, whole)).toList())
-        : whole.apply(condition);
-  }
-
-  /** Passes the rows that any of the alternatives does. */
-  record AnyOf(List<SegmentFilter> alternatives) implements SegmentFilter {
+/**
+ * Makes the test of one scan's conditions for each segment. Parts that the segment's bounds decide
+ * fall away, and all that read only its {@link Combinations} become one look-up for each row.
+ */
+final class SegmentFilter {
+  /** A test by the row's combination. The table has a one for each that passes. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Listed(byte[] ofRows, byte[] table) implements Picks.Test {
     @Override
-    public boolean isLookUp() {
-      return alternatives.stream().allMatch(SegmentFilter::isLookUp);
+    public void narrow(Picks picks) {
+      picks.keepListed(ofRows, table);
     }
 
-    @Override
-    public long[] narrow(int place, long[] bitmap) {
-      long[] passing = new long[Bitmaps.WORDS];
-      for (SegmentFilter alternative : alternatives) {
-        passing = Bitmaps.or(passing, alternative.narrow(place, bitmap));
+    Listed with(Listed other, boolean needsBoth) {
+      byte[] merged = new byte[table.length];
+      for (int i = 0; i < merged.length; i++) {
+        merged[i] = (byte) (needsBoth ? table[i] & other.table[i] : table[i] | other.table[i]);
       }
-      return passing;
+      return new Listed(ofRows, merged);
+    }
+
+    Picks.Test simplified() {
+      return !Bytes.contains(table, (byte) 0) ? ALL : !Bytes.contains(table, (byte) 1) ? NONE : this;
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Compiled(Scalar test, int[] fields) {}
+
+  private final CodedRows rows;
+  private final Page page;
+  private final Vector codes = new Vector(Field.INTEGER);
+  private final IdentityHashMap<IsTrue, Compiled> compiled = new IdentityHashMap<>();
+  private final IdentityHashMap<Any, Alternatives> alternatives = new IdentityHashMap<>();
+
+  SegmentFilter(CodedRows rows) {
+    this.rows = rows;
+    page = new Page(rows.source().types());
+  }
+
+  /** The block is the segment's, with all the source's columns. */
+  Picks.Test testOf(StoredCondition condition, Segment segment, Page.Block block) {
+    return switch (condition) {
+      case HasValue test -> segment.within(rows.vectorOf(test.column()), test.values());
+      case HasAddress test -> testOfAddress(test, segment, block);
+      case IsTrue test -> testOfExpression(test, block);
+      case All all -> inTurn(testsOf(all.parts(), true, segment, block));
+      case Any any -> {
+        List<Picks.Test> tests = testsOf(any.parts(), false, segment, block);
+        if (tests.size() <= 1) {
+          yield tests.isEmpty() ? Picks.Test.NONE : tests.getFirst();
+        }
+        Alternatives room = alternatives.computeIfAbsent(any, _ -> new Alternatives());
+        yield picks -> room.keepAny(tests, picks);
+      }
+    };
+  }
+
+  /** Without those that change nothing, and with only one if that decides. */
+  private List<Picks.Test> testsOf(List<StoredCondition> parts, boolean needsAll, Segment segment, Page.Block block) {
+    Picks.Test deciding = needsAll ? Picks.Test.NONE : Picks.Test.ALL;
+    List<Picks.Test> tests = new ArrayList<>();
+    Listed listed = null;
+    int cheap = 0;
+    for (StoredCondition part : parts) {
+      Picks.Test test = testOf(part, segment, block);
+      if (test instanceof Listed more) {
+        listed = listed == null ? more : listed.with(more, needsAll);
+        test = listed.simplified();
+      } else if (!test.passesAll() && !test.passesNone()) {
+        tests.add(test);
+        cheap += part instanceof HasValue && cheap == tests.size() - 1 ? 1 : 0;
+      }
+      if (test.equals(deciding)) {
+        return List.of(deciding);
+      }
+    }
+    if (listed != null && listed.simplified() instanceof Listed) {
+      tests.add(cheap, listed);
+    }
+    return tests;
+  }
+
+  private static Picks.Test inTurn(List<Picks.Test> tests) {
+    if (tests.size() <= 1) {
+      return tests.isEmpty() ? Picks.Test.ALL : tests.getFirst();
+    }
+    return picks -> {
+      for (int i = 0; i < tests.size() && picks.count() > 0; i++) {
+        tests.get(i).narrow(picks);
+      }
+    };
+  }
+
+  private Picks.Test testOfAddress(HasAddress test, Segment segment, Page.Block block) {
+    CodeSet wanted = test.codes();
+    if (wanted.isEmpty() || wanted.isFull()) {
+      return wanted.isEmpty() ? Picks.Test.NONE : Picks.Test.ALL;
+    }
+    Optional<int[]> one = wanted.ranges().filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1);
+    if (one.isPresent()) {
+      int serial = rows.dictionaryOf(test.column()).serialOf(one.get()[0]);
+      return segment.within(rows.vectorOf(test.column()), ValueSet.between(serial, serial));
+    }
+    int field = rows.fieldOfCodes(test.column());
+    long[] bits = wanted.bits();
+    return picks -> {
+      codes.clear();
+      block.appendTo(field, codes, picks.rows(), picks.count());
+      picks.keepFirst(Filters.keepMarkedInTurn(codes.values(), bits, picks.rows(), picks.count()));
+    };
+  }
+
+  private Picks.Test testOfExpression(IsTrue condition, Page.Block block) {
+    Compiled ready = compiled.computeIfAbsent(condition, this::compile);
+    Combinations combinations = block.combinationsOf(ready.fields);
+    Optional<Picks.Test> listed = combinations == null ? Optional.empty() : listed(ready.test, combinations);
+    return listed.orElse(
+        picks -> {
+          int[] picked = picks.rows();
+          picks.keepFirst(ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
+        });
+  }
+
+  private Optional<Picks.Test> listed(Scalar test, Combinations combinations) {
+    try {
+      Vector truths = test.evaluate(combinations.onto(page)).getFirst();
+      byte[] table = new byte[combinations.count()];
+      for (int i = 0; i < table.length; i++) {
+        table[i] = (byte) truths.value(i);
+      }
+      return Optional.of(new Listed(combinations.ofRows(), table));
+    } catch (Fallback perhapsOnExcludedRows) {
+      return Optional.empty();
+    }
+  }
+
+  private Compiled compile(IsTrue condition) {
+    Expression test = condition.expression();
+    return new Compiled(rows.compileCondition(test), Field.positions(rows.source().types(), Expressions.columnsOf(test)));
+  }
+
+  /** The room in which an OR is tested. Each alternative sees only the rows that none has passed. */
+  private static final class Alternatives {
+    private final Picks undecided = new Picks(Page.MOST_ROWS);
+    private byte[] passed = {};
+
+    void keepAny(List<Picks.Test> tests, Picks picks) {
+      int[] all = picks.rows();
+      int count = picks.count();
+      int base = all[0];
+      int span = all[count - 1] - base + 1;
+      passed = passed.length < span ? new byte[Math.max(span, Page.MOST_ROWS)] : passed;
+      Arrays.fill(passed, 0, span, (byte) 0);
+      int passing = 0;
+      for (int i = 0; i < tests.size() && passing < count; i++) {
+        undecided.clear();
+        if (passing == 0 && span == count) {
+          undecided.add(base, count);
+        } else {
+          undecided.keepFirst(Filters.keepFlagged(passed, base, 0, all, count, undecided.rows()));
+        }
+        tests.get(i).narrow(undecided);
+        Filters.flag(undecided.rows(), undecided.count(), passed, base, (byte) 1);
+        passing += undecided.count();
+      }
+      picks.keepFirst(passing == 0 ? 0 : Filters.keepFlagged(passed, base, 1, all, count, all));
     }
   }
 }

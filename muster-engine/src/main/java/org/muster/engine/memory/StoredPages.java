@@ -1,60 +1,68 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.Iterators;
+import com.google.common.collect.AbstractIterator;
+import java.util.ArrayList;
+import org.muster.engine.rows.Bounds;
 import java.util.Comparator;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Fallback;
-
+import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Picks;
+import org.muster.engine.rows.ValueSet;
 /**
- * The pages of a site's recent rows, one for each segment. The conditions on the time make a
- * window, which passes over most segments whole. The others give each segment a bitmap.
+ * The pages of a site's recent rows. The conditions on the time make a window, which passes over
+ * most segments whole. A page has rows of one segment, so the codes of its sources ascend.
  */
 final class StoredPages implements Pages {
+  /** Chooses some of a page's rows. */
+  interface PageFilter {
+    /** Writes their places in the page, in ascending order, and says how many they are. */
+    int choose(Page page, int[] places);
+  }
+
+  private record Bar(int place, ValueSet values) {}
+
   private final CodedRows stored;
-  private final TimeWindow window;
-  private final Set<Expression> timeless = new LinkedHashSet<>();
-  private final Optional<Pipeline.Selection> selection;
   private final RecentRows recent;
-  private final List<SegmentFilter> conditions;
-  private final long[] @Nullable [] bitmaps;
+  private final Optional<Integer> sortedBy;
 
-  StoredPages(Pipeline.Stored source, List<Expression> all, Resources resources) {
+  /** From the oldest on. Their own places are only used within a call. */
+  private final List<SegmentScan> scans = new ArrayList<>();
 
-    TimeWindow asked = TimeWindow.ALL;
-    for (Expression condition : all) {
-      Optional<TimeWindow> bound = source.time().flatMap(time -> TimeWindow.of(condition, time));
-      asked = bound.map(asked::and).orElse(asked);
-      if (bound.isEmpty()) {
-        timeless.add(condition);
-      }
-    }
-    window = asked;
-    selection = source.selection();
+  private @Nullable Reading ofRanges;
+  private @Nullable Bar bar;
+  private long count = -1;
+
+  StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
+    TimeWindow window =
+        conditions.stream()
+            .flatMap(each -> source.time().flatMap(time -> TimeWindow.of(each, time)).stream())
+            .reduce(TimeWindow.ALL, TimeWindow::and);
+    Optional<Pipeline.Selection> selection = source.selection();
     recent =
         selection
             .map(Pipeline.Selection::recent)
             .or(() -> resources.recentRows(source.table(), window.from()))
             .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
     stored = new CodedRows(source, recent::dictionaryOf, resources);
-    Page page = new Page(source.types());
-    Memory memory = resources.memory().orElseThrow();
-    conditions =
-        timeless.stream()
-            .map(
-                each ->
-                    SegmentFilter.of(
-                        each, part -> new StoredCondition(part, recent, stored, page, memory)))
-            .sorted(Comparator.comparing(condition -> !condition.isLookUp()))
-            .toList();
-    bitmaps = new long[recent.segments().size()][];
+    sortedBy = source.source();
+    SegmentFilter filter = new SegmentFilter(stored);
+    List<StoredCondition> conjuncts = new StoredConditions(stored).of(conditions);
+    for (Segment segment : recent.minutes().segments()) {
+      int[] chosen = selection.map(some -> some.rows().get(segment)).orElse(null);
+      if (segment.overlaps(window) && (selection.isEmpty() || chosen != null)) {
+        scans.add(new SegmentScan(segment, recent.format(), stored, filter, conjuncts, chosen));
+      }
+    }
+    scans.sort(Comparator.comparingLong(scan -> scan.segment().latest()));
   }
 
   @Override
@@ -62,35 +70,65 @@ final class StoredPages implements Pages {
     return Optional.of(stored);
   }
 
-  RecentRows recent() {
-    return recent;
+  /** The column of addresses by whose codes {@link #read(int, int)} chooses rows. */
+  Optional<Integer> sortedBy() {
+    return sortedBy;
   }
 
-  /** Whether rows are left out for other reasons than the conditions. */
-  boolean isSelection() {
-    return selection.isPresent();
+  /** Bounds on a column that is one number. They cost no reading. */
+  Bounds bounds(int column) {
+    int place = stored.vectorOf(column);
+    return scans.stream().map(scan -> scan.segment().bounds(place)).reduce(Bounds.OF_NOTHING, Bounds::or);
   }
 
-  TimeWindow window() {
-    return window;
+  /** A bound on the number of rows, for which none is read. */
+  long mostRows() {
+    return mostRows(0, Integer.MAX_VALUE);
   }
 
-  /** The conditions other than the window. */
-  Set<Expression> timeless() {
-    return timeless;
+  private long mostRows(int fromCode, int toCode) {
+    long rows = 0;
+    for (SegmentScan scan : scans) {
+      scan.seek(fromCode, toCode);
+      rows += scan.skipAll();
+    }
+    return rows;
   }
 
-  /** The number of rows. Once it is known, reading them cannot fail. */
+  /** Where a range of sources may end, so as to have at most so many codes and rows, or one code. */
+  int endOfRange(int fromCode, int mostCodes, long mostRows) {
+    int codes = Math.min(mostCodes, stored.dictionaryOf(sortedBy.orElseThrow()).size() - fromCode);
+    while (codes > 1) {
+      long rows = mostRows(fromCode, fromCode + codes);
+      if (rows <= mostRows) {
+        break;
+      }
+      codes = Math.clamp(codes * mostRows / rows * 7 / 8, Math.max(1, codes / 16), codes - 1);
+    }
+    return fromCode + codes;
+  }
+
+  /** The number of rows, for which all are tested. Once it is known, reading them cannot fail. */
   long count() {
-    int[] rows = new int[Page.MOST_ROWS];
-    long count = 0;
-    for (int segment = 0; segment < bitmaps.length; segment++) {
-      count +=
-          recent.segments().get(segment).isWithin(window)
-              ? Bitmaps.count(bitmap(segment))
-              : select(segment, 0, Page.MOST_ROWS, window, rows);
+    if (count < 0) {
+      long rows = 0;
+      Picks picks = new Picks(Page.MOST_ROWS);
+      for (SegmentScan scan : scans) {
+        for (scan.seek(0, Integer.MAX_VALUE); scan.next(picks, Picks.Test.ALL); ) {
+          rows += picks.count();
+        }
+      }
+      count = rows;
     }
     return count;
+  }
+
+  /**
+   * From the next page on, passes only the rows in which a column of whole numbers or times is
+   * within these ends, or is NULL. A search for the first few rows raises that bar as it goes.
+   */
+  void raise(int column, long least, long greatest) {
+    bar = new Bar(stored.vectorOf(column), ValueSet.between(least, greatest).withNull(true));
   }
 
   @Override
@@ -100,47 +138,62 @@ final class StoredPages implements Pages {
 
   @Override
   public Iterator<Page> read(boolean newestFirst) {
-    Page page = new Page(stored.source().types());
-    int[] rows = new int[Page.MOST_ROWS];
-    Iterator<Page> all =
-        Iterators.transform(
-            IntStream.range(0, bitmaps.length).iterator(),
-            place -> {
-              int segment = newestFirst ? bitmaps.length - 1 - place : place;
-              int count = select(segment, 0, Page.MOST_ROWS, window, rows);
-              return page.turnTo(stored.blockOf(recent.segments().get(segment)), rows, count);
-            });
-    return Iterators.filter(all, each -> each.size() > 0);
+    return new Reading(newestFirst ? scans.reversed() : scans).pages(0, Integer.MAX_VALUE);
   }
 
   /**
-   * Writes the rows of a segment, from one to just before another, that are in the given window and
-   * meet the other conditions. Says how many they are.
+   * The rows whose sources have the codes from one to just before another. It ends the reading of
+   * the range before, and costs least if that had lower codes.
    */
-  int select(int segment, int firstRow, int endRow, TimeWindow within, int[] rows) {
-    Segment whole = recent.segments().get(segment);
-    if (firstRow >= Math.min(endRow, whole.size()) || !whole.overlaps(within)) {
-      return 0;
+  public Iterator<Page> read(int fromCode, int toCode) {
+    if (ofRanges == null) {
+      ofRanges = new Reading(scans);
     }
-    long[] bitmap = bitmap(segment);
-    if (firstRow > 0 || endRow < whole.size()) {
-      bitmap = Bitmaps.and(bitmap, Bitmaps.ofRange(firstRow, endRow));
-    }
-    return whole.keepWithin(within, rows, Bitmaps.toRows(bitmap, rows));
+    return ofRanges.pages(fromCode, toCode);
   }
 
-  private long[] bitmap(int segment) {
-    long[] bitmap = bitmaps[segment];
-    if (bitmap == null) {
-      bitmap =
-          selection.isPresent()
-              ? selection.get().bitmaps().get(segment)
-              : Bitmaps.ofRange(0, recent.segments().get(segment).size());
-      for (SegmentFilter condition : conditions) {
-        bitmap = condition.narrow(segment, bitmap);
+  /** The rows that a filter chooses, from each of the pages that {@link #read()} gives. */
+  Pipeline.Selection keeping(PageFilter filter) {
+    Map<Segment, IntArrayList> chosen = new HashMap<>();
+    int[] places = new int[Page.MOST_ROWS];
+    Reading reading = new Reading(scans);
+    for (Iterator<Page> pages = reading.pages(0, Integer.MAX_VALUE); pages.hasNext(); ) {
+      Page page = pages.next();
+      int kept = filter.choose(page, places);
+      if (kept > 0) {
+        IntArrayList rows = chosen.computeIfAbsent(reading.own.get(reading.current).segment(), _ -> new IntArrayList());
+        rows.addElements(rows.size(), page.narrowTo(places, kept).rows(), 0, kept);
       }
-      bitmaps[segment] = bitmap;
     }
-    return bitmap;
+    return new Pipeline.Selection(recent, Map.copyOf(Maps.transformValues(chosen, IntArrayList::toIntArray)));
+  }
+
+  /** The room and the places of one reader. */
+  private final class Reading {
+    private final List<SegmentScan> own;
+    private final Page page = new Page(stored.source().types());
+    private final Picks picks = new Picks(Page.MOST_ROWS);
+    private int current;
+
+    Reading(List<SegmentScan> scans) {
+      own = scans.stream().map(SegmentScan::twin).toList();
+    }
+
+    Iterator<Page> pages(int fromCode, int toCode) {
+      own.forEach(scan -> scan.seek(fromCode, toCode));
+      current = 0;
+      return new AbstractIterator<>() {
+        @Override
+        protected @Nullable Page computeNext() {
+          for (; current < own.size(); current++) {
+            SegmentScan scan = own.get(current);
+            if (scan.next(picks, bar == null ? Picks.Test.ALL : scan.segment().within(bar.place, bar.values))) {
+              return page.turnTo(scan.block(), picks.rows(), picks.count());
+            }
+          }
+          return endOfData();
+        }
+      };
+    }
   }
 }

@@ -63,32 +63,32 @@ public final class TableCopy {
   /**
    * All the rows that one snapshot has from one time on.
    *
-   * @param earlierCounts for some earlier versions, how many of the first rows are theirs
+   * @param earlier the segments of some earlier versions
    */
   private record Contents(
       RecentRows rows,
       long version,
       Head.Cuts cuts,
       long fromMicros,
-      Map<Long, Long> earlierCounts) {
+      Map<Long, Minutes> earlier) {
     Contents with(RecentRows otherRows, long otherFromMicros) {
       return new Contents(otherRows, version, cuts, otherFromMicros, Map.of());
     }
 
-    /** The counts for contents that will have further rows after these. */
-    Map<Long, Long> countsUpToNow() {
-      NavigableMap<Long, Long> counts = new TreeMap<>(earlierCounts);
-      counts.put(version, rows.count());
-      if (counts.size() > MOST_EARLIER_VERSIONS) {
-        counts.pollFirstEntry();
+    /** The earlier versions of contents that will have further rows after these. */
+    Map<Long, Minutes> versionsUpToNow() {
+      NavigableMap<Long, Minutes> versions = new TreeMap<>(earlier);
+      versions.put(version, rows.minutes());
+      if (versions.size() > MOST_EARLIER_VERSIONS) {
+        versions.pollFirstEntry();
       }
-      return counts;
+      return versions;
     }
 
     Optional<RecentRows> rowsAt(long otherVersion) {
       return otherVersion == version
           ? Optional.of(rows)
-          : Optional.ofNullable(earlierCounts.get(otherVersion)).map(rows::first);
+          : Optional.ofNullable(earlier.get(otherVersion)).map(rows::earlier);
     }
   }
 
@@ -219,7 +219,7 @@ public final class TableCopy {
   private void makeRoomForBatches() {
     if (isLog && room() < bytes / 32) {
       long[] times =
-          contents.rows.segments().stream().mapToLong(Segment::earliest).sorted().toArray();
+          contents.rows.minutes().segments().stream().mapToLong(Segment::earliest).sorted().toArray();
       long from =
           times.length == 0 ? NOTHING : stepBefore(times[times.length / 4]) + SPAN_STEP_MICROS;
       if (from > contents.fromMicros) {
@@ -237,7 +237,7 @@ public final class TableCopy {
   private void trimIfDue(long horizon) {
     if (isTrimDue()) {
       TimeWindow beyond = TimeWindow.before(horizon);
-      boolean outgrown = contents.rows.segments().stream().anyMatch(each -> each.overlaps(beyond));
+      boolean outgrown = contents.rows.minutes().segments().stream().anyMatch(each -> each.overlaps(beyond));
       long from = outgrown ? Math.max(earliestWanted, horizon) : earliestWanted;
       if (from > contents.fromMicros) {
         dropBefore(from);
@@ -275,7 +275,7 @@ public final class TableCopy {
             versionOf(head),
             head.cuts(),
             rows.isPresent() ? held.fromMicros : NOTHING,
-            rows.isPresent() && head.cuts().equals(held.cuts) ? held.countsUpToNow() : Map.of());
+            rows.isPresent() && head.cuts().equals(held.cuts) ? held.versionsUpToNow() : Map.of());
     measure();
   }
 
@@ -295,7 +295,7 @@ public final class TableCopy {
     loadingSpan = true;
     try {
       Optional<RecentRows> rows = load(sink -> reader.readSpan(micros, contents.fromMicros, sink));
-      rows.ifPresent(longer -> contents = contents.with(longer, micros));
+      rows.ifPresent(longer -> contents = contents.with(longer.since(micros), micros));
       return rows.isPresent();
     } finally {
       loadingSpan = false;
@@ -310,7 +310,7 @@ public final class TableCopy {
   private void reachFurtherIfSmall(Head head, Reader reader) throws SQLException {
     long horizon = horizon(head);
     if (contents.fromMicros > horizon
-        && contents.rows.bytes() < Math.min(SMALL_BYTES, room() / 64)) {
+        && bytes < Math.min(SMALL_BYTES, room() / 64)) {
       var _ = reachBackTo(Math.max(horizon, contents.fromMicros - SMALL_MARGIN_MICROS), reader);
     }
   }
@@ -342,6 +342,6 @@ public final class TableCopy {
   }
 
   private void measure(RecentRows rows) {
-    bytes = rows.bytes();
+    bytes = rows.bytes(contents.earlier.values());
   }
 }

@@ -49,12 +49,7 @@ public record TimeWindow(long from, long until) {
     return new TimeWindow(Math.max(from, other.from), Math.min(until, other.until));
   }
 
-  /** The parts of this window that are not in the other, which must not be empty. */
-  List<TimeWindow> without(TimeWindow other) {
-    return Stream.of(and(before(other.from)), and(since(other.until)))
-        .filter(part -> !part.isEmpty())
-        .toList();
-  }
+  
 
   boolean isEmpty() {
     return from >= until;

@@ -1,62 +1,130 @@
 package org.muster.engine.rows;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import java.util.Arrays;
+import java.util.BitSet;
+import org.muster.engine.kernels.Filters;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.engine.kernels.Widening;
+import static com.google.common.base.Preconditions.checkArgument;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * An immutable vector that gives each value only the bytes that their spread needs: none, one, two,
- * four or eight. A scan is as fast as memory is, so narrower is faster too. It cannot hold a
- * HUGEINT. A NULL is stored as the number after the greatest value.
+ * four or eight. It cannot hold a HUGEINT.
+ *
+ * <p>A value is stored as a <em>number</em>, which is its excess over the least value, in some unit
+ * (frame of reference). If all but a few fit in two bytes, the greatest numbers stand for those
+ * outliers (patching). NULL has the number after the last. So the numbers are in the order of the
+ * values, and a range of values is tested without widening any.
  */
 public final class NarrowVector {
   private static final int FEW_TEXTS = 32;
+  private static final int MICROS_PER_MILLI = 1000;
+  private static final int MOST_OUTLIERS = 4095;
+  private static final int FIRST_OUTLIER = Character.MAX_VALUE - MOST_OUTLIERS;
+
+  /** Each outlier costs a mispredicted branch. */
+  private static final int LEAST_ROWS_PER_OUTLIER = 24;
 
   private final Field field;
   private final List<String> dictionary;
-  private final boolean hasNulls;
-  private final long least;
-  private final long greatest;
+  private final Bounds bounds;
+  private final long unit;
 
-  /** The number of bytes in which each value's excess over the least is stored. */
+  /** Empty, or the outliers in ascending order and then the value that stands for NULL. */
+  private final long[] outliers;
+
+  /** That of NULL, if there is any. It is unsigned. */
+  private final long lastNumber;
+
   private final int width;
 
   /** An array of numbers of that width. */
-  private final Object excesses;
+  private final Object numbers;
 
   private final long bytes;
 
   public NarrowVector(Vector vector) {
+    this(vector, vector.field() != Field.VARCHAR);
+  }
+
+  private NarrowVector(Vector vector, boolean mayPatch) {
     field = vector.field();
     dictionary = List.copyOf(vector.dictionary());
+    bounds = Bounds.of(vector);
     int size = vector.size();
-    long[] values = vector.values();
+    long[] excesses = excesses(vector.values(), size, bounds.least());
     boolean[] nulls = vector.nulls();
-    long lowest = Long.MAX_VALUE;
-    long highest = Long.MIN_VALUE;
-    int present = 0;
+    fillNulls(excesses, nulls, 0);
+    long spread = bounds.greatest() - bounds.least();
+    unit = field == Field.TIMESTAMP && spread > 0 && toMillis(excesses) ? MICROS_PER_MILLI : 1;
+    outliers = mayPatch && unit == 1 && spread >= Character.MAX_VALUE ? patch(excesses, bounds.least()) : new long[0];
+    long lastValue = outliers.length > 0 ? FIRST_OUTLIER + outliers.length - 2 : spread / unit;
+    lastNumber = size == 0 ? 0 : lastValue + (bounds.hasNulls() ? 1 : 0);
+    checkArgument(!bounds.hasNulls() || bounds.isEmpty() || lastNumber != 0, "no number is left to stand for NULL");
+    fillNulls(excesses, nulls, lastNumber);
+    int leastWidth = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(lastNumber), Byte.SIZE);
+    width = leastWidth <= 2 ? leastWidth : leastWidth <= Integer.BYTES ? Integer.BYTES : Long.BYTES;
+    numbers = narrowed(excesses, width);
+    bytes = 120 + (long) width * size + (long) Long.BYTES * outliers.length + dictionary.stream().mapToLong(text -> 50 + text.length()).sum();
+  }
+
+  /** For places in a table, which {@link #appendEntries} reads. */
+  public static NarrowVector ofPlaces(Vector places) {
+    return new NarrowVector(places, false);
+  }
+
+  private static long[] excesses(long[] values, int size, long least) {
+    long[] excesses = new long[size];
     for (int row = 0; row < size; row++) {
-      if (nulls == null || !nulls[row]) {
-        lowest = values[row] < lowest ? values[row] : lowest;
-        highest = values[row] > highest ? values[row] : highest;
-        present++;
+      excesses[row] = values[row] - least;
+    }
+    return excesses;
+  }
+
+  private static void fillNulls(long[] numbers, boolean @Nullable [] nulls, long number) {
+    for (int row = 0; nulls != null && row < numbers.length; row++) {
+      if (nulls[row]) {
+        numbers[row] = number;
       }
     }
-    hasNulls = present < size;
-    least = present == 0 ? 0 : lowest;
-    greatest = present == 0 ? -1 : highest;
-    long spread = greatest - least + (hasNulls ? 1 : 0);
-    checkArgument(!hasNulls || present == 0 || spread != 0, "no number is left to stand for NULL");
-    long[] unpacked = new long[size];
-    for (int row = 0; row < size; row++) {
-      unpacked[row] = nulls != null && nulls[row] ? spread : values[row] - least;
+  }
+
+  /** Divides them all, if that is exact. The quick compiler divides longs slowly, so they must be small. */
+  private static boolean toMillis(long[] micros) {
+    long inexact = 0;
+    for (long each : micros) {
+      inexact |= (each >>> 31) | ((int) each % MICROS_PER_MILLI);
     }
-    int leastWidth = Math.ceilDiv(Bits.length(spread), Byte.SIZE);
-    width = leastWidth <= 2 ? leastWidth : leastWidth <= Integer.BYTES ? Integer.BYTES : Long.BYTES;
-    excesses = narrowed(unpacked, width);
-    bytes =
-        80 + (long) width * size + dictionary.stream().mapToLong(text -> 50 + text.length()).sum();
+    for (int row = 0; inexact == 0 && row < micros.length; row++) {
+      micros[row] = (int) micros[row] / MICROS_PER_MILLI;
+    }
+    return inexact == 0;
+  }
+
+  /** Gives the outliers their numbers and returns their values, if they are few. */
+  private static long[] patch(long[] excesses, long least) {
+    long[] found = new long[Math.min(MOST_OUTLIERS, excesses.length / LEAST_ROWS_PER_OUTLIER)];
+    int count = 0;
+    for (long excess : excesses) {
+      if (excess >= FIRST_OUTLIER) {
+        if (count == found.length) {
+          return new long[0];
+        }
+        found[count++] = least + excess;
+      }
+    }
+    Arrays.sort(found, 0, count);
+    long[] outliers = Arrays.copyOf(found, count + 1);
+    outliers[count] = outliers[count - 1] + 1;
+    for (int row = 0; row < excesses.length; row++) {
+      if (excesses[row] >= FIRST_OUTLIER) {
+        excesses[row] = FIRST_OUTLIER + (long) Arrays.binarySearch(outliers, 0, count, least + excesses[row]);
+      }
+    }
+    return outliers;
   }
 
   private static Object narrowed(long[] numbers, int width) {
@@ -91,23 +159,34 @@ public final class NarrowVector {
     return field;
   }
 
-  /** The least value that is not NULL. */
-  public long least() {
-    return least;
-  }
-
-  /** The greatest value that is not NULL. It is less than the least if there is none. */
-  public long greatest() {
-    return greatest;
+  public Bounds bounds() {
+    return bounds;
   }
 
   public long bytes() {
     return bytes;
   }
 
+  /** The row must not be NULL. */
+  public long value(int row) {
+    long number = number(row);
+    return outliers.length > 0 && number >= FIRST_OUTLIER ? outliers[(int) number - FIRST_OUTLIER] : bounds.least() + unit * number;
+  }
+
+  private long number(int row) {
+    return switch (width) {
+      case 0 -> 0;
+      case Byte.BYTES -> ((byte[]) numbers)[row] & 0xff;
+      case Character.BYTES -> ((char[]) numbers)[row];
+      case Integer.BYTES -> ((int[]) numbers)[row] & 0xffff_ffffL;
+      default -> ((long[]) numbers)[row];
+    };
+  }
+
   /** Appends the first {@code count} rows named. */
   public void appendTo(Vector target, int[] rows, int count) {
-    if (width == 0 && !hasNulls && field != Field.VARCHAR) {
+    long least = bounds.least();
+    if (width == 0 && !bounds.hasNulls() && field != Field.VARCHAR) {
       target.repeat(least, count);
       return;
     }
@@ -115,51 +194,133 @@ public final class NarrowVector {
     long[] values = target.values();
     switch (width) {
       case 0 -> Arrays.fill(values, first, first + count, least);
-      case Byte.BYTES -> widen((byte[]) excesses, least, rows, count, values, first);
-      case Character.BYTES -> widen((char[]) excesses, least, rows, count, values, first);
-      case Integer.BYTES -> widen((int[]) excesses, least, rows, count, values, first);
-      default -> widen((long[]) excesses, least, rows, count, values, first);
+      case Byte.BYTES -> Widening.scale((byte[]) numbers, least, unit, rows, count, values, first);
+      case Character.BYTES -> {
+        if (outliers.length == 0) {
+          Widening.scale((char[]) numbers, least, unit, rows, count, values, first);
+        } else {
+          Widening.patch((char[]) numbers, least, FIRST_OUTLIER, outliers, rows, count, values, first);
+        }
+      }
+      case Integer.BYTES -> Widening.scale((int[]) numbers, least, unit, rows, count, values, first);
+      default -> Widening.scale((long[]) numbers, least, unit, rows, count, values, first);
     }
-    if (hasNulls) {
-      markNulls(values, greatest + 1, target.allNulls(), first, first + count);
+    if (bounds.hasNulls()) {
+      Widening.markNulls(values, bounds.greatest() + unit, target.allNulls(), first, first + count);
     }
-    if (field == Field.VARCHAR && first == 0 && dictionary.size() <= FEW_TEXTS) {
-      // An empty vector gives the texts the places that they have here.
-      dictionary.forEach(target::intern);
-    } else if (field == Field.VARCHAR) {
-      target.translateTexts(dictionary, first);
-    }
-  }
-
-  private static void widen(byte[] source, long base, int[] rows, int count, long[] to, int first) {
-    for (int i = 0; i < count; i++) {
-      to[first + i] = base + (source[rows[i]] & 0xff);
+    if (field == Field.VARCHAR) {
+      adoptTexts(target, dictionary, first);
     }
   }
 
-  private static void widen(char[] source, long base, int[] rows, int count, long[] to, int first) {
-    for (int i = 0; i < count; i++) {
-      to[first + i] = base + source[rows[i]];
+  /** Makes the places in a dictionary that a vector has, from a row on, places in its own. */
+  public static void adoptTexts(Vector target, List<String> dictionary, int firstRow) {
+    if (target.dictionary().isEmpty() && dictionary.size() <= FEW_TEXTS) {
+      // An empty vector gives the texts the places that they have already.
+      for (String text : dictionary) {
+        var _ = target.intern(text);
+      }
+    } else {
+      target.translateTexts(dictionary, firstRow);
     }
   }
 
-  private static void widen(int[] source, long base, int[] rows, int count, long[] to, int first) {
-    for (int i = 0; i < count; i++) {
-      to[first + i] = base + (source[rows[i]] & 0xffff_ffffL);
+  /** Appends the entry of a table at the place that each of the rows has. */
+  public void appendEntries(int[] table, Vector target, int[] rows, int count) {
+    int base = (int) bounds.least();
+    int first = target.size();
+    if (width == Character.BYTES) {
+      target.grow(count);
+      Widening.lookUp((char[]) numbers, base, table, rows, count, target.values(), first);
+    } else if (width == Integer.BYTES) {
+      target.grow(count);
+      Widening.lookUp((int[]) numbers, base, table, rows, count, target.values(), first);
+    } else {
+      appendTo(target, rows, count);
+      Widening.replace(target.values(), first, first + count, table);
     }
   }
 
-  private static void widen(long[] source, long base, int[] rows, int count, long[] to, int first) {
-    for (int i = 0; i < count; i++) {
-      to[first + i] = base + source[rows[i]];
+  /** A test that passes the rows whose values are in the set. */
+  public Picks.Test within(ValueSet wanted) {
+    ValueSet present = wanted.within(bounds);
+    if (present.isEmpty()) {
+      return Picks.Test.NONE;
     }
+    if (present.complement().within(bounds).isEmpty()) {
+      return Picks.Test.ALL;
+    }
+    if (width == Long.BYTES) {
+      return picks -> keepOneByOne(present, picks);
+    }
+    long[] ends = numbersOf(present);
+    if (width == Byte.BYTES) {
+      byte[] table = new byte[(int) lastNumber + 1];
+      for (int i = 0; i < ends.length; i += 2) {
+        Arrays.fill(table, (int) ends[i], (int) ends[i + 1], (byte) 1);
+      }
+      return picks -> picks.keepListed((byte[]) numbers, table);
+    }
+    boolean wraps = ends.length == 4 && ends[0] == 0 && ends[3] > lastNumber;
+    if (ends.length == 2 || wraps) {
+      long first = ends[wraps ? 2 : 0];
+      long length = ends[1] - first + (wraps ? 1L << (Byte.SIZE * width) : 0);
+      return width == Character.BYTES
+          ? picks -> picks.keepWithin((char[]) numbers, (int) first, (int) length)
+          : picks -> picks.keepWithin((int[]) numbers, (int) first, length);
+    }
+    if (width == Integer.BYTES) {
+      return picks -> keepOneByOne(present, picks);
+    }
+    BitSet marks = new BitSet();
+    for (int i = 0; i < ends.length; i += 2) {
+      marks.set((int) ends[i], (int) ends[i + 1]);
+    }
+    long[] bits = Arrays.copyOf(marks.toLongArray(), (int) lastNumber / Long.SIZE + 1);
+    return picks -> picks.keepFirst(Filters.keepMarked((char[]) numbers, bits, picks.rows(), picks.count()));
   }
 
-  private static void markNulls(long[] values, long ofNull, boolean[] nulls, int from, int to) {
-    for (int row = from; row < to; row++) {
-      long difference = values[row] ^ ofNull;
-      nulls[row] = difference == 0;
-      values[row] &= (difference | -difference) >> 63;
+  /** For each range of numbers, its first and the one after its last. The set is within the bounds. */
+  private long[] numbersOf(ValueSet values) {
+    LongArrayList ends = new LongArrayList();
+    long afterValues = lastNumber + (bounds.hasNulls() ? 0 : 1);
+    for (int range = 0; range < values.ranges(); range++) {
+      long last = values.last(range);
+      ends.add(firstNumberFrom(values.first(range)));
+      ends.add(last == bounds.greatest() ? afterValues : firstNumberFrom(last + 1));
     }
+    if (values.hasNull() && !ends.isEmpty() && ends.topLong() == afterValues) {
+      ends.set(ends.size() - 1, afterValues + 1);
+    } else if (values.hasNull()) {
+      ends.add(afterValues);
+      ends.add(afterValues + 1);
+    }
+    return ends.toLongArray();
+  }
+
+  private long firstNumberFrom(long value) {
+    long number = Math.ceilDiv(value - bounds.least(), unit);
+    if (outliers.length == 0 || number <= FIRST_OUTLIER) {
+      return number;
+    }
+    int found = Arrays.binarySearch(outliers, 0, outliers.length - 1, value);
+    int place = found < 0 ? ~found : found;
+    while (place > 0 && outliers[place - 1] == value) {
+      place--;
+    }
+    return (long) FIRST_OUTLIER + place;
+  }
+
+  private void keepOneByOne(ValueSet wanted, Picks picks) {
+    int[] rows = picks.rows();
+    int kept = 0;
+    for (int i = 0; i < picks.count(); i++) {
+      int row = rows[i];
+      boolean isNull = bounds.hasNulls() && number(row) == lastNumber;
+      if (isNull ? wanted.hasNull() : wanted.contains(value(row))) {
+        rows[kept++] = row;
+      }
+    }
+    picks.keepFirst(kept);
   }
 }

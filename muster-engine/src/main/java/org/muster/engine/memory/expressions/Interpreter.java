@@ -1,5 +1,7 @@
 package org.muster.engine.memory.expressions;
 
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +31,8 @@ public final class Interpreter {
 
   /** With more, remembering the results costs more than DuckDB's pass over all the rows. */
   private static final int MOST_DISTINCT_VALUES = 50_000;
+
+  private static final Set<Type.Kind> OFTEN_FEW = EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT);
 
   private final List<Type> columns;
   private final Heap heap;
@@ -73,7 +77,9 @@ public final class Interpreter {
     List<Scalar> scalars = expressions.stream().map(this::compile).toList();
     return page -> {
       List<Vector> fields = new ArrayList<>();
-      scalars.forEach(scalar -> fields.addAll(scalar.evaluate(page)));
+      for (int i = 0; i < scalars.size(); i++) {
+        fields.addAll(scalars.get(i).evaluate(page));
+      }
       return fields;
     };
   }
@@ -81,9 +87,26 @@ public final class Interpreter {
   /** The scalar throws {@link Fallback} where DuckDB might fail, or if the heap has no room. */
   public Scalar compile(Expression expression) {
     if (expression.hasColumn()) {
-      int[] fields = Field.positions(columns, List.of(expression.getColumn()));
-      return page -> Arrays.stream(fields).mapToObj(page::field).toList();
+      return column(Field.positions(columns, List.of(expression.getColumn())));
     }
+    Scalar scalar = rowByRow(expression);
+    List<Integer> read = Expressions.columnsOf(expression);
+    return !read.isEmpty() && read.stream().allMatch(column -> OFTEN_FEW.contains(columns.get(column).getKind()))
+        ? new OncePerCombination(scalar, Field.positions(columns, read), columns, expression.getType())
+        : scalar;
+  }
+
+  private static Scalar column(int[] fields) {
+    return page -> {
+      List<Vector> vectors = new ArrayList<>(fields.length);
+      for (int field : fields) {
+        vectors.add(page.field(field));
+      }
+      return vectors;
+    };
+  }
+
+  private Scalar rowByRow(Expression expression) {
 
     Rows result = Rows.empty(Field.of(expression.getType()));
     if (expression.hasLiteral()) {

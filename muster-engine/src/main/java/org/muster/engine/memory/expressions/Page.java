@@ -1,5 +1,7 @@
 package org.muster.engine.memory.expressions;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
@@ -18,9 +20,15 @@ public final class Page {
   public interface Block {
     /** Appends one field of the first {@code count} rows named, which ascend. */
     void appendTo(int field, Vector target, int[] rows, int count);
+
+    /** The block's combinations, if all of these fields are among them. */
+    default @Nullable Combinations combinationsOf(int[] fields) {
+      return null;
+    }
   }
 
   private final Rows copied;
+  private final List<Vector> filled = new ArrayList<>();
   private Block block = (_, _, _, _) -> {};
   private int[] rows = {};
   private int size;
@@ -35,7 +43,10 @@ public final class Page {
     block = otherBlock;
     rows = otherRows;
     size = count;
-    copied.clear();
+    for (int i = 0; i < filled.size(); i++) {
+      filled.get(i).clear();
+    }
+    filled.clear();
     return this;
   }
 
@@ -60,9 +71,19 @@ public final class Page {
     return size;
   }
 
+  /** The numbers of the page's rows in its block. The array may be longer. */
+  public int[] rows() {
+    return rows;
+  }
+
+  @Nullable Combinations combinationsOf(int[] fields) {
+    return block.combinationsOf(fields);
+  }
+
   Vector field(int position) {
     Vector vector = copied.vector(position);
     if (vector.size() < size) {
+ filled.add(vector);
       block.appendTo(position, vector, rows, size);
     }
     return vector;

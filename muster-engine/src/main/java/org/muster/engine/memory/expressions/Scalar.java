@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.kernels.Filters;
 import java.util.List;
 import org.muster.engine.rows.Vector;
 
@@ -16,12 +17,6 @@ public interface Scalar {
    * how many they are. The two arrays may be one.
    */
   default int select(Page page, int[] rows, int[] passing) {
-    long[] truths = evaluate(page).getFirst().values();
-    int count = 0;
-    for (int i = 0, size = page.size(); i < size; i++) {
-      passing[count] = rows[i];
-      count += (int) truths[i];
-    }
-    return count;
+    return Filters.keepTrue(evaluate(page).getFirst().values(), rows, page.size(), passing);
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -184,6 +185,31 @@ public final class NetworkSet implements RowSink {
           family != 0 && candidate >= 0 && holds(candidate, family, high, low) ? 1 : 0;
     }
     return held;
+  }
+
+  /** A bit for each of some IPv4 addresses and then of some IPv6 ones, set if a network holds it. */
+  public BitSet holdsEach(int[] ipv4, long[] ipv6Highs, long[] ipv6Lows) {
+    BitSet held = new BitSet(ipv4.length + ipv6Highs.length);
+    long[] blocks = touched;
+    int shift = touchedShift;
+    for (int place = 0; place < ipv4.length; place++) {
+      long low = ipv4[place] & IPV4_MASK;
+      long block = low >>> shift;
+      if ((blocks[(int) (block >>> 6)] >>> block & 1) != 0 && holdsAddress(4, 0, low)) {
+        held.set(place);
+      }
+    }
+    for (int place = 0; place < ipv6Highs.length; place++) {
+      if (holdsAddress(6, ipv6Highs[place], ipv6Lows[place])) {
+        held.set(ipv4.length + place);
+      }
+    }
+    return held;
+  }
+
+  private boolean holdsAddress(long family, long high, long low) {
+    int network = lastAtOrBefore(family, high ^ Long.MIN_VALUE, low ^ Long.MIN_VALUE, -1);
+    return network >= 0 && holds(network, family, high ^ Long.MIN_VALUE, low ^ Long.MIN_VALUE);
   }
 
   public long bytes() {

@@ -1,0 +1,125 @@
+package org.muster.engine.kernels;
+
+/**
+ * Loops that test stored numbers, which are unsigned, and write the rows that pass. Each returns how
+ * many did. Those named {@code select} read a run of rows, and those named {@code keep} read the
+ * rows that an earlier loop passed. None branches on a value.
+ */
+public final class Filters {
+  private Filters() {}
+
+  public static void selectAll(int first, int count, int[] rows, int offset) {
+    for (int i = 0; i < count; i++) {
+      rows[offset + i] = first + i;
+    }
+  }
+
+  /** The table has a one for each number that passes, and otherwise a zero. */
+  public static int selectListed(byte[] numbers, byte[] table, int from, int to, int[] rows) {
+    int kept = 0;
+    for (int row = from; row < to; row++) {
+      rows[kept] = row;
+      kept += table[numbers[row] & 0xff];
+    }
+    return kept;
+  }
+
+  public static int keepListed(byte[] numbers, byte[] table, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      rows[kept] = row;
+      kept += table[numbers[row] & 0xff];
+    }
+    return kept;
+  }
+
+  /** Passes so many numbers from the first on. They may wrap around from the greatest to zero. */
+  public static int selectWithin(char[] numbers, int first, int length, int from, int to, int[] rows) {
+    int kept = 0;
+    for (int row = from; row < to; row++) {
+      rows[kept] = row;
+      kept += (((numbers[row] - first) & 0xffff) - length) >>> 31;
+    }
+    return kept;
+  }
+
+  public static int selectWithin(int[] numbers, int first, long length, int from, int to, int[] rows) {
+    int kept = 0;
+    for (int row = from; row < to; row++) {
+      rows[kept] = row;
+      kept += (int) ((((numbers[row] - first) & 0xffff_ffffL) - length) >>> 63);
+    }
+    return kept;
+  }
+
+  public static int keepWithin(char[] numbers, int first, int length, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      rows[kept] = row;
+      kept += (((numbers[row] - first) & 0xffff) - length) >>> 31;
+    }
+    return kept;
+  }
+
+  public static int keepWithin(int[] numbers, int first, long length, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      rows[kept] = row;
+      kept += (int) ((((numbers[row] - first) & 0xffff_ffffL) - length) >>> 63);
+    }
+    return kept;
+  }
+
+  /** There is a bit for each number, which is set if it passes. */
+  public static int keepMarked(char[] numbers, long[] bits, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      int number = numbers[row];
+      rows[kept] = row;
+      kept += (int) (bits[number >>> 6] >>> number) & 1;
+    }
+    return kept;
+  }
+
+  /** The same, given the number of each of these rows in turn. */
+  public static int keepMarkedInTurn(long[] numbers, long[] bits, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int number = (int) numbers[i];
+      rows[kept] = rows[i];
+      kept += (int) (bits[number >>> 6] >>> number) & 1;
+    }
+    return kept;
+  }
+
+  /** There is a one or a zero for each of these rows in turn. The two lists of rows may be one. */
+  public static int keepTrue(long[] truths, int[] rows, int count, int[] passing) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      passing[kept] = rows[i];
+      kept += (int) truths[i];
+    }
+    return kept;
+  }
+
+  /** Gives each of the rows a flag, which is one or zero. The flags begin with that of {@code base}. */
+  public static void flag(int[] rows, int count, byte[] flags, int base, byte flag) {
+    for (int i = 0; i < count; i++) {
+      flags[rows[i] - base] = flag;
+    }
+  }
+
+  public static int keepFlagged(byte[] flags, int base, int flag, int[] rows, int count, int[] passing) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      passing[kept] = row;
+      kept += flags[row - base] ^ flag ^ 1;
+    }
+    return kept;
+  }
+}

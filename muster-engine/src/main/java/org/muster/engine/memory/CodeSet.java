@@ -1,0 +1,72 @@
+package org.muster.engine.memory;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Optional;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+/** An immutable set of one dictionary's addresses, with a bit for each code. Thread-safe. */
+final class CodeSet {
+  /** With more ranges, searching for each never pays. */
+  private static final int MOST_RANGES = Segment.MOST_ROWS / 32;
+
+  private final BitSet codes;
+  private final int size;
+  private final Supplier<long[]> bits;
+  private final Supplier<Optional<int[]>> ranges = Suppliers.memoize(this::findRanges);
+
+  /** The size is that of the dictionary. */
+  CodeSet(BitSet codes, int size) {
+    this.codes = codes;
+    this.size = size;
+    bits = Suppliers.memoize(() -> Arrays.copyOf(codes.toLongArray(), Math.ceilDiv(size, Long.SIZE)));
+  }
+
+  CodeSet complement() {
+    BitSet others = codes.get(0, size);
+    others.flip(0, size);
+    return new CodeSet(others, size);
+  }
+
+  CodeSet and(CodeSet other) {
+    BitSet both = codes.get(0, size);
+    both.and(other.codes);
+    return new CodeSet(both, size);
+  }
+
+  CodeSet or(CodeSet other) {
+    BitSet either = codes.get(0, size);
+    either.or(other.codes);
+    return new CodeSet(either, size);
+  }
+
+  boolean isEmpty() {
+    return codes.isEmpty();
+  }
+
+  boolean isFull() {
+    return codes.nextClearBit(0) >= size;
+  }
+
+  long[] bits() {
+    return bits.get();
+  }
+
+  /** For each range of codes, its first and the one after its last. Empty if they are many. */
+  Optional<int[]> ranges() {
+    return ranges.get();
+  }
+
+  private Optional<int[]> findRanges() {
+    IntArrayList ends = new IntArrayList();
+    for (int from = codes.nextSetBit(0); from >= 0; from = codes.nextSetBit(ends.topInt())) {
+      if (ends.size() == 2 * MOST_RANGES) {
+        return Optional.empty();
+      }
+      ends.add(from);
+      ends.add(codes.nextClearBit(from));
+    }
+    return Optional.of(ends.toIntArray());
+  }
+}

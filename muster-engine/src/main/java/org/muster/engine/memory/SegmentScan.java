@@ -1,0 +1,155 @@
+package org.muster.engine.memory;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.muster.core.runtime.Interruption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Picks;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+/** One scan's place in one segment. It finds the rows of wanted sources by searching for them. */
+final class SegmentScan {
+  /** A search costs about as much as testing so many rows. */
+  private static final int ROWS_PER_SEARCH = 32;
+
+  private static final int[] EVERY_CODE = {0, Integer.MAX_VALUE};
+
+  private final Segment segment;
+  private final int sourcePlace;
+  private final int[] codesOfSerials;
+  private final Supplier<Page.Block> block;
+  private final Supplier<Picks.Test> test;
+
+  /** For each range of sources that is searched for, its first code and the one after its last. */
+  private final int[] sought;
+
+  /** The only rows that may pass, if an operator has chosen some. */
+  private final int @Nullable [] chosen;
+
+  // The rows from the first of these to just before the second are sought, and not yet read.
+  private int row;
+  private int endRow;
+
+  // The same for the codes that are left after those.
+  private int code;
+  private int endCode;
+
+  SegmentScan(Segment segment, SegmentFormat format, CodedRows coded, SegmentFilter filter, List<StoredCondition> conjuncts, int @Nullable [] chosen) {
+    this.segment = segment;
+    this.chosen = chosen;
+    sourcePlace = format.source().orElse(-1);
+    codesOfSerials = sourcePlace < 0 ? new int[0] : format.dictionaryAt(sourcePlace).codesOfSerials();
+    int[] ranges = EVERY_CODE;
+    List<StoredCondition> rest = new ArrayList<>();
+    for (StoredCondition conjunct : conjuncts) {
+      Optional<int[]> few =
+          conjunct instanceof StoredCondition.HasAddress(int column, CodeSet codes) && coded.vectorOf(column) == sourcePlace
+              ? codes.ranges().filter(ends -> (ends.length - 2) * ROWS_PER_SEARCH <= segment.size())
+              : Optional.empty();
+      ranges = few.orElse(ranges);
+      if (few.isEmpty()) {
+        rest.add(conjunct);
+      }
+    }
+    sought = ranges;
+    Supplier<Page.Block> columns = Suppliers.memoize(() -> coded.blockOf(segment.coded(format)));
+    block = columns;
+    test = Suppliers.memoize(() -> filter.testOf(new StoredCondition.All(rest), segment, columns.get()));
+  }
+
+  private SegmentScan(SegmentScan other) {
+    segment = other.segment;
+    sourcePlace = other.sourcePlace;
+    codesOfSerials = other.codesOfSerials;
+    block = other.block;
+    test = other.test;
+    sought = other.sought;
+    chosen = other.chosen;
+  }
+
+  /** The same scan, with a place of its own. */
+  SegmentScan twin() {
+    return new SegmentScan(this);
+  }
+
+  Segment segment() {
+    return segment;
+  }
+
+  Page.Block block() {
+    return block.get();
+  }
+
+  /** Goes to the sources from one code to just before another. */
+  void seek(int fromCode, int toCode) {
+    row = fromCode >= code ? row : 0;
+    endRow = row;
+    code = fromCode;
+    endCode = toCode;
+  }
+
+  /** How many rows are sought, before any is tested. It moves to the end. */
+  int skipAll() {
+    int count = 0;
+    for (; findRows(); row = endRow) {
+      count += endRow - row;
+    }
+    return chosen == null ? count : Math.min(count, chosen.length);
+  }
+
+  /** Picks the next rows that pass a first test and the scan's own. False if none is left. */
+  boolean next(Picks picks, Picks.Test first) {
+    picks.clear();
+    while (picks.count() == 0 && !first.passesNone() && findRows() && !test.get().passesNone()) {
+      Interruption.check();
+      do {
+        take(picks);
+      } while (picks.room() > 0 && findRows());
+      first.narrow(picks);
+      if (picks.count() > 0) {
+        test.get().narrow(picks);
+      }
+    }
+    return picks.count() > 0;
+  }
+
+  private void take(Picks picks) {
+    if (chosen == null) {
+      int count = Math.min(picks.room(), endRow - row);
+      picks.add(row, count);
+      row += count;
+      return;
+    }
+    int found = Arrays.binarySearch(chosen, row);
+    int place = found < 0 ? ~found : found;
+    for (; place < chosen.length && chosen[place] < endRow && picks.room() > 0; place++) {
+      picks.add(chosen[place], 1);
+    }
+    row = place < chosen.length ? Math.min(chosen[place], endRow) : endRow;
+  }
+
+  /** Moves on until some sought rows are at hand, and says whether there are any. */
+  private boolean findRows() {
+    while (row == endRow) {
+      int found = Arrays.binarySearch(sought, code);
+      int range = (found < 0 ? ~found : found + 1) & ~1;
+      if (row == segment.size() || code >= endCode || range == sought.length || sought[range] >= endCode) {
+        return false;
+      }
+      row = search(Math.max(code, sought[range]));
+      code = Math.min(endCode, sought[range + 1]);
+      endRow = search(code);
+    }
+    return true;
+  }
+
+  private int search(int wanted) {
+    if (wanted == 0) {
+      return 0;
+    }
+    return wanted >= codesOfSerials.length ? segment.size() : segment.search(sourcePlace, codesOfSerials, wanted, row);
+  }
+}

@@ -1,0 +1,83 @@
+package org.muster.engine.rows;
+
+import org.muster.engine.kernels.Filters;
+/**
+ * Some rows' numbers, in ascending order: a selection vector. While they follow one another without
+ * a gap, they are not written out.
+ */
+public final class Picks {
+  /** Drops the picks that fail some test. */
+  public interface Test {
+    Test ALL = _ -> {};
+    Test NONE = Picks::clear;
+
+    void narrow(Picks picks);
+
+    default boolean passesAll() {
+      return equals(ALL);
+    }
+
+    default boolean passesNone() {
+      return equals(NONE);
+    }
+  }
+
+  private final int[] rows;
+  private int count;
+  private int first;
+  private boolean isRun = true;
+
+  public Picks(int capacity) {
+    rows = new int[capacity];
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public int room() {
+    return rows.length - count;
+  }
+
+  /** The caller may move some of them to the start, and then {@link #keepFirst}. */
+  public int[] rows() {
+    if (isRun) {
+      Filters.selectAll(first, count, rows, 0);
+      isRun = false;
+    }
+    return rows;
+  }
+
+  public void keepFirst(int kept) {
+    count = kept;
+    isRun = false;
+  }
+
+  public void clear() {
+    count = 0;
+  }
+
+  /** Adds so many rows from one on. */
+  public void add(int from, int more) {
+    if (count == 0) {
+      first = from;
+      isRun = true;
+    } else {
+      Filters.selectAll(from, more, rows(), count);
+    }
+    count += more;
+  }
+
+  /** Keeps the rows whose number has a one in the table. */
+  public void keepListed(byte[] numbers, byte[] table) {
+    keepFirst(isRun ? Filters.selectListed(numbers, table, first, first + count, rows) : Filters.keepListed(numbers, table, rows, count));
+  }
+
+  void keepWithin(char[] numbers, int least, int length) {
+    keepFirst(isRun ? Filters.selectWithin(numbers, least, length, first, first + count, rows) : Filters.keepWithin(numbers, least, length, rows, count));
+  }
+
+  void keepWithin(int[] numbers, int least, long length) {
+    keepFirst(isRun ? Filters.selectWithin(numbers, least, length, first, first + count, rows) : Filters.keepWithin(numbers, least, length, rows, count));
+  }
+}
