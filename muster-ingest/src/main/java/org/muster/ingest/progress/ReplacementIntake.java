@@ -47,6 +47,8 @@ public final class ReplacementIntake {
   }
 
   /**
+   * Carries out a replacement whole or not at all.
+   *
    * @param request delimited {@link ReplacementPart}s. It is read several times, while other
    *     batches wait, and its streams are left unclosed
    */
