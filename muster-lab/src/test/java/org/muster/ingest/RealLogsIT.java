@@ -161,7 +161,8 @@ class RealLogsIT {
 
       assertThat(at(peer, "import", "--format=csv", table).out()).startsWith("0 rows stored");
       String shared = overlapping.out().replaceFirst("(?s).*imports undo ", "").strip();
-      assertThat(at(peer, "imports", "undo", shared).err()).contains("Nothing was undone", "export.csv");
+      assertThat(at(peer, "imports", "undo", shared).err())
+          .contains("Nothing was undone", "export.csv");
       assertThat(peer.ask(hours)).isEqualTo("11");
       assertThat(at(peer, "imports", "undo", "--with-shared", shared).exit()).isZero();
       assertThat(peer.ask(hours)).isEqualTo("10");
