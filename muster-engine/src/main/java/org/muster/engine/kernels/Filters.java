@@ -1,9 +1,9 @@
 package org.muster.engine.kernels;
 
 /**
- * Loops that test stored numbers, which are unsigned, and write the rows that pass. Each returns how
- * many did. Those named {@code select} read a run of rows, and those named {@code keep} read the
- * rows that an earlier loop passed. None branches on a value.
+ * Loops that test stored numbers, which are unsigned, and write the rows that pass. Each returns
+ * how many did. Those named {@code select} read a run of rows, and those named {@code keep} read
+ * the rows that an earlier loop passed. None branches on a value.
  */
 public final class Filters {
   private Filters() {}
@@ -35,7 +35,8 @@ public final class Filters {
   }
 
   /** Passes so many numbers from the first on. They may wrap around from the greatest to zero. */
-  public static int selectWithin(char[] numbers, int first, int length, int from, int to, int[] rows) {
+  public static int selectWithin(
+      char[] numbers, int first, int length, int from, int to, int[] rows) {
     int kept = 0;
     for (int row = from; row < to; row++) {
       rows[kept] = row;
@@ -44,7 +45,8 @@ public final class Filters {
     return kept;
   }
 
-  public static int selectWithin(int[] numbers, int first, long length, int from, int to, int[] rows) {
+  public static int selectWithin(
+      int[] numbers, int first, long length, int from, int to, int[] rows) {
     int kept = 0;
     for (int row = from; row < to; row++) {
       rows[kept] = row;
@@ -106,14 +108,17 @@ public final class Filters {
     return kept;
   }
 
-  /** Gives each of the rows a flag, which is one or zero. The flags begin with that of {@code base}. */
+  /**
+   * Gives each of the rows a flag, which is one or zero. The flags begin with that of {@code base}.
+   */
   public static void flag(int[] rows, int count, byte[] flags, int base, byte flag) {
     for (int i = 0; i < count; i++) {
       flags[rows[i] - base] = flag;
     }
   }
 
-  public static int keepFlagged(byte[] flags, int base, int flag, int[] rows, int count, int[] passing) {
+  public static int keepFlagged(
+      byte[] flags, int base, int flag, int[] rows, int count, int[] passing) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];

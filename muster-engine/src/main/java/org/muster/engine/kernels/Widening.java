@@ -7,32 +7,44 @@ package org.muster.engine.kernels;
 public final class Widening {
   private Widening() {}
 
-  public static void scale(byte[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(
+      byte[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = base + unit * (numbers[rows[i]] & 0xff);
     }
   }
 
-  public static void scale(char[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(
+      char[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = base + unit * numbers[rows[i]];
     }
   }
 
-  public static void scale(int[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(
+      int[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = base + unit * (numbers[rows[i]] & 0xffff_ffffL);
     }
   }
 
-  public static void scale(long[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(
+      long[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = base + unit * numbers[rows[i]];
     }
   }
 
   /** The numbers from the limit on are rare, and stand for the outliers in turn. */
-  public static void patch(char[] numbers, long base, int limit, long[] outliers, int[] rows, int count, long[] to, int first) {
+  public static void patch(
+      char[] numbers,
+      long base,
+      int limit,
+      long[] outliers,
+      int[] rows,
+      int count,
+      long[] to,
+      int first) {
     for (int i = 0; i < count; i++) {
       int number = numbers[rows[i]];
       if (number < limit) {
@@ -43,25 +55,29 @@ public final class Widening {
     }
   }
 
-  public static void lookUp(byte[] numbers, long[] table, int[] rows, int count, long[] to, int first) {
+  public static void lookUp(
+      byte[] numbers, long[] table, int[] rows, int count, long[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = table[numbers[rows[i]] & 0xff];
     }
   }
 
-  public static void lookUp(byte[] numbers, boolean[] table, int[] rows, int count, boolean[] to, int first) {
+  public static void lookUp(
+      byte[] numbers, boolean[] table, int[] rows, int count, boolean[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = table[numbers[rows[i]] & 0xff];
     }
   }
 
-  public static void lookUp(char[] numbers, int base, int[] table, int[] rows, int count, long[] to, int first) {
+  public static void lookUp(
+      char[] numbers, int base, int[] table, int[] rows, int count, long[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = table[base + numbers[rows[i]]];
     }
   }
 
-  public static void lookUp(int[] numbers, int base, int[] table, int[] rows, int count, long[] to, int first) {
+  public static void lookUp(
+      int[] numbers, int base, int[] table, int[] rows, int count, long[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = table[base + numbers[rows[i]]];
     }

@@ -1,18 +1,18 @@
 package org.muster.engine.memory;
 
-import java.util.BitSet;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import org.muster.engine.rows.operators.NetworkSet;
-import org.muster.engine.kernels.Widening;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.muster.engine.kernels.Widening;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.NetworkSet;
 import org.muster.engine.rows.ordering.Groups;
 
 /**
@@ -54,7 +54,12 @@ final class AddressDictionary {
   private final int[] codeOfSerial;
 
   /** A blocklist's set lasts for hours, so its addresses are marked once for each batch. */
-  private final Cache<NetworkSet, CodeSet> marks = CacheBuilder.newBuilder().concurrencyLevel(1).weakKeys().maximumSize(MOST_MARKED_SETS).build();
+  private final Cache<NetworkSet, CodeSet> marks =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .weakKeys()
+          .maximumSize(MOST_MARKED_SETS)
+          .build();
 
   private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode) {
     this.ipv4 = ipv4;
@@ -92,7 +97,9 @@ final class AddressDictionary {
     BitSet codes = new BitSet();
     for (int row = 0; row < networks.size(); row++) {
       Band.endsOf(networks, row, first, last);
-      codes.set(countBefore(first[0], first[1], first[2], false), countBefore(last[0], last[1], last[2], true));
+      codes.set(
+          countBefore(first[0], first[1], first[2], false),
+          countBefore(last[0], last[1], last[2], true));
     }
     return new CodeSet(codes, size());
   }
@@ -140,8 +147,7 @@ final class AddressDictionary {
 
   /** The code of an address, given how many come before it, or -1 if it is not here. */
   private int codeOf(int code, long family, long high, long low) {
-    return code < (family == 4 ? ipv4.length : size()) && compare(code, high, low) == 0
-        ? code : -1;
+    return code < (family == 4 ? ipv4.length : size()) && compare(code, high, low) == 0 ? code : -1;
   }
 
   /** Compares the address of this code with another of its family. */
@@ -183,7 +189,10 @@ final class AddressDictionary {
     }
   }
 
-  /** Finds the serial number of each address, none of which may be NULL, and gives new ones the next. */
+  /**
+   * Finds the serial number of each address, none of which may be NULL, and gives new ones the
+   * next.
+   */
   Encoded encode(Rows addresses) {
     Groups groups = Groups.of(addresses, Rows.numbers(0, FIELDS.size()));
     Rows distinct = groups.keys();
@@ -197,14 +206,16 @@ final class AddressDictionary {
       long low = distinct.vector(2).value(group);
       int code = countBefore(family, high, low, false);
       if (codeOf(code, family, high, low) >= 0) {
-serialOfGroup[group] = serialOfCode[code];
-} else {
+        serialOfGroup[group] = serialOfCode[code];
+      } else {
         serialOfGroup[group] = size() + gaps.size();
         newGroups.add(group);
         gaps.add(code);
       }
     }
-    Vector serials = new Vector(Field.INTEGER); serials.grow(addresses.size()); long[] values = serials.values();
+    Vector serials = new Vector(Field.INTEGER);
+    serials.grow(addresses.size());
+    long[] values = serials.values();
     int[] groupOfRow = groups.groupOfRow();
     for (int row = 0; row < groupOfRow.length; row++) {
       values[row] = serialOfGroup[groupOfRow[row]];
@@ -212,7 +223,8 @@ serialOfGroup[group] = serialOfCode[code];
     return new Encoded(
         gaps.isEmpty()
             ? this
-            : inserting(distinct.pick(newGroups.toIntArray(), gaps.size()), gaps.toIntArray()), serials);
+            : inserting(distinct.pick(newGroups.toIntArray(), gaps.size()), gaps.toIntArray()),
+        serials);
   }
 
   /** This dictionary with more addresses, each of which goes before the one of a code. */
@@ -273,6 +285,12 @@ serialOfGroup[group] = serialOfCode[code];
         keptLows.add(lows[code - ipv4.length]);
       }
     }
-    return new Compacted(new AddressDictionary(keptIpv4.toIntArray(), keptHighs.toLongArray(), keptLows.toLongArray(), Rows.numbers(0, count)), newSerials);
+    return new Compacted(
+        new AddressDictionary(
+            keptIpv4.toIntArray(),
+            keptHighs.toLongArray(),
+            keptLows.toLongArray(),
+            Rows.numbers(0, count)),
+        newSerials);
   }
 }

@@ -5,10 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;
@@ -30,8 +27,6 @@ import org.muster.engine.rows.operators.Totals;
 final class Aggregation {
   /** With fewer rows than this share of a dictionary, hashing is quicker than an array by code. */
   private static final int MOST_CODES_PER_ROW = 8;
-
-  
 
   private final Pipeline input;
   private final List<Type> resultTypes;

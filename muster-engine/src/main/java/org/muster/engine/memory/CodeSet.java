@@ -1,11 +1,12 @@
 package org.muster.engine.memory;
 
+import com.google.common.base.Suppliers;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Optional;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+
 /** An immutable set of one dictionary's addresses, with a bit for each code. Thread-safe. */
 final class CodeSet {
   /** With more ranges, searching for each never pays. */
@@ -20,7 +21,8 @@ final class CodeSet {
   CodeSet(BitSet codes, int size) {
     this.codes = codes;
     this.size = size;
-    bits = Suppliers.memoize(() -> Arrays.copyOf(codes.toLongArray(), Math.ceilDiv(size, Long.SIZE)));
+    bits =
+        Suppliers.memoize(() -> Arrays.copyOf(codes.toLongArray(), Math.ceilDiv(size, Long.SIZE)));
   }
 
   CodeSet complement() {

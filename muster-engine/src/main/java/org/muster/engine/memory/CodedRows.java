@@ -1,18 +1,17 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.memory.expressions.Combinations;
-import org.muster.engine.kernels.Widening;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
+import org.muster.engine.kernels.Widening;
+import org.muster.engine.memory.expressions.Combinations;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
 /**
@@ -56,7 +55,6 @@ final class CodedRows {
     }
     fields.addAll(codes);
     interpreter = new Interpreter(source.types(), resources);
-    
   }
 
   CodedSource source() {
@@ -81,7 +79,8 @@ final class CodedRows {
     return fieldsOfCodes[column];
   }
 
-  private void appendFound(CodedSource.Search search, Page.Block held, Vector target, int[] rows, int count) {
+  private void appendFound(
+      CodedSource.Search search, Page.Block held, Vector target, int[] rows, int count) {
     long[] bits = dictionaryOf(search.column()).codesIn(search.networks()).bits();
     int first = target.size();
     held.appendTo(vectors[search.column()], target, rows, count);
@@ -100,7 +99,9 @@ final class CodedRows {
           places[i] = fields.get(wanted[i]).vector;
         }
         Combinations found = held.combinationsOf(places);
-        return found == null ? null : new Combinations(found.ofRows(), found.count(), blockOf(found.values()));
+        return found == null
+            ? null
+            : new Combinations(found.ofRows(), found.count(), blockOf(found.values()));
       }
 
       @Override

@@ -68,7 +68,9 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
   /** The search whose result the expression is, if it is one. */
   default Optional<Search> searchOf(Expression expression) {
     int search = expression.getColumn() - columns().size() - addressesBefore(columns().size());
-    return expression.hasColumn() && search >= 0 ? Optional.of(searches().get(search)) : Optional.empty();
+    return expression.hasColumn() && search >= 0
+        ? Optional.of(searches().get(search))
+        : Optional.empty();
   }
 
   default boolean isAddress(int column) {

@@ -1,20 +1,20 @@
 package org.muster.engine.memory;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.muster.engine.memory.expressions.Combinations;
 import java.util.Comparator;
 import java.util.EnumSet;
-import org.muster.engine.rows.Field;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
-import org.muster.engine.rows.Rows;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.muster.engine.memory.expressions.Combinations;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
  * The vectors of a segment that have so few values that one byte can name each row's combination of
@@ -25,14 +25,16 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FewValues(BitSet places, byte[] ofRows, int[] firstRows) {
-  private static final Set<Field> SUITABLE = EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.VARCHAR);
+  private static final Set<Field> SUITABLE =
+      EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.VARCHAR);
 
   /** Takes as many of the vectors as fit, beginning with those that have the fewest values. */
   static FewValues among(Rows rows, IntPredicate mayBeTaken) {
     FewValues all = new FewValues(new BitSet(), new byte[rows.size()], new int[] {0});
     List<FewValues> candidates =
         IntStream.range(0, rows.vectors().size())
-            .filter(place -> mayBeTaken.test(place) && SUITABLE.contains(rows.vector(place).field()))
+            .filter(
+                place -> mayBeTaken.test(place) && SUITABLE.contains(rows.vector(place).field()))
             .mapToObj(place -> of(place, rows.vector(place)))
             .flatMap(Optional::stream)
             .sorted(Comparator.comparingInt(each -> each.firstRows.length))

@@ -1,10 +1,10 @@
 package org.muster.engine.memory;
 
-import java.util.Iterator;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Expression;
@@ -135,15 +135,15 @@ final class GroupSketch {
   }
 
   private void fill(Scalar keys, Optional<Scalar> weight) {
-    
+
     long[] hashes = new long[Page.MOST_ROWS];
     for (Iterator<Page> all = pages.read(); all.hasNext(); ) {
-Page page = all.next();
-int count = page.size();
+      Page page = all.next();
+      int count = page.size();
       int[] buckets = new int[count];
       bucketsOfRows.add(buckets);
       if (count > 0) {
-        
+
         Arrays.fill(hashes, 0, count, 0);
         keys.evaluate(page).forEach(field -> KeyHashes.include(hashes, field));
         toBuckets(hashes, weights.length - 1, buckets);

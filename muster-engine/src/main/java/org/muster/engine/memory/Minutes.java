@@ -1,16 +1,17 @@
 package org.muster.engine.memory;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import org.muster.engine.rows.Picks;
-import org.muster.engine.rows.Rows;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.muster.engine.rows.Picks;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ValueSet;
+
 /**
  * A table's segments, and the rules by which they are merged, as in a log-structured merge tree.
  *
@@ -47,7 +48,9 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
     }
     int kept = open.size();
     int merged = rows.size();
-    while (kept > 0 && open.get(kept - 1).size() < (open.size() < FEW_OPEN ? LEAST_ROWS : Math.max(LEAST_ROWS, merged * 3 / 2))) {
+    while (kept > 0
+        && open.get(kept - 1).size()
+            < (open.size() < FEW_OPEN ? LEAST_ROWS : Math.max(LEAST_ROWS, merged * 3 / 2))) {
       merged += open.get(--kept).size();
     }
     List<Segment> others = new ArrayList<>(open.subList(0, kept));
@@ -102,7 +105,10 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
         sealed.reversed().stream()
             .filter(segment -> isOfOnly(minute, segment))
             .limit(1)
-            .filter(last -> last.size() <= Math.min(SEALED_RATIO * rows.size(), Segment.MOST_ROWS - rows.size()))
+            .filter(
+                last ->
+                    last.size()
+                        <= Math.min(SEALED_RATIO * rows.size(), Segment.MOST_ROWS - rows.size()))
             .toList();
     sealed.removeAll(absorbed);
     sealed.add(sorted(joined(absorbed, rows), format));
@@ -115,7 +121,10 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
     SortedMap<Long, List<Segment>> byMinute = new TreeMap<>();
     for (Segment segment : all.sealed) {
       long minute = Math.floorDiv(segment.earliest(), MICROS);
-      (isOfOnly(minute, segment) ? byMinute.computeIfAbsent(minute, _ -> new ArrayList<>()) : merged).add(segment);
+      (isOfOnly(minute, segment)
+              ? byMinute.computeIfAbsent(minute, _ -> new ArrayList<>())
+              : merged)
+          .add(segment);
     }
     for (List<Segment> parts : byMinute.values()) {
       boolean merges = parts.size() > 1 && count(parts) <= Segment.MOST_ROWS;
@@ -138,15 +147,22 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
       } else if (segment.overlaps(later)) {
         Picks rows = new Picks(segment.size());
         rows.add(0, segment.size());
-        segment.within(format.time().orElseThrow(), ValueSet.between(micros, Long.MAX_VALUE)).narrow(rows);
-        kept.add(Segment.of(Segment.rowsOf(List.of(segment), 0), Arrays.copyOf(rows.rows(), rows.count()), format));
+        segment
+            .within(format.time().orElseThrow(), ValueSet.between(micros, Long.MAX_VALUE))
+            .narrow(rows);
+        kept.add(
+            Segment.of(
+                Segment.rowsOf(List.of(segment), 0),
+                Arrays.copyOf(rows.rows(), rows.count()),
+                format));
       }
     }
     return kept;
   }
 
   Minutes map(UnaryOperator<Segment> change) {
-    return new Minutes(sealed.stream().map(change).toList(), open.stream().map(change).toList(), openMinute);
+    return new Minutes(
+        sealed.stream().map(change).toList(), open.stream().map(change).toList(), openMinute);
   }
 
   private static Segment sorted(Rows rows, SegmentFormat format) {
@@ -163,11 +179,14 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
   }
 
   private static long minuteOf(Rows rows, int row, SegmentFormat format) {
-    return format.time().isEmpty() ? 0 : Math.floorDiv(rows.vector(format.time().get()).value(row), MICROS);
+    return format.time().isEmpty()
+        ? 0
+        : Math.floorDiv(rows.vector(format.time().get()).value(row), MICROS);
   }
 
   private static boolean isOfOnly(long minute, Segment segment) {
-    return Math.floorDiv(segment.earliest(), MICROS) == minute && Math.floorDiv(segment.latest(), MICROS) == minute;
+    return Math.floorDiv(segment.earliest(), MICROS) == minute
+        && Math.floorDiv(segment.latest(), MICROS) == minute;
   }
 
   private static int count(List<Segment> segments) {

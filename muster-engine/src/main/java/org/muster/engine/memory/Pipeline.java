@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.core.schema.TableDefinition;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -16,6 +15,7 @@ import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;

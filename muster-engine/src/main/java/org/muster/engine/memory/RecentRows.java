@@ -1,16 +1,17 @@
 package org.muster.engine.memory;
 
-import java.util.Collection;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import org.muster.engine.rows.Field;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.muster.engine.rows.Rows;
 import java.util.Set;
-import com.google.common.collect.Sets;
 import org.muster.core.plan.Table;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+
 /**
  * An immutable copy of a table's later rows. Copies that follow one another share most of their
  * segments.
@@ -48,7 +49,9 @@ public final class RecentRows {
         + format.dictionaries().values().stream().mapToLong(AddressDictionary::bytes).sum();
   }
 
-  /** A copy from which this one grew by {@link #plus}, though with the addresses that came later. */
+  /**
+   * A copy from which this one grew by {@link #plus}, though with the addresses that came later.
+   */
   RecentRows earlier(Minutes itsMinutes) {
     return new RecentRows(table, format, itsMinutes);
   }
@@ -65,7 +68,8 @@ public final class RecentRows {
     Map<Integer, AddressDictionary> larger = new HashMap<>();
     List<Vector> vectors = new ArrayList<>();
     for (int column = 0, field = 0; column < table.columns().size(); column++) {
-      List<Vector> parts = run.vectors().subList(field, field + Field.of(table.columns().get(column)).size());
+      List<Vector> parts =
+          run.vectors().subList(field, field + Field.of(table.columns().get(column)).size());
       field += parts.size();
       if (table.isAddress(column)) {
         AddressDictionary.Encoded encoded = dictionaryOf(column).encode(new Rows(parts));
@@ -87,7 +91,8 @@ public final class RecentRows {
     Minutes kept = minutes.since(micros, format).settled(format);
     Map<Integer, AddressDictionary> smaller = new HashMap<>();
     for (int place : format.dictionaries().keySet()) {
-      AddressDictionary.Compacted compacted = format.dictionaryAt(place).keepingOnly(serialsIn(kept, place));
+      AddressDictionary.Compacted compacted =
+          format.dictionaryAt(place).keepingOnly(serialsIn(kept, place));
       smaller.put(place, compacted.dictionary());
       kept = kept.map(segment -> segment.renumbered(place, compacted.newSerials(), format));
     }

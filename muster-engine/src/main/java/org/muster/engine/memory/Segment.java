@@ -1,20 +1,22 @@
 package org.muster.engine.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
-import org.muster.engine.rows.Bounds;
-import org.muster.engine.memory.expressions.Combinations;
-import org.muster.engine.rows.Field;
-import org.muster.engine.kernels.Filters;
 import java.util.List;
-import org.muster.engine.rows.NarrowVector;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.muster.engine.kernels.Filters;
+import org.muster.engine.memory.expressions.Combinations;
 import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Bounds;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Picks;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ValueSet;
 import org.muster.engine.rows.Vector;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Rows that never change: for a log, those of about one minute, sorted by source and then by time.
  * A column of addresses is one vector here, which holds their serial numbers in an {@link
@@ -43,14 +45,20 @@ final class Segment implements Page.Block {
 
   private final long bytes;
 
-  private Segment(NarrowVector[] vectors, @Nullable Vector[] combined, Combinations combinations, SegmentFormat format) {
+  private Segment(
+      NarrowVector[] vectors,
+      @Nullable Vector[] combined,
+      Combinations combinations,
+      SegmentFormat format) {
     this.vectors = vectors;
     this.combined = combined;
     this.combinations = combinations;
     size = combinations.ofRows().length;
     times = format.time().map(place -> vectors[place].bounds()).orElse(null);
     fences = new int[format.source().isPresent() ? Math.ceilDiv(size, ROWS_PER_FENCE) : 0];
-    Arrays.setAll(fences, fence -> (int) vectors[format.source().orElseThrow()].value(fence * ROWS_PER_FENCE));
+    Arrays.setAll(
+        fences,
+        fence -> (int) vectors[format.source().orElseThrow()].value(fence * ROWS_PER_FENCE));
     bytes =
         size
             + (long) Integer.BYTES * fences.length
@@ -77,15 +85,20 @@ final class Segment implements Page.Block {
         var _ = values.values();
         combined[place] = values;
       }
-      vectors[place] = format.isAddress(place) ? NarrowVector.ofPlaces(values) : new NarrowVector(values);
+      vectors[place] =
+          format.isAddress(place) ? NarrowVector.ofPlaces(values) : new NarrowVector(values);
     }
-    Page.Block ofEach = (place, target, picks, count) -> target.append(requireNonNull(combined[place]), picks, 0, count);
-    return new Segment(vectors, combined, new Combinations(few.ofRows(), few.firstRows().length, ofEach), format);
+    Page.Block ofEach =
+        (place, target, picks, count) ->
+            target.append(requireNonNull(combined[place]), picks, 0, count);
+    return new Segment(
+        vectors, combined, new Combinations(few.ofRows(), few.firstRows().length, ofEach), format);
   }
 
   /** A copy of all the rows of at least one segment, with room for so many more. */
   static Rows rowsOf(List<Segment> segments, int more) {
-    Rows rows = Rows.empty(Arrays.stream(segments.getFirst().vectors).map(NarrowVector::field).toList());
+    Rows rows =
+        Rows.empty(Arrays.stream(segments.getFirst().vectors).map(NarrowVector::field).toList());
     int total = more + segments.stream().mapToInt(Segment::size).sum();
     rows.vectors().forEach(vector -> vector.reserve(total));
     for (Segment segment : segments) {
@@ -132,7 +145,9 @@ final class Segment implements Page.Block {
   /** The rows, with these dictionaries' codes for their addresses. */
   Page.Block coded(SegmentFormat format) {
     int[] @Nullable [] codes = new int[vectors.length][];
-    format.dictionaries().forEach((place, dictionary) -> codes[place] = dictionary.codesOfSerials());
+    format
+        .dictionaries()
+        .forEach((place, dictionary) -> codes[place] = dictionary.codesOfSerials());
     return new Page.Block() {
       @Override
       public void appendTo(int place, Vector target, int[] rows, int count) {

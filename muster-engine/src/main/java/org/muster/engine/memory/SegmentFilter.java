@@ -1,28 +1,27 @@
 package org.muster.engine.memory;
 
+import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.muster.engine.memory.expressions.Combinations;
-import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.rows.Fallback;
-import org.muster.engine.rows.Field;
-import org.muster.engine.kernels.Filters;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.rows.Picks;
-import org.muster.engine.memory.expressions.Scalar;
-import org.muster.engine.rows.ValueSet;
-import org.muster.engine.rows.Vector;
-import com.google.common.primitives.Bytes;
-
+import org.muster.core.plan.Expression;
+import org.muster.engine.kernels.Filters;
 import org.muster.engine.memory.StoredCondition.All;
 import org.muster.engine.memory.StoredCondition.Any;
 import org.muster.engine.memory.StoredCondition.HasAddress;
 import org.muster.engine.memory.StoredCondition.HasValue;
 import org.muster.engine.memory.StoredCondition.IsTrue;
+import org.muster.engine.memory.expressions.Combinations;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Picks;
+import org.muster.engine.rows.ValueSet;
+import org.muster.engine.rows.Vector;
 
 /**
  * Makes the test of one scan's conditions for each segment. Parts that the segment's bounds decide
@@ -46,7 +45,9 @@ final class SegmentFilter {
     }
 
     Picks.Test simplified() {
-      return !Bytes.contains(table, (byte) 0) ? ALL : !Bytes.contains(table, (byte) 1) ? NONE : this;
+      return !Bytes.contains(table, (byte) 0)
+          ? ALL
+          : !Bytes.contains(table, (byte) 1) ? NONE : this;
     }
   }
 
@@ -83,7 +84,8 @@ final class SegmentFilter {
   }
 
   /** Without those that change nothing, and with only one if that decides. */
-  private List<Picks.Test> testsOf(List<StoredCondition> parts, boolean needsAll, Segment segment, Page.Block block) {
+  private List<Picks.Test> testsOf(
+      List<StoredCondition> parts, boolean needsAll, Segment segment, Page.Block block) {
     Picks.Test deciding = needsAll ? Picks.Test.NONE : Picks.Test.ALL;
     List<Picks.Test> tests = new ArrayList<>();
     Listed listed = null;
@@ -123,7 +125,8 @@ final class SegmentFilter {
     if (wanted.isEmpty() || wanted.isFull()) {
       return wanted.isEmpty() ? Picks.Test.NONE : Picks.Test.ALL;
     }
-    Optional<int[]> one = wanted.ranges().filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1);
+    Optional<int[]> one =
+        wanted.ranges().filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1);
     if (one.isPresent()) {
       int serial = rows.dictionaryOf(test.column()).serialOf(one.get()[0]);
       return segment.within(rows.vectorOf(test.column()), ValueSet.between(serial, serial));
@@ -140,11 +143,13 @@ final class SegmentFilter {
   private Picks.Test testOfExpression(IsTrue condition, Page.Block block) {
     Compiled ready = compiled.computeIfAbsent(condition, this::compile);
     Combinations combinations = block.combinationsOf(ready.fields);
-    Optional<Picks.Test> listed = combinations == null ? Optional.empty() : listed(ready.test, combinations);
+    Optional<Picks.Test> listed =
+        combinations == null ? Optional.empty() : listed(ready.test, combinations);
     return listed.orElse(
         picks -> {
           int[] picked = picks.rows();
-          picks.keepFirst(ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
+          picks.keepFirst(
+              ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
         });
   }
 
@@ -163,10 +168,14 @@ final class SegmentFilter {
 
   private Compiled compile(IsTrue condition) {
     Expression test = condition.expression();
-    return new Compiled(rows.compileCondition(test), Field.positions(rows.source().types(), Expressions.columnsOf(test)));
+    return new Compiled(
+        rows.compileCondition(test),
+        Field.positions(rows.source().types(), Expressions.columnsOf(test)));
   }
 
-  /** The room in which an OR is tested. Each alternative sees only the rows that none has passed. */
+  /**
+   * The room in which an OR is tested. Each alternative sees only the rows that none has passed.
+   */
   private static final class Alternatives {
     private final Picks undecided = new Picks(Page.MOST_ROWS);
     private byte[] passed = {};

@@ -1,15 +1,16 @@
 package org.muster.engine.memory;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.muster.core.runtime.Interruption;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Interruption;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Picks;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+
 /** One scan's place in one segment. It finds the rows of wanted sources by searching for them. */
 final class SegmentScan {
   /** A search costs about as much as testing so many rows. */
@@ -37,16 +38,24 @@ final class SegmentScan {
   private int code;
   private int endCode;
 
-  SegmentScan(Segment segment, SegmentFormat format, CodedRows coded, SegmentFilter filter, List<StoredCondition> conjuncts, int @Nullable [] chosen) {
+  SegmentScan(
+      Segment segment,
+      SegmentFormat format,
+      CodedRows coded,
+      SegmentFilter filter,
+      List<StoredCondition> conjuncts,
+      int @Nullable [] chosen) {
     this.segment = segment;
     this.chosen = chosen;
     sourcePlace = format.source().orElse(-1);
-    codesOfSerials = sourcePlace < 0 ? new int[0] : format.dictionaryAt(sourcePlace).codesOfSerials();
+    codesOfSerials =
+        sourcePlace < 0 ? new int[0] : format.dictionaryAt(sourcePlace).codesOfSerials();
     int[] ranges = EVERY_CODE;
     List<StoredCondition> rest = new ArrayList<>();
     for (StoredCondition conjunct : conjuncts) {
       Optional<int[]> few =
-          conjunct instanceof StoredCondition.HasAddress(int column, CodeSet codes) && coded.vectorOf(column) == sourcePlace
+          conjunct instanceof StoredCondition.HasAddress(int column, CodeSet codes)
+                  && coded.vectorOf(column) == sourcePlace
               ? codes.ranges().filter(ends -> (ends.length - 2) * ROWS_PER_SEARCH <= segment.size())
               : Optional.empty();
       ranges = few.orElse(ranges);
@@ -57,7 +66,9 @@ final class SegmentScan {
     sought = ranges;
     Supplier<Page.Block> columns = Suppliers.memoize(() -> coded.blockOf(segment.coded(format)));
     block = columns;
-    test = Suppliers.memoize(() -> filter.testOf(new StoredCondition.All(rest), segment, columns.get()));
+    test =
+        Suppliers.memoize(
+            () -> filter.testOf(new StoredCondition.All(rest), segment, columns.get()));
   }
 
   private SegmentScan(SegmentScan other) {
@@ -136,7 +147,10 @@ final class SegmentScan {
     while (row == endRow) {
       int found = Arrays.binarySearch(sought, code);
       int range = (found < 0 ? ~found : found + 1) & ~1;
-      if (row == segment.size() || code >= endCode || range == sought.length || sought[range] >= endCode) {
+      if (row == segment.size()
+          || code >= endCode
+          || range == sought.length
+          || sought[range] >= endCode) {
         return false;
       }
       row = search(Math.max(code, sought[range]));
@@ -150,6 +164,8 @@ final class SegmentScan {
     if (wanted == 0) {
       return 0;
     }
-    return wanted >= codesOfSerials.length ? segment.size() : segment.search(sourcePlace, codesOfSerials, wanted, row);
+    return wanted >= codesOfSerials.length
+        ? segment.size()
+        : segment.search(sourcePlace, codesOfSerials, wanted, row);
   }
 }

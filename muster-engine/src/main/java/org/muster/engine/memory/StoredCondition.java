@@ -1,8 +1,9 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Expression;
 import java.util.List;
+import org.muster.core.plan.Expression;
 import org.muster.engine.rows.ValueSet;
+
 /**
  * A condition on a site's recent rows, taken apart so that most of it can be tested on the numbers
  * that are stored. NOT is pushed down to the leaves, so a part either passes a row or does not, and

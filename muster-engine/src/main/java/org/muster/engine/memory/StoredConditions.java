@@ -1,29 +1,30 @@
 package org.muster.engine.memory;
 
 import java.util.ArrayList;
-import org.muster.core.plan.Call;
-import org.muster.engine.memory.expressions.Constants;
 import java.util.EnumSet;
-import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Expressions;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.muster.core.plan.Literal;
 import java.util.Map;
-import org.muster.core.plan.Network;
 import java.util.Optional;
 import java.util.Set;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Network;
 import org.muster.core.plan.Type;
-import org.muster.engine.rows.ValueSet;
 import org.muster.engine.memory.StoredCondition.All;
 import org.muster.engine.memory.StoredCondition.Any;
 import org.muster.engine.memory.StoredCondition.HasAddress;
 import org.muster.engine.memory.StoredCondition.HasValue;
 import org.muster.engine.memory.StoredCondition.IsTrue;
+import org.muster.engine.memory.expressions.Constants;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.rows.ValueSet;
 
 /** Turns expressions into {@link StoredCondition}s, for one scan. */
 record StoredConditions(CodedRows rows) {
-  private static final Set<Type.Kind> WHOLE = EnumSet.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.TIMESTAMP);
+  private static final Set<Type.Kind> WHOLE =
+      EnumSet.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.TIMESTAMP);
 
   /** The conjuncts that the rows must meet, from the cheapest on. */
   List<StoredCondition> of(List<Expression> conditions) {
@@ -39,18 +40,27 @@ record StoredConditions(CodedRows rows) {
       return joined(List.of(), constant.hasBoolean() && constant.getBoolean() == truth);
     }
     if (expression.hasColumn()) {
- return leaf(expression, truth);
-}
- return switch (operator) { case NOT -> where(operands.getFirst(), !truth);
-      case AND, OR -> joined(operands.stream().map(each -> where(each, truth)).toList(), truth == (operator == Call.Operator.AND));
+      return leaf(expression, truth);
+    }
+    return switch (operator) {
+      case NOT -> where(operands.getFirst(), !truth);
+      case AND, OR ->
+          joined(
+              operands.stream().map(each -> where(each, truth)).toList(),
+              truth == (operator == Call.Operator.AND));
       case COALESCE -> whereFirstKnown(operands, truth);
-      default -> leaf(expression, truth); }; }
+      default -> leaf(expression, truth);
+    };
+  }
 
   private StoredCondition leaf(Expression expression, boolean truth) {
     Call call = expression.getCall();
     return ofAddress(expression, truth)
-              .or(() -> ofValue(call.getOperator(), call.getArgumentsList(), truth))
-              .orElseGet(() -> new IsTrue(truth ? expression : Expressions.condition(Call.Operator.NOT, expression)));
+        .or(() -> ofValue(call.getOperator(), call.getArgumentsList(), truth))
+        .orElseGet(
+            () ->
+                new IsTrue(
+                    truth ? expression : Expressions.condition(Call.Operator.NOT, expression)));
   }
 
   private StoredCondition whereFirstKnown(List<Expression> operands, boolean truth) {
@@ -81,8 +91,11 @@ record StoredConditions(CodedRows rows) {
           };
       for (StoredCondition each : flat) {
         switch (each) {
-          case HasAddress test -> addresses.merge(test.column(), test.codes(), needsAll ? CodeSet::and : CodeSet::or);
-          case HasValue test -> values.merge(test.column(), test.values(), needsAll ? ValueSet::and : StoredConditions::union);
+          case HasAddress test ->
+              addresses.merge(test.column(), test.codes(), needsAll ? CodeSet::and : CodeSet::or);
+          case HasValue test ->
+              values.merge(
+                  test.column(), test.values(), needsAll ? ValueSet::and : StoredConditions::union);
           default -> others.add(each);
         }
       }
@@ -98,7 +111,8 @@ record StoredConditions(CodedRows rows) {
     return one.complement().and(other.complement()).complement();
   }
 
-  private Optional<StoredCondition> ofValue(Call.Operator operator, List<Expression> operands, boolean truth) {
+  private Optional<StoredCondition> ofValue(
+      Call.Operator operator, List<Expression> operands, boolean truth) {
     if (operands.isEmpty()) {
       return Optional.empty();
     }
@@ -106,7 +120,8 @@ record StoredConditions(CodedRows rows) {
     List<Expression> ordered = mirrored ? operands.reversed() : operands;
     Expression subject = withoutWidening(ordered.getFirst());
     List<Expression> constants = ordered.subList(1, ordered.size());
-    if (!isColumnOf(subject, WHOLE) || !constants.stream().allMatch(each -> each.getLiteral().hasInteger())) {
+    if (!isColumnOf(subject, WHOLE)
+        || !constants.stream().allMatch(each -> each.getLiteral().hasInteger())) {
       return Optional.empty();
     }
     long[] numbers = constants.stream().mapToLong(each -> each.getLiteral().getInteger()).toArray();
@@ -121,11 +136,14 @@ record StoredConditions(CodedRows rows) {
           case GREATER -> others(onward(numbers[0], mirrored));
           default -> null;
         };
-    return Optional.ofNullable(whereTrue).map(set -> new HasValue(subject.getColumn(), truth ? set : others(set)));
+    return Optional.ofNullable(whereTrue)
+        .map(set -> new HasValue(subject.getColumn(), truth ? set : others(set)));
   }
 
   private static ValueSet onward(long first, boolean upward) {
-    return upward ? ValueSet.between(first, Long.MAX_VALUE) : ValueSet.between(Long.MIN_VALUE, first);
+    return upward
+        ? ValueSet.between(first, Long.MAX_VALUE)
+        : ValueSet.between(Long.MIN_VALUE, first);
   }
 
   private static ValueSet others(ValueSet values) {
@@ -137,13 +155,17 @@ record StoredConditions(CodedRows rows) {
     boolean widens =
         expression.getCall().getOperator() == Call.Operator.CAST
             && (kind == Type.Kind.BIGINT || kind == Type.Kind.HUGEINT)
-            && isColumnOf(expression.getCall().getArguments(0), EnumSet.of(Type.Kind.INTEGER, Type.Kind.BIGINT));
+            && isColumnOf(
+                expression.getCall().getArguments(0),
+                EnumSet.of(Type.Kind.INTEGER, Type.Kind.BIGINT));
     return widens ? expression.getCall().getArguments(0) : expression;
   }
 
   private boolean isColumnOf(Expression expression, Set<Type.Kind> kinds) {
     List<Type> columns = rows.source().columns();
-    return expression.hasColumn() && expression.getColumn() < columns.size() && kinds.contains(columns.get(expression.getColumn()).getKind());
+    return expression.hasColumn()
+        && expression.getColumn() < columns.size()
+        && kinds.contains(columns.get(expression.getColumn()).getKind());
   }
 
   private Optional<StoredCondition> ofAddress(Expression expression, boolean truth) {
@@ -155,13 +177,24 @@ record StoredConditions(CodedRows rows) {
           case IN -> among(operands);
           case IP_IN -> operands.getFirst().hasColumn() ? among(operands) : Optional.empty();
           default ->
-              rows.source().searchOf(expression)
-                  .map(search -> new HasAddress(search.column(), rows.dictionaryOf(search.column()).codesIn(search.networks())));
+              rows.source()
+                  .searchOf(expression)
+                  .map(
+                      search ->
+                          new HasAddress(
+                              search.column(),
+                              rows.dictionaryOf(search.column()).codesIn(search.networks())));
         };
-    return found.map(test -> truth == (operator != Call.Operator.NOT_EQUAL) ? test : new HasAddress(test.column(), test.codes().complement()));
+    return found.map(
+        test ->
+            truth == (operator != Call.Operator.NOT_EQUAL)
+                ? test
+                : new HasAddress(test.column(), test.codes().complement()));
   }
 
-  /** The first operand is an address, its subnet or its family, and the others must be constants. */
+  /**
+   * The first operand is an address, its subnet or its family, and the others must be constants.
+   */
   private Optional<HasAddress> among(List<Expression> operands) {
     Call function = operands.getFirst().getCall();
     List<Literal> constants = operands.stream().skip(1).map(Expression::getLiteral).toList();
@@ -170,11 +203,16 @@ record StoredConditions(CodedRows rows) {
     Expression address = ofSubnet || ofFamily ? function.getArguments(0) : operands.getFirst();
     if (!isColumnOf(address, Set.of(Type.Kind.INET))
         || !constants.stream().allMatch(ofFamily ? Literal::hasInteger : Literal::hasNetwork)
-        || !function.getArgumentsList().stream().skip(1).allMatch(bits -> bits.getLiteral().hasInteger())) {
+        || !function.getArgumentsList().stream()
+            .skip(1)
+            .allMatch(bits -> bits.getLiteral().hasInteger())) {
       return Optional.empty();
     }
     AddressDictionary dictionary = rows.dictionaryOf(address.getColumn());
-    List<Literal> possible = constants.stream().filter(each -> !ofSubnet || hasLength(each.getNetwork(), function)).toList();
+    List<Literal> possible =
+        constants.stream()
+            .filter(each -> !ofSubnet || hasLength(each.getNetwork(), function))
+            .toList();
     CodeSet codes =
         ofFamily
             ? dictionary.codesOfFamilies(constants.stream().map(Literal::getInteger).toList())
@@ -182,7 +220,9 @@ record StoredConditions(CodedRows rows) {
     return Optional.of(new HasAddress(address.getColumn(), codes));
   }
 
-  /** An address's subnet is a given network if the address is in it, and it has the right length. */
+  /**
+   * An address's subnet is a given network if the address is in it, and it has the right length.
+   */
   private static boolean hasLength(Network network, Call subnet) {
     int argument = network.getAddress().size() == Integer.BYTES ? 1 : 2;
     return network.getBits() == subnet.getArguments(argument).getLiteral().getInteger();

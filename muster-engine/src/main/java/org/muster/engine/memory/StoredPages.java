@@ -1,22 +1,23 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
-import java.util.ArrayList;
-import org.muster.engine.rows.Bounds;
-import java.util.Comparator;
-import org.muster.core.plan.Expression;
-import org.muster.engine.rows.Fallback;
-import java.util.HashMap;
+import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Bounds;
+import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Picks;
 import org.muster.engine.rows.ValueSet;
+
 /**
  * The pages of a site's recent rows. The conditions on the time make a window, which passes over
  * most segments whole. A page has rows of one segment, so the codes of its sources ascend.
@@ -78,7 +79,9 @@ final class StoredPages implements Pages {
   /** Bounds on a column that is one number. They cost no reading. */
   Bounds bounds(int column) {
     int place = stored.vectorOf(column);
-    return scans.stream().map(scan -> scan.segment().bounds(place)).reduce(Bounds.OF_NOTHING, Bounds::or);
+    return scans.stream()
+        .map(scan -> scan.segment().bounds(place))
+        .reduce(Bounds.OF_NOTHING, Bounds::or);
   }
 
   /** A bound on the number of rows, for which none is read. */
@@ -95,7 +98,9 @@ final class StoredPages implements Pages {
     return rows;
   }
 
-  /** Where a range of sources may end, so as to have at most so many codes and rows, or one code. */
+  /**
+   * Where a range of sources may end, so as to have at most so many codes and rows, or one code.
+   */
   int endOfRange(int fromCode, int mostCodes, long mostRows) {
     int codes = Math.min(mostCodes, stored.dictionaryOf(sortedBy.orElseThrow()).size() - fromCode);
     while (codes > 1) {
@@ -161,11 +166,14 @@ final class StoredPages implements Pages {
       Page page = pages.next();
       int kept = filter.choose(page, places);
       if (kept > 0) {
-        IntArrayList rows = chosen.computeIfAbsent(reading.own.get(reading.current).segment(), _ -> new IntArrayList());
+        IntArrayList rows =
+            chosen.computeIfAbsent(
+                reading.own.get(reading.current).segment(), _ -> new IntArrayList());
         rows.addElements(rows.size(), page.narrowTo(places, kept).rows(), 0, kept);
       }
     }
-    return new Pipeline.Selection(recent, Map.copyOf(Maps.transformValues(chosen, IntArrayList::toIntArray)));
+    return new Pipeline.Selection(
+        recent, Map.copyOf(Maps.transformValues(chosen, IntArrayList::toIntArray)));
   }
 
   /** The room and the places of one reader. */
@@ -187,7 +195,9 @@ final class StoredPages implements Pages {
         protected @Nullable Page computeNext() {
           for (; current < own.size(); current++) {
             SegmentScan scan = own.get(current);
-            if (scan.next(picks, bar == null ? Picks.Test.ALL : scan.segment().within(bar.place, bar.values))) {
+            if (scan.next(
+                picks,
+                bar == null ? Picks.Test.ALL : scan.segment().within(bar.place, bar.values))) {
               return page.turnTo(scan.block(), picks.rows(), picks.count());
             }
           }

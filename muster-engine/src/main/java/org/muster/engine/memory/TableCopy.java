@@ -66,11 +66,7 @@ public final class TableCopy {
    * @param earlier the segments of some earlier versions
    */
   private record Contents(
-      RecentRows rows,
-      long version,
-      Head.Cuts cuts,
-      long fromMicros,
-      Map<Long, Minutes> earlier) {
+      RecentRows rows, long version, Head.Cuts cuts, long fromMicros, Map<Long, Minutes> earlier) {
     Contents with(RecentRows otherRows, long otherFromMicros) {
       return new Contents(otherRows, version, cuts, otherFromMicros, Map.of());
     }
@@ -219,7 +215,10 @@ public final class TableCopy {
   private void makeRoomForBatches() {
     if (isLog && room() < bytes / 32) {
       long[] times =
-          contents.rows.minutes().segments().stream().mapToLong(Segment::earliest).sorted().toArray();
+          contents.rows.minutes().segments().stream()
+              .mapToLong(Segment::earliest)
+              .sorted()
+              .toArray();
       long from =
           times.length == 0 ? NOTHING : stepBefore(times[times.length / 4]) + SPAN_STEP_MICROS;
       if (from > contents.fromMicros) {
@@ -237,7 +236,8 @@ public final class TableCopy {
   private void trimIfDue(long horizon) {
     if (isTrimDue()) {
       TimeWindow beyond = TimeWindow.before(horizon);
-      boolean outgrown = contents.rows.minutes().segments().stream().anyMatch(each -> each.overlaps(beyond));
+      boolean outgrown =
+          contents.rows.minutes().segments().stream().anyMatch(each -> each.overlaps(beyond));
       long from = outgrown ? Math.max(earliestWanted, horizon) : earliestWanted;
       if (from > contents.fromMicros) {
         dropBefore(from);
@@ -309,8 +309,7 @@ public final class TableCopy {
    */
   private void reachFurtherIfSmall(Head head, Reader reader) throws SQLException {
     long horizon = horizon(head);
-    if (contents.fromMicros > horizon
-        && bytes < Math.min(SMALL_BYTES, room() / 64)) {
+    if (contents.fromMicros > horizon && bytes < Math.min(SMALL_BYTES, room() / 64)) {
       var _ = reachBackTo(Math.max(horizon, contents.fromMicros - SMALL_MARGIN_MICROS), reader);
     }
   }

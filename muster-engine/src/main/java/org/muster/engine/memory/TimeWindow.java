@@ -2,7 +2,6 @@ package org.muster.engine.memory;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 
@@ -48,8 +47,6 @@ public record TimeWindow(long from, long until) {
   TimeWindow and(TimeWindow other) {
     return new TimeWindow(Math.max(from, other.from), Math.min(until, other.until));
   }
-
-  
 
   boolean isEmpty() {
     return from >= until;

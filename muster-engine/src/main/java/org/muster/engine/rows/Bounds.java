@@ -37,6 +37,9 @@ public record Bounds(long least, long greatest, boolean hasNulls) {
   public Bounds or(Bounds other) {
     Bounds one = isEmpty() ? other : this;
     Bounds two = other.isEmpty() ? one : other;
-    return new Bounds(Math.min(one.least, two.least), Math.max(one.greatest, two.greatest), hasNulls || other.hasNulls);
+    return new Bounds(
+        Math.min(one.least, two.least),
+        Math.max(one.greatest, two.greatest),
+        hasNulls || other.hasNulls);
   }
 }

@@ -1,14 +1,14 @@
 package org.muster.engine.rows;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.muster.engine.kernels.Filters;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.engine.kernels.Filters;
 import org.muster.engine.kernels.Widening;
-import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * An immutable vector that gives each value only the bytes that their spread needs: none, one, two,
@@ -60,15 +60,24 @@ public final class NarrowVector {
     fillNulls(excesses, nulls, 0);
     long spread = bounds.greatest() - bounds.least();
     unit = field == Field.TIMESTAMP && spread > 0 && toMillis(excesses) ? MICROS_PER_MILLI : 1;
-    outliers = mayPatch && unit == 1 && spread >= Character.MAX_VALUE ? patch(excesses, bounds.least()) : new long[0];
+    outliers =
+        mayPatch && unit == 1 && spread >= Character.MAX_VALUE
+            ? patch(excesses, bounds.least())
+            : new long[0];
     long lastValue = outliers.length > 0 ? FIRST_OUTLIER + outliers.length - 2 : spread / unit;
     lastNumber = size == 0 ? 0 : lastValue + (bounds.hasNulls() ? 1 : 0);
-    checkArgument(!bounds.hasNulls() || bounds.isEmpty() || lastNumber != 0, "no number is left to stand for NULL");
+    checkArgument(
+        !bounds.hasNulls() || bounds.isEmpty() || lastNumber != 0,
+        "no number is left to stand for NULL");
     fillNulls(excesses, nulls, lastNumber);
     int leastWidth = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(lastNumber), Byte.SIZE);
     width = leastWidth <= 2 ? leastWidth : leastWidth <= Integer.BYTES ? Integer.BYTES : Long.BYTES;
     numbers = narrowed(excesses, width);
-    bytes = 120 + (long) width * size + (long) Long.BYTES * outliers.length + dictionary.stream().mapToLong(text -> 50 + text.length()).sum();
+    bytes =
+        120
+            + (long) width * size
+            + (long) Long.BYTES * outliers.length
+            + dictionary.stream().mapToLong(text -> 50 + text.length()).sum();
   }
 
   /** For places in a table, which {@link #appendEntries} reads. */
@@ -92,7 +101,10 @@ public final class NarrowVector {
     }
   }
 
-  /** Divides them all, if that is exact. The quick compiler divides longs slowly, so they must be small. */
+  /**
+   * Divides them all, if that is exact. The quick compiler divides longs slowly, so they must be
+   * small.
+   */
   private static boolean toMillis(long[] micros) {
     long inexact = 0;
     for (long each : micros) {
@@ -121,7 +133,8 @@ public final class NarrowVector {
     outliers[count] = outliers[count - 1] + 1;
     for (int row = 0; row < excesses.length; row++) {
       if (excesses[row] >= FIRST_OUTLIER) {
-        excesses[row] = FIRST_OUTLIER + (long) Arrays.binarySearch(outliers, 0, count, least + excesses[row]);
+        excesses[row] =
+            FIRST_OUTLIER + (long) Arrays.binarySearch(outliers, 0, count, least + excesses[row]);
       }
     }
     return outliers;
@@ -170,7 +183,9 @@ public final class NarrowVector {
   /** The row must not be NULL. */
   public long value(int row) {
     long number = number(row);
-    return outliers.length > 0 && number >= FIRST_OUTLIER ? outliers[(int) number - FIRST_OUTLIER] : bounds.least() + unit * number;
+    return outliers.length > 0 && number >= FIRST_OUTLIER
+        ? outliers[(int) number - FIRST_OUTLIER]
+        : bounds.least() + unit * number;
   }
 
   private long number(int row) {
@@ -199,10 +214,12 @@ public final class NarrowVector {
         if (outliers.length == 0) {
           Widening.scale((char[]) numbers, least, unit, rows, count, values, first);
         } else {
-          Widening.patch((char[]) numbers, least, FIRST_OUTLIER, outliers, rows, count, values, first);
+          Widening.patch(
+              (char[]) numbers, least, FIRST_OUTLIER, outliers, rows, count, values, first);
         }
       }
-      case Integer.BYTES -> Widening.scale((int[]) numbers, least, unit, rows, count, values, first);
+      case Integer.BYTES ->
+          Widening.scale((int[]) numbers, least, unit, rows, count, values, first);
       default -> Widening.scale((long[]) numbers, least, unit, rows, count, values, first);
     }
     if (bounds.hasNulls()) {
@@ -277,10 +294,13 @@ public final class NarrowVector {
       marks.set((int) ends[i], (int) ends[i + 1]);
     }
     long[] bits = Arrays.copyOf(marks.toLongArray(), (int) lastNumber / Long.SIZE + 1);
-    return picks -> picks.keepFirst(Filters.keepMarked((char[]) numbers, bits, picks.rows(), picks.count()));
+    return picks ->
+        picks.keepFirst(Filters.keepMarked((char[]) numbers, bits, picks.rows(), picks.count()));
   }
 
-  /** For each range of numbers, its first and the one after its last. The set is within the bounds. */
+  /**
+   * For each range of numbers, its first and the one after its last. The set is within the bounds.
+   */
   private long[] numbersOf(ValueSet values) {
     LongArrayList ends = new LongArrayList();
     long afterValues = lastNumber + (bounds.hasNulls() ? 0 : 1);

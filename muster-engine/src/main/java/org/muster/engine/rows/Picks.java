@@ -1,6 +1,7 @@
 package org.muster.engine.rows;
 
 import org.muster.engine.kernels.Filters;
+
 /**
  * Some rows' numbers, in ascending order: a selection vector. While they follow one another without
  * a gap, they are not written out.
@@ -70,14 +71,23 @@ public final class Picks {
 
   /** Keeps the rows whose number has a one in the table. */
   public void keepListed(byte[] numbers, byte[] table) {
-    keepFirst(isRun ? Filters.selectListed(numbers, table, first, first + count, rows) : Filters.keepListed(numbers, table, rows, count));
+    keepFirst(
+        isRun
+            ? Filters.selectListed(numbers, table, first, first + count, rows)
+            : Filters.keepListed(numbers, table, rows, count));
   }
 
   void keepWithin(char[] numbers, int least, int length) {
-    keepFirst(isRun ? Filters.selectWithin(numbers, least, length, first, first + count, rows) : Filters.keepWithin(numbers, least, length, rows, count));
+    keepFirst(
+        isRun
+            ? Filters.selectWithin(numbers, least, length, first, first + count, rows)
+            : Filters.keepWithin(numbers, least, length, rows, count));
   }
 
   void keepWithin(int[] numbers, int least, long length) {
-    keepFirst(isRun ? Filters.selectWithin(numbers, least, length, first, first + count, rows) : Filters.keepWithin(numbers, least, length, rows, count));
+    keepFirst(
+        isRun
+            ? Filters.selectWithin(numbers, least, length, first, first + count, rows)
+            : Filters.keepWithin(numbers, least, length, rows, count));
   }
 }

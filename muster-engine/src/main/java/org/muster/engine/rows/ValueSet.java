@@ -1,8 +1,8 @@
 package org.muster.engine.rows;
 
-import java.util.Arrays;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /** An immutable set of ranges of whole numbers, and perhaps NULL. */
 public final class ValueSet {
@@ -26,7 +26,8 @@ public final class ValueSet {
     if (first > last) {
       return NULL.withNull(false);
     }
-    return new ValueSet(last == Long.MAX_VALUE ? new long[] {first} : new long[] {first, last + 1}, false);
+    return new ValueSet(
+        last == Long.MAX_VALUE ? new long[] {first} : new long[] {first, last + 1}, false);
   }
 
   public static ValueSet of(long... values) {

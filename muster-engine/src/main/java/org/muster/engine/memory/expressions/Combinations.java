@@ -1,10 +1,11 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.kernels.Widening;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.engine.kernels.Widening;
+
 /**
  * One dictionary for several columns that have few values, such as a flow's direction, protocol and
  * flags. Whatever is computed from only those is computed once for each combination.

@@ -1,11 +1,10 @@
 package org.muster.engine.memory.expressions;
 
-import java.util.EnumSet;
-import java.util.Set;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
@@ -32,7 +31,8 @@ public final class Interpreter {
   /** With more, remembering the results costs more than DuckDB's pass over all the rows. */
   private static final int MOST_DISTINCT_VALUES = 50_000;
 
-  private static final Set<Type.Kind> OFTEN_FEW = EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT);
+  private static final Set<Type.Kind> OFTEN_FEW =
+      EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT);
 
   private final List<Type> columns;
   private final Heap heap;
@@ -91,8 +91,10 @@ public final class Interpreter {
     }
     Scalar scalar = rowByRow(expression);
     List<Integer> read = Expressions.columnsOf(expression);
-    return !read.isEmpty() && read.stream().allMatch(column -> OFTEN_FEW.contains(columns.get(column).getKind()))
-        ? new OncePerCombination(scalar, Field.positions(columns, read), columns, expression.getType())
+    return !read.isEmpty()
+            && read.stream().allMatch(column -> OFTEN_FEW.contains(columns.get(column).getKind()))
+        ? new OncePerCombination(
+            scalar, Field.positions(columns, read), columns, expression.getType())
         : scalar;
   }
 

@@ -1,15 +1,16 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.rows.Fallback;
-import org.muster.engine.rows.Field;
+import com.google.common.base.Suppliers;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import org.muster.engine.rows.Rows;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import org.muster.core.plan.Type;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+
 /** Evaluates an expression on a block's {@link Combinations}, if they have all that it reads. */
 final class OncePerCombination implements Scalar {
   private final Scalar rowByRow;
@@ -39,7 +40,8 @@ final class OncePerCombination implements Scalar {
     }
     result.clear();
     for (int field = 0; field < result.vectors().size(); field++) {
-      combinations.expand(ofEach.get().vector(field), page.rows(), page.size(), result.vector(field));
+      combinations.expand(
+          ofEach.get().vector(field), page.rows(), page.size(), result.vector(field));
     }
     return result.vectors();
   }

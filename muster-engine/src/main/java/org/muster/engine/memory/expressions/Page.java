@@ -1,8 +1,8 @@
 package org.muster.engine.memory.expressions;
 
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Field;
@@ -83,7 +83,7 @@ public final class Page {
   Vector field(int position) {
     Vector vector = copied.vector(position);
     if (vector.size() < size) {
- filled.add(vector);
+      filled.add(vector);
       block.appendTo(position, vector, rows, size);
     }
     return vector;

@@ -1,7 +1,7 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.kernels.Filters;
 import java.util.List;
+import org.muster.engine.kernels.Filters;
 import org.muster.engine.rows.Vector;
 
 /** A compiled expression, for one thread. */

@@ -1,7 +1,7 @@
 package org.muster.engine.rows.operators;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.schema.IpAddress;
@@ -187,7 +187,9 @@ public final class NetworkSet implements RowSink {
     return held;
   }
 
-  /** A bit for each of some IPv4 addresses and then of some IPv6 ones, set if a network holds it. */
+  /**
+   * A bit for each of some IPv4 addresses and then of some IPv6 ones, set if a network holds it.
+   */
   public BitSet holdsEach(int[] ipv4, long[] ipv6Highs, long[] ipv6Lows) {
     BitSet held = new BitSet(ipv4.length + ipv6Highs.length);
     long[] blocks = touched;
