@@ -13,8 +13,9 @@ A backup has the note too, so a restored site lists the time since its backup.
 
 **Options.** Committing gaps from the store's reserve fails on a disk that others have filled. A batch each second as a heartbeat would change an idle site's snapshot all the time.
 Taking the last commit for the start of the downtime would give a quiet listener a gap of days, and miss queued flows that are dated before it.
+Committing that gap at the start was built first, and `checks/limits` failed: a site that had only tried another copy of its disk was then `recovering` with the sound one. So it waits for the site's next batch.
 
-**Cost.** Every restart of a listening peer leaves a gap, and takes a batch number. A file system that copies on write may refuse the note when it is full. The gap then begins at the last note that it took.
+**Cost.** Every restart of a listening peer leaves a gap. If a run stores nothing at all, the gaps before and after it become one. A file system that copies on write may refuse the note when it is full. The gap then begins at the last note that it took.
 
 **What no peer can know.** In one history, an exporter sends nothing while the peer is down. In the other, it sends a flow that began earlier, counted from its arrival, than any before it.
 The disk is the same in both, so the gap reaches back only by the longest delay that the run has seen. That is capped at an hour, or one record from a wrong clock would put a warning on every answer.

@@ -67,6 +67,7 @@ final class RowQueue implements RecordSink, Closeable {
 
   private final SiteStore store;
   private final SourceStatus status;
+  private final long sequenceAtStart;
   private final BlockingQueue<Row> rows = new ArrayBlockingQueue<>(CAPACITY);
   private final BlockingQueue<RunningTotal> totals = new LinkedBlockingQueue<>(CAPACITY_FOR_TOTALS);
   private final BlockingQueue<Remark> remarks = new LinkedBlockingQueue<>(LARGEST_BATCH);
@@ -83,6 +84,7 @@ final class RowQueue implements RecordSink, Closeable {
   RowQueue(SiteStore store, SourceStatus status) {
     this.store = store;
     this.status = status;
+    sequenceAtStart = store.head().sequence();
     stopShowingGaps = store.unstoredGaps().show(unstored::gaps);
     committer = new Poller(status, LOOK_EVERY, this::commitIfDue);
   }
@@ -199,7 +201,7 @@ final class RowQueue implements RecordSink, Closeable {
   private void takeRound() {
     committedAtNanos = System.nanoTime();
     List<Work> afterRemarks = followUps.get();
-    List<Gap> lost = unstored.beginRound();
+    List<Gap> lost = unstored.beginRound(this::isDue);
     lost.forEach(status::lost);
     List<Remark> made = new ArrayList<>(lost);
     remarks.drainTo(made);
@@ -222,6 +224,14 @@ final class RowQueue implements RecordSink, Closeable {
     if (taken.size() == LARGEST_BATCH || reports.isFull()) {
       unstored.roundLeavesSome();
     }
+  }
+
+  /**
+   * A start alone must make no batch. Witnesses would note it, and a site that had only tried an
+   * older disk would be recovering once it had its newest back.
+   */
+  private boolean isDue(Gap gap) {
+    return gap.cause() != GapCause.NOT_LISTENING || store.head().sequence() > sequenceAtStart;
   }
 
   private void enqueueBatch(LogBatch batch) {

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,11 +44,17 @@ final class Unstored {
     undecoded = all;
   }
 
-  /** Call it before taking records from the queue. Returns the gaps that the round must commit. */
-  synchronized List<Gap> beginRound() {
+  /**
+   * Call it before taking records from the queue. Returns the gaps that the round must commit.
+   *
+   * @param isDue the other gaps wait for a later round
+   */
+  synchronized List<Gap> beginRound(Predicate<Gap> isDue) {
     roundBeganNanos = System.nanoTime();
     queuedInRound = queued.take();
-    lostInRound = lost.take();
+    List<Gap> all = lost.take();
+    all.stream().filter(isDue.negate()).forEach(lost::add);
+    lostInRound = all.stream().filter(isDue).toList();
     return lostInRound;
   }
 

@@ -86,6 +86,11 @@ class UnstoredRecordsTest {
     listen(LogFormat.NETFLOW);
     stop();
     open(logs, StoreLimits.DEFAULT);
+    assertThat(store.head().sequence()).as("a start alone makes no batch").isZero();
+    listen(LogFormat.NETFLOW);
+    store.append(SampleRows.flows(0, 1));
+    stop();
+    open(logs, StoreLimits.DEFAULT);
     assertThat(causesAt(1_000L * yesterday)).containsExactly("not_listening");
   }
 
