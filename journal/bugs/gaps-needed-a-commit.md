@@ -8,7 +8,7 @@
 
 **Fix.** `Unstored` keeps the times of all that a listener has dropped, queued or not yet decoded. Each snapshot adds those to its stored gaps, through `UnstoredGaps`.
 Queued rows matter most: a quiet site takes hours to fill its queue, and drops nothing until then.
-Each second, `Downtime` writes the span that a crash would cost over a note of 16 bytes, which needs no new room. The next start makes a gap from there to the present.
+Each second, `Downtime` writes the span that a crash would cost over a note of 20 bytes, which needs no new room. The next start makes a gap from there to the present.
 A backup has the note too, so a restored site lists the time since its backup.
 
 **Options.** Committing gaps from the store's reserve fails on a disk that others have filled. A batch each second as a heartbeat would change an idle site's snapshot all the time.

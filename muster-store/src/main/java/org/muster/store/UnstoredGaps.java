@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import com.google.common.hash.Hashing;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -23,7 +24,8 @@ import org.muster.core.files.DurableFiles;
 public final class UnstoredGaps {
   static final String FILE = "unstored";
 
-  private static final int NOTE_BYTES = 2 * Long.BYTES;
+  private static final int TIMES_BYTES = 2 * Long.BYTES;
+  private static final int NOTE_BYTES = TIMES_BYTES + Integer.BYTES;
 
   private final Path file;
   private final List<Supplier<List<Gap>>> sources = new CopyOnWriteArrayList<>();
@@ -54,8 +56,8 @@ public final class UnstoredGaps {
       return Optional.empty();
     }
     ByteBuffer note = ByteBuffer.wrap(Files.readAllBytes(file));
-    if (note.remaining() != NOTE_BYTES) {
-      // A full disk has taken the file's name, and nothing since.
+    if (note.remaining() != NOTE_BYTES || note.getInt(TIMES_BYTES) != checksum(note)) {
+      // It is damaged, or a full disk has taken only its name.
       long made = Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis();
       return Optional.of(Gap.notListening(made, made));
     }
@@ -70,7 +72,7 @@ public final class UnstoredGaps {
   public synchronized void note(Gap atRisk) throws IOException {
     ByteBuffer note =
         ByteBuffer.allocate(NOTE_BYTES).putLong(atRisk.fromMillis()).putLong(atRisk.toMillis());
-    Files.write(file, note.array(), CREATE, WRITE);
+    Files.write(file, note.putInt(checksum(note)).array(), CREATE, WRITE);
     if (noted == null || atRisk.fromMillis() < noted.fromMillis()) {
       DurableFiles.sync(file);
     }
@@ -78,6 +80,10 @@ public final class UnstoredGaps {
       DurableFiles.sync(file.resolveSibling("."));
     }
     noted = atRisk;
+  }
+
+  private static int checksum(ByteBuffer note) {
+    return Hashing.crc32c().hashBytes(note.array(), 0, TIMES_BYTES).asInt();
   }
 
   /** For a site that no longer has a listener. */
