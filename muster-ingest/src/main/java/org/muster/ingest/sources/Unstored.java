@@ -1,8 +1,8 @@
 package org.muster.ingest.sources;
 
-import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.store.Gap;
 
