@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.Optional;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
@@ -123,6 +124,10 @@ public final class InMemoryEngine {
    * A constant key, such as the site's name, is left out of the grouping and added to its result.
    */
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
+    Optional<WeightedGrouping> weighted = WeightedGrouping.of(input, grouping, resources);
+    if (weighted.isPresent()) {
+      return WeightedGrouping.restored(aggregate(weighted.get().input(), weighted.get().grouping()), grouping);
+    }
     List<Expression> keys =
         input.project(grouping.columns().subList(0, grouping.keyCount())).outputs();
     List<Integer> varying =

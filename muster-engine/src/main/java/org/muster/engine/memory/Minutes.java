@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import java.util.HashMap;
+import java.util.Map;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,8 +24,8 @@ import org.muster.engine.rows.ValueSet;
  * @param sealed in the order in which they were made
  * @param open likewise
  */
-record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
-  static final Minutes NONE = new Minutes(List.of(), List.of(), Long.MIN_VALUE);
+record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUps rollUps) {
+  static final Minutes NONE = new Minutes(List.of(), List.of(), Long.MIN_VALUE, RollUps.NONE);
 
   static final long MICROS = 60_000_000;
 
@@ -55,7 +57,7 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
     }
     List<Segment> others = new ArrayList<>(open.subList(0, kept));
     others.add(sorted(joined(open.subList(kept, open.size()), rows), format));
-    return new Minutes(sealed, others, minute);
+    return new Minutes(sealed, others, minute, rollUps);
   }
 
   /** Seals all of the open rows, which are given, but those of one minute. */
@@ -80,7 +82,7 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
         pooled.clear();
       }
     }
-    return new Minutes(nowSealed, nowOpen, stillOpen);
+    return new Minutes(nowSealed, nowOpen, stillOpen, rollUps.of(nowSealed, format));
   }
 
   /** Where the minute of one place in the order ends, or else a full segment of it does. */
@@ -130,12 +132,12 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
       boolean merges = parts.size() > 1 && count(parts) <= Segment.MOST_ROWS;
       merged.addAll(merges ? List.of(sorted(Segment.rowsOf(parts, 0), format)) : parts);
     }
-    return new Minutes(merged, List.of(), all.openMinute);
+    return new Minutes(merged, List.of(), all.openMinute, all.rollUps.of(merged, format));
   }
 
   /** Without the rows from before a time. */
   Minutes since(long micros, SegmentFormat format) {
-    return new Minutes(since(sealed, micros, format), since(open, micros, format), openMinute);
+    return new Minutes(since(sealed, micros, format), since(open, micros, format), openMinute, rollUps);
   }
 
   private static List<Segment> since(List<Segment> segments, long micros, SegmentFormat format) {
@@ -161,8 +163,9 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
   }
 
   Minutes map(UnaryOperator<Segment> change) {
-    return new Minutes(
-        sealed.stream().map(change).toList(), open.stream().map(change).toList(), openMinute);
+    Map<Segment, Segment> changed = new HashMap<>();
+    UnaryOperator<Segment> once = segment -> changed.computeIfAbsent(segment, change);
+    return new Minutes(sealed.stream().map(once).toList(), open.stream().map(once).toList(), openMinute, rollUps.map(once));
   }
 
   private static Segment sorted(Rows rows, SegmentFormat format) {
@@ -182,6 +185,11 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute) {
     return format.time().isEmpty()
         ? 0
         : Math.floorDiv(rows.vector(format.time().get()).value(row), MICROS);
+  }
+
+  /** Whether the segment has many rows, all of one minute. */
+  static boolean isWholeMinute(Segment segment) {
+    return segment.size() >= LEAST_ROWS && isOfOnly(Math.floorDiv(segment.earliest(), MICROS), segment);
   }
 
   private static boolean isOfOnly(long minute, Segment segment) {

@@ -42,17 +42,16 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    * A table of the site's, with every column but {@code site}.
    *
    * @param selection present if only some of its rows are to be read
-   */
+   * @param grain present if roll-ups that are this fine may be read in place of records
+ */
   record Stored(
-      Table table, List<Type> columns, List<Search> searches, Optional<Selection> selection)
+      Table table, List<Type> columns, List<Search> searches, Optional<Selection> selection, Optional<Grain> grain)
       implements CodedSource {
     Stored(Table table) {
       this(
           table,
           Schema.ingestedColumns(table).stream().map(Column::getType).toList(),
-          List.of(),
-          Optional.empty());
-    }
+          List.of(), Optional.empty(), Optional.empty()); }
 
     /** The column of times, if the table is a log. */
     Optional<Integer> time() {
@@ -67,11 +66,24 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
     @Override
     public Stored withSearches(List<Search> others) {
-      return new Stored(table, columns, others, selection);
+      return new Stored(table, columns, others, selection, grain);
     }
 
     Stored only(Selection rows) {
-      return new Stored(table, columns, searches, Optional.of(rows));
+      return new Stored(table, columns, searches, Optional.of(rows), grain); }
+
+    /** With the two further columns of a {@link RollUp}. */
+    Stored weighted(Optional<Grain> finest) {
+      Stream<Type> more = Stream.of(Type.Kind.BIGINT, Type.Kind.TIMESTAMP).map(kind -> Type.newBuilder().setKind(kind).build());
+      return new Stored(table, Stream.concat(columns.stream(), more).toList(), searches, selection, finest);
+    }
+
+    /** The times that some conditions on these rows ask for. */
+    TimeWindow windowOf(List<Expression> conditions) {
+      Optional<Integer> time = time();
+      return conditions.stream()
+          .flatMap(each -> time.flatMap(column -> TimeWindow.of(each, column)).stream())
+          .reduce(TimeWindow.ALL, TimeWindow::and);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterables;
+import java.util.Optional;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,11 +42,19 @@ public final class RecentRows {
     return minutes;
   }
 
+  /** The segments that reach into a window. Given a grain, they are weighted and may be roll-ups. */
+  List<Segment> segments(TimeWindow window, Optional<Grain> grain) {
+    List<Segment> records = minutes.segments().stream().filter(each -> each.overlaps(window)).toList();
+    return grain.map(finest -> minutes.rollUps().inPlaceOf(records, finest, format)).orElse(records);
+  }
+
   /** Together with those segments of some earlier copies that this one lacks. */
   long bytes(Collection<Minutes> earlier) {
     Set<Segment> all = Sets.newIdentityHashSet();
-    all.addAll(minutes.segments());
-    earlier.forEach(each -> all.addAll(each.segments()));
+    for (Minutes each : Iterables.concat(earlier, List.of(minutes))) {
+      all.addAll(each.segments());
+      each.rollUps().segments().forEach(all::add);
+    }
     return all.stream().mapToLong(Segment::bytes).sum()
         + format.dictionaries().values().stream().mapToLong(AddressDictionary::bytes).sum();
   }
@@ -103,7 +113,7 @@ public final class RecentRows {
     Vector room = new Vector(Field.INTEGER);
     boolean[] used = new boolean[format.dictionaryAt(place).size()];
     for (Segment segment : kept.segments()) {
-      long[] serials = segment.serials(place, room);
+      long[] serials = segment.read(place, room);
       for (int row = 0, size = segment.size(); row < size; row++) {
         used[(int) serials[row]] = true;
       }

@@ -1,5 +1,8 @@
 package org.muster.engine.memory;
 
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import com.google.common.collect.ObjectArrays;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -27,6 +30,9 @@ final class Segment implements Page.Block {
   static final int MOST_ROWS = 1 << 17;
 
   private static final int ROWS_PER_FENCE = 64;
+
+/** It stores nothing, and so serves for any number of rows. */
+private static final NarrowVector ONES = ones();
 
   /** One that is among the combinations has a value for each of those, and not for each row. */
   private final NarrowVector[] vectors;
@@ -66,6 +72,16 @@ final class Segment implements Page.Block {
             + Arrays.stream(combined).filter(Objects::nonNull).mapToLong(Vector::bytes).sum();
   }
 
+  private Segment(Segment other, NarrowVector... more) {
+    vectors = ObjectArrays.concat(other.vectors, more, NarrowVector.class);
+    combined = Arrays.copyOf(other.combined, vectors.length);
+    combinations = other.combinations;
+    size = other.size;
+    times = other.times;
+    fences = other.fences;
+    bytes = other.bytes;
+  }
+
   /** Of the rows that are named, in that order. There must be at least one. */
   static Segment of(Rows all, int[] order, SegmentFormat format) {
     return of(all.pick(order, order.length), format);
@@ -98,7 +114,7 @@ final class Segment implements Page.Block {
   /** A copy of all the rows of at least one segment, with room for so many more. */
   static Rows rowsOf(List<Segment> segments, int more) {
     Rows rows =
-        Rows.empty(Arrays.stream(segments.getFirst().vectors).map(NarrowVector::field).toList());
+        Rows.empty(segments.getFirst().fields());
     int total = more + segments.stream().mapToInt(Segment::size).sum();
     rows.vectors().forEach(vector -> vector.reserve(total));
     for (Segment segment : segments) {
@@ -108,6 +124,27 @@ final class Segment implements Page.Block {
       }
     }
     return rows;
+  }
+
+  List<Field> fields() {
+    return Arrays.stream(vectors).map(NarrowVector::field).toList();
+  }
+
+  BitSet combinedPlaces() {
+    BitSet places = new BitSet();
+    IntStream.range(0, combined.length).filter(place -> combined[place] != null).forEach(places::set);
+    return places;
+  }
+
+  /** The same records in the form of a {@link RollUp}, where each stands for itself. */
+  Segment weighted(SegmentFormat format) {
+    return new Segment(this, ONES, vectors[format.time().orElseThrow()]);
+  }
+
+  private static NarrowVector ones() {
+    Vector one = new Vector(Field.BIGINT);
+    one.repeat(1, 1);
+    return new NarrowVector(one);
   }
 
   int size() {
@@ -211,8 +248,8 @@ final class Segment implements Page.Block {
     return low;
   }
 
-  /** All the serial numbers of a vector of addresses, in a vector that is emptied first. */
-  long[] serials(int place, Vector room) {
+  /** All of one vector's values, in a vector that is emptied first. */
+  long[] read(int place, Vector room) {
     room.clear();
     appendTo(place, room, Rows.numbers(0, size), size);
     return room.values();

@@ -43,10 +43,7 @@ final class StoredPages implements Pages {
   private long count = -1;
 
   StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
-    TimeWindow window =
-        conditions.stream()
-            .flatMap(each -> source.time().flatMap(time -> TimeWindow.of(each, time)).stream())
-            .reduce(TimeWindow.ALL, TimeWindow::and);
+    TimeWindow window = source.windowOf(conditions);
     Optional<Pipeline.Selection> selection = source.selection();
     recent =
         selection
@@ -57,9 +54,9 @@ final class StoredPages implements Pages {
     sortedBy = source.source();
     SegmentFilter filter = new SegmentFilter(stored);
     List<StoredCondition> conjuncts = new StoredConditions(stored).of(conditions);
-    for (Segment segment : recent.minutes().segments()) {
+    for (Segment segment : recent.segments(window, source.grain())) {
       int[] chosen = selection.map(some -> some.rows().get(segment)).orElse(null);
-      if (segment.overlaps(window) && (selection.isEmpty() || chosen != null)) {
+      if (selection.isEmpty() || chosen != null) {
         scans.add(new SegmentScan(segment, recent.format(), stored, filter, conjuncts, chosen));
       }
     }

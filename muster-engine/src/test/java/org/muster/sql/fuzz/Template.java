@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Random;
 
 /** Makes the choices in a text of {@code rewrites.sql}, which describes the notation. */
-final class Template {
+public final class Template {
   private final Random random;
   private final Map<String, String> named = new HashMap<>();
 
@@ -17,7 +17,7 @@ final class Template {
     this.random = random;
   }
 
-  static String fill(String text, Random random) {
+  public static String fill(String text, Random random) {
     return new Template(random).expand(text);
   }
 

@@ -1,0 +1,89 @@
+package org.muster.engine.memory;
+
+import java.util.BitSet;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.engine.rows.Field;
+import java.util.HashSet;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+/** What some expressions over a log can tell apart, and so what a roll-up must keep apart for them. */
+final class Grain {
+  private static final long SECOND_MICROS = 1_000_000;
+
+  private final Pipeline.Stored log;
+  private final BitSet places = new BitSet();
+  private boolean bySource;
+
+  /** Of the buckets of time. */
+  private final Set<Long> widths = new HashSet<>();
+
+  /** The times that are told apart from those just before them. */
+  private final Set<Long> cuts = new HashSet<>();
+
+  Grain(Pipeline.Stored log) {
+    this.log = log;
+  }
+
+  /** Makes the grain fine enough for one more expression. False if no roll-up is that fine. */
+  boolean include(Expression expression) {
+    if (expression.hasColumn()) {
+      return include(log.searchOf(expression).map(CodedSource.Search::column).orElse(expression.getColumn()));
+    }
+    int time = log.time().orElseThrow();
+    List<Expression> operands = expression.getCall().getArgumentsList();
+    Optional<TimeWindow> window = TimeWindow.of(expression, time);
+    if (window.isPresent()) {
+      cuts.addAll(List.of(window.get().from(), window.get().until()));
+      return true;
+    }
+    if (expression.getCall().getOperator() == Call.Operator.TIME_BUCKET
+        && operands.size() == 2
+        && operands.getFirst().getLiteral().getInteger() > 0
+        && operands.getLast().hasColumn()
+        && operands.getLast().getColumn() == time) {
+      widths.add(operands.getFirst().getLiteral().getInteger());
+      return true;
+    }
+    return Iterables.all(operands, operand -> operand.hasLiteral() || include(operand));
+  }
+
+  private boolean include(int column) {
+    if (log.source().equals(Optional.of(column))) {
+      bySource = true;
+      return true;
+    }
+    if (column >= log.columns().size() || !FewValues.suit(Field.of(log.columns().get(column)).getFirst())) {
+      return false;
+    }
+    places.set(log.vectorOf(column));
+    return true;
+  }
+
+  /** Whether each expression has one value for all the records that a row of the roll-up stands for. */
+  boolean allows(RollUp rollUp) {
+    boolean bySecond = rollUp.by() == RollUp.By.SECOND;
+    if ((bySecond && bySource) || !places.stream().allMatch(rollUp.keys()::get)) {
+      return false;
+    }
+    long earliest = Long.MAX_VALUE;
+    long latest = Long.MIN_VALUE;
+    for (Segment segment : rollUp.of()) {
+      earliest = Math.min(earliest, segment.earliest());
+      latest = Math.max(latest, segment.latest());
+    }
+    for (long cut : cuts) {
+      if (cut > earliest && cut <= latest && !(bySecond && cut % SECOND_MICROS == 0)) {
+        return false;
+      }
+    }
+    for (long width : widths) {
+      if (Math.floorDiv(earliest, width) != Math.floorDiv(latest, width) && !(bySecond && width % SECOND_MICROS == 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,90 @@
+package org.muster.engine.memory;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+/**
+ * The roll-ups of a log's sealed segments. Each names the very segments that it was made from, and
+ * stands in for only those. So late rows, which are in other segments, cannot make one wrong.
+ *
+ * @param ofStretches those of up to five minutes, by source
+ */
+record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
+  static final RollUps NONE = new RollUps(List.of(), List.of());
+
+  private static final long STRETCH_MICROS = 5 * Minutes.MICROS;
+  private static final int MOST_SEGMENTS_IN_STRETCH = 32;
+
+  /** Those of these segments. What has been made already is used again. */
+  RollUps of(List<Segment> sealed, SegmentFormat format) {
+    if (format.source().isEmpty()) {
+      return NONE;
+    }
+    Map<Segment, List<RollUp>> known = ofMinutes.stream().collect(Collectors.groupingBy(each -> each.of().getFirst()));
+    List<RollUp> minutes = new ArrayList<>();
+    for (Segment segment : sealed) {
+      if (known.containsKey(segment)) {
+        minutes.addAll(known.get(segment));
+      } else if (Minutes.isWholeMinute(segment)) {
+        Stream.of(RollUp.By.values()).forEach(by -> minutes.add(RollUp.of(segment, by, format)));
+      }
+    }
+    SortedMap<Long, List<RollUp>> byStretch = new TreeMap<>();
+    long latest = Long.MIN_VALUE;
+    for (RollUp minute : minutes) {
+      long time = minute.of().getFirst().earliest();
+      latest = Math.max(latest, time);
+      if (minute.by() == RollUp.By.SOURCE && minute.rows().isPresent()) {
+        byStretch.computeIfAbsent(Math.floorDiv(time, STRETCH_MICROS), _ -> new ArrayList<>()).add(minute);
+      }
+    }
+    long unfinished = Math.floorDiv(latest + Minutes.MICROS, STRETCH_MICROS);
+    return new RollUps(
+        minutes,
+        byStretch.headMap(unfinished).values().stream()
+            .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
+            .map(parts -> ofStretch(parts, format))
+            .toList());
+  }
+
+  private RollUp ofStretch(List<RollUp> parts, SegmentFormat format) {
+    Set<Segment> segments = Set.copyOf(RollUp.segmentsOf(parts));
+    return ofStretches.stream()
+        .filter(known -> segments.equals(Set.copyOf(known.of())))
+        .findFirst()
+        .orElseGet(() -> RollUp.ofAll(parts, format));
+  }
+
+  Stream<Segment> segments() {
+    return Stream.concat(ofMinutes.stream(), ofStretches.stream()).flatMap(each -> each.rows().stream());
+  }
+
+  RollUps map(UnaryOperator<Segment> change) {
+    return new RollUps(
+        ofMinutes.stream().map(each -> each.map(change)).toList(),
+        ofStretches.stream().map(each -> each.map(change)).toList());
+  }
+
+  /** Weighted rows that stand for those of some segments, and are as few as they can be. */
+  List<Segment> inPlaceOf(List<Segment> segments, Grain grain, SegmentFormat format) {
+    Set<Segment> left = new LinkedHashSet<>(segments);
+    List<Segment> chosen = new ArrayList<>();
+    Iterable<RollUp> bySecond = Iterables.filter(ofMinutes, each -> each.by() == RollUp.By.SECOND);
+    for (RollUp rollUp : Iterables.concat(bySecond, ofStretches, ofMinutes)) {
+      if (rollUp.rows().isPresent() && left.containsAll(rollUp.of()) && grain.allows(rollUp)) {
+        rollUp.of().forEach(left::remove);
+        chosen.add(rollUp.rows().get());
+      }
+    }
+    left.forEach(segment -> chosen.add(segment.weighted(format)));
+    return chosen;
+  }
+}

@@ -1,0 +1,155 @@
+package org.muster.engine;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import java.io.ByteArrayInputStream;
+import org.muster.core.query.Contribution;
+import java.time.Duration;
+import org.muster.engine.rows.Fallback;
+import java.io.IOException;
+import java.time.Instant;
+import org.muster.core.schema.IpAddress;
+import java.util.List;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import org.muster.sql.Planner;
+import org.muster.core.query.Query;
+import java.util.Random;
+import org.muster.store.Retention;
+import org.muster.core.plan.Table;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.muster.store.Withdrawal;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.muster.sql.fuzz.Template;
+import com.google.common.base.Joiner;
+
+/**
+ * Logs that are dense enough to be sealed and rolled up grow for many minutes, and are asked what a
+ * roll-up can answer and what it just cannot. A site with no memory must send the same bytes.
+ */
+class SortedMinutesTest {
+  private static final long MINUTE = 60_000;
+  private static final long HOUR_START = 1_200_000 * 60 * MINUTE;
+
+  private static final String FEW_VALUES = "«6¦6¦17»,«¦inbound¦outbound»,«¦true¦false»,«¦1000»";
+  private static final String WINDOW =
+      "ts «>¦>=» «now()¦date_trunc('minute', now())¦date_trunc('second', now())» - INTERVAL '«3¦9¦14» minutes'"
+          + "«¦¦ AND ts «<¦<=» date_trunc('minute', now()) - INTERVAL '«60¦75» seconds'»";
+  private static final String FILTER =
+      """
+      «true¦true¦direction = 'inbound'¦NOT coalesce(reply, src_port < dst_port, false)¦proto <> 6¦reply IS NOT TRUE\
+      ¦«NOT ¦»src_ip IN ('45.0.0.3', '45.0.1.7', '2001:db8::5', '9.9.9.9')¦«NOT ¦»src_ip <<= '45.0.1.0/24'\
+      ¦subnet(src_ip, «24¦23») «=¦<>» '45.0.0.0/24'¦family(src_ip) = 6¦'45.0.0.3' IN (src_ip, dst_ip)\
+      ¦dst_port «NOT ¦»IN (22, 443, 65535)¦(proto = 17 OR dst_port = 22 OR dst_port IS NULL)¦bytes «>¦<» «500¦70000»\
+      ¦tcp_flags & 2 = 2¦«NOT ¦»EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND f.src_ip <<= b.network)»""";
+  private static final String KEYS =
+      """
+      «src_ip,¦src_ip,¦¦direction,¦src_ip, proto,¦subnet(src_ip, 24),¦tcp_flags,¦dst_port,¦dst_ip,\
+      ¦«src_ip, ¦¦»time_bucket(INTERVAL '«1500 milliseconds¦7 seconds¦1 minute¦2 minutes¦5 minutes»', ts),»""";
+  private static final String MEASURE =
+      """
+      «count(*)¦count(«reply¦bytes¦dst_port»)¦sum(«bytes¦packets¦proto¦sampling¦bytes + 1¦bytes + packets¦bytes * packets»)\
+      ¦sum(bytes * coalesce(sampling, 1))¦sum(CASE WHEN reply THEN bytes ELSE «0¦1» END)¦«min¦max»(«ts¦ts¦bytes¦proto»)»\
+      «¦¦ FILTER (WHERE «proto = 6¦ts < now() - INTERVAL '2 minutes'¦bytes > 100»)»""";
+
+  private final Random random = new Random(Long.getLong("seed", 1));
+  private long now = HOUR_START - 2 * MINUTE;
+
+  @AutoClose LocalPact inMemory;
+  @AutoClose LocalPact inDuckDb;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    inMemory = new LocalPact(directory.resolve("memory"), 1);
+    inDuckDb = new LocalPact(directory.resolve("duckdb"), 1, 0);
+    appendFlows(12 * MINUTE, 48_000);
+  }
+
+  @Test
+  void everyContributionIsThatOfTheStore() throws IOException {
+    for (int round = 0; round < 30; round++) {
+      now += 20_000 + random.nextInt(1000);
+      inMemory.advance(Duration.ofSeconds(40));
+      appendFlows(21_000, 1500);
+      if (round % 4 == 0) {
+        appendFlows(round % 8 == 0 ? 12 * MINUTE : 2 * MINUTE, round % 8 == 0 ? 300 : 5000);
+        append(Table.BLOCKLIST, Template.fill("network\n45.0.«0¦1».«0¦8»/29\n2001:db8::/«126¦32»\n", random));
+      }
+      for (LocalPact pact : List.of(inMemory, inDuckDb)) {
+        if (round == 10) {
+          pact.store(0).withdraw(Withdrawal.ofAddress(IpAddress.parse("45.0.1.7")));
+        } else if (round == 25) {
+          new Retention(pact.store(0), Duration.ZERO, OptionalLong.empty()).apply(HOUR_START);
+        }
+      }
+      for (int question = 0; question < 14; question++) {
+        String keys = Template.fill(KEYS, random);
+        String sql = Template.fill("SELECT %s %s, %2$s FROM flows f WHERE %s AND %s GROUP BY %1$s ()".formatted(keys, MEASURE, WINDOW, FILTER), random);
+        Query query = query(sql);
+        Contribution expected = inDuckDb.contribute(0, query);
+        assertThat(expected.hasRows()).as(sql).isTrue();
+        assertThat(inMemory.contribute(0, query).getRows().getBundle()).as("round %d: %s", round, sql).isEqualTo(expected.getRows().getBundle());
+      }
+    }
+    assertThat(Fallback.Reason.values()).allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
+  }
+
+  @Test
+  void aSnapshotOutlastsTheSealingOfItsMinute() throws IOException {
+    Query query = query("SELECT src_ip, count(*), max(ts) FROM flows WHERE ts > now() - INTERVAL '9 minutes' GROUP BY 1");
+    List<Contribution.Rows> earlier = new ArrayList<>();
+    for (int batch = 0; batch < 14; batch++) {
+      now += 15_000;
+      appendFlows(15_000, 2500);
+      earlier.add(inMemory.contribute(0, query).getRows());
+    }
+    for (Contribution.Rows rows : earlier) {
+      assertThat(LocalPact.<Contribution.Rows>value(done -> inMemory.engine(0).replay(query, rows.getSnapshot(), done))).isEqualTo(rows);
+    }
+    assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
+  }
+
+  private Query query(String sql) {
+    return Query.newBuilder().setPlan(new Planner().plan(sql, Instant.ofEpochMilli(now))).build();
+  }
+
+  /** In one minute of seven the flags have too many values to be a key of its roll-ups. */
+  private void appendFlows(long spanMillis, int count) throws IOException {
+    StringBuilder csv = new StringBuilder("ts,src_ip,dst_ip,src_port,dst_port,packets,bytes,tcp_flags,proto,direction,reply,sampling\n");
+    for (int row = 0; row < count; row++) {
+      long millis = now - random.nextLong(spanMillis);
+      millis -= row % 50 == 0 ? millis % MINUTE : row % 5 == 0 ? millis % 1000 : 0;
+      csv.append(
+          Joiner.on(',').join(
+              Instant.ofEpochMilli(millis),
+              address(),
+              address(),
+              random.nextInt(1000),
+              Template.fill("«¦1¦22¦443¦65535»", random),
+              random.nextInt(9),
+              random.nextInt(row % 100 == 0 ? 1 << 20 : 1000),
+              random.nextInt(millis / MINUTE % 7 == 0 ? 200 : 1) + 2,
+              row % 3 == 0 ? Template.fill(FEW_VALUES, random) : "6,inbound,false,"))
+          .append('\n');
+    }
+    append(Table.FLOWS, csv.toString());
+  }
+
+  /** Some are new, and so change the codes of the others. */
+  private String address() {
+    return switch (random.nextInt(30)) {
+      case 0 -> "%d.0.0.%d".formatted(random.nextInt(1, 200), random.nextInt(256));
+      case 1, 2, 3 -> "2001:db8::" + random.nextInt(8);
+      default -> "45.0.%d.%d".formatted(random.nextInt(2), random.nextInt(12));
+    };
+  }
+
+  private void append(Table table, String csv) throws IOException {
+    for (LocalPact pact : List.of(inMemory, inDuckDb)) {
+      pact.store(0).appendCsv(table, new ByteArrayInputStream(csv.getBytes(UTF_8)), null);
+    }
+  }
+}
