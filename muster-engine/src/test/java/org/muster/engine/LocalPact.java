@@ -194,7 +194,7 @@ public final class LocalPact implements AutoCloseable {
     return result.orTimeout(2, TimeUnit.MINUTES).join();
   }
 
-  private static void deliver(List<Bundle> blocks, List<List<Bundle>> inboxes) {
+  public static void deliver(List<Bundle> blocks, List<List<Bundle>> inboxes) {
     for (int partition = 0; partition < blocks.size(); partition++) {
       inboxes.get(partition).add(blocks.get(partition));
     }

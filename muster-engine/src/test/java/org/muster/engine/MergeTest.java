@@ -1,5 +1,9 @@
 package org.muster.engine;
 
+import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.ordering.RowOrder;
+import org.muster.engine.rows.Rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.core.plan.Type.Kind.BIGINT;
@@ -123,7 +127,11 @@ class MergeTest {
       Plan plan =
           plan(sort(receive(1), 0), types, sent.setMerge(merged), exchange(1, merged, types));
       List<Bundle> seals = pact.seal(Query.newBuilder().setPlan(plan).build());
-      assertThat(seals).allMatch(seal -> seal.getBatches(0).getSorted());
+      for (Bundle seal : seals) {
+        Rows first = Rows.empty(Field.of(types));
+        new Batches(first.fields(), List.of(seal.getBatches(0))).read().forEachRemaining(first::append);
+        assertThat(RowOrder.ascend(first, Rows.numbers(0, 3), true)).isTrue();
+      }
       // One cell has enough rows to be dealt into buckets. They fit some numbers of partitions.
       assertThat(seals.stream().map(Bundle::getBatchesCount)).containsExactly(64, 1);
       for (int partitions : new int[] {1, 3, 4, 64}) {

@@ -29,7 +29,7 @@ class MessagesTest {
   @Test
   void aLargeMessageIsWrittenAndReadWithoutCopyingItsRows() throws InvalidProtocolBufferException {
     byte[] rows = new byte[3 << 20];
-    Batch.Builder batch = Batch.newBuilder().setRows(7).setSorted(true).setBucket(0);
+    Batch.Builder batch = Batch.newBuilder().setRows(7).setExchange(1).setBucket(0);
     batch.setData(UnsafeByteOperations.unsafeWrap(rows)).addHeavyKeysBuilder().setHash(5);
     Contribution message = contribution(batch.build(), 2);
 

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.ordering.RowOrder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -136,8 +137,8 @@ final class AddressDictionary {
 
   /** Finds the code of each address, none of which may be NULL, and gives new ones the next. */
   Encoded encode(Rows addresses) {
-    Groups groups = Groups.of(addresses, Rows.numbers(0, FIELDS.size()));
-    Rows distinct = groups.keys();
+    Groups groups = new RowOrder().group(addresses, Rows.numbers(0, FIELDS.size()));
+    Rows distinct = groups.keysOf(addresses);
     int[] codeOfGroup = new int[distinct.size()];
     // For each new address: its group, and how many known addresses come before it.
     IntList newGroups = new IntArrayList();

@@ -20,7 +20,6 @@ import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
-import org.muster.engine.rows.ordering.RadixSort;
 import org.muster.engine.rows.ordering.RowOrder;
 
 /**
@@ -181,7 +180,7 @@ public record HashJoin(
         starts[number] += starts[number - 1];
       }
       Rows sortKeys = new Rows(concat(List.of(numbered), values));
-      order = RowOrder.by(sortKeys, Rows.numbers(0, 1 + values.size()), new RadixSort()).rows();
+      order = new RowOrder().sort(sortKeys, Rows.numbers(0, 1 + values.size()));
       subjects = new long[values.size()][order.length];
       for (int field = 0; field < subjects.length; field++) {
         long[] unsorted = values.get(field).narrowValues();

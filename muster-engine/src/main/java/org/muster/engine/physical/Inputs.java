@@ -52,7 +52,7 @@ public final class Inputs {
         source(target.relation())
             .filter(
                 rows ->
-                    withoutNullability(rows.types()).equals(withoutNullability(target.types())));
+                    Field.withoutNullability(rows.types()).equals(Field.withoutNullability(target.types())));
     if (source.orElse(null) instanceof Pipeline.Held held) {
       held.rows().read().forEachRemaining(target.sink()::accept);
     } else if (source.orElse(null) instanceof Pipeline.Streamed(List<Type> types, RowSource rows)) {
@@ -89,10 +89,6 @@ public final class Inputs {
     Execution execution = new Execution(site, sources, networkSets);
     targets.forEach(target -> execution.into(Field.of(target.types()), target.sink()));
     return execution;
-  }
-
-  public static List<Type> withoutNullability(List<Type> types) {
-    return types.stream().map(type -> type.toBuilder().clearNullable().build()).toList();
   }
 
   private Relation add(Input input) {

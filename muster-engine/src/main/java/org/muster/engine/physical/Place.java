@@ -17,11 +17,9 @@ public interface Place extends Resources {
     return Optional.empty();
   }
 
-  /**
-   * An aggregate over an exchange, if the batches' order lets them be merged and the heap has room.
-   */
-  default Optional<Pipeline.Held> merged(Aggregate aggregate) {
-    return Optional.empty();
+  /** The exchange's own merge, if it has been applied to all the received rows together. */
+ default Optional<Aggregate> mergeOf(int exchange) {
+return Optional.empty();
   }
 
   /** Runs one statement of relations that need no more rewriting. */

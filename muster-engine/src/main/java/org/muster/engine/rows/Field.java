@@ -43,6 +43,11 @@ public enum Field {
     return fields;
   }
 
+  /** Types that are then equal have their values in the same form. */
+  public static List<Type> withoutNullability(List<Type> types) {
+    return types.stream().map(type -> type.toBuilder().clearNullable().build()).toList();
+  }
+
   /** Where the fields of the given columns are among the fields of all. */
   public static int[] positions(List<Type> types, List<Integer> columns) {
     List<Integer> positions = new ArrayList<>();

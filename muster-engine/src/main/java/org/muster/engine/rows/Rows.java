@@ -40,6 +40,15 @@ public record Rows(List<Vector> vectors) {
     return bytes;
   }
 
+  /** What the rows would take with no spare room, if each had its own copy of every number. */
+  public long usedBytes() {
+    long bytes = (long) size() * vectors.size() * Long.BYTES;
+    for (int i = 0; i < vectors.size(); i++) {
+      bytes += vectors.get(i).textBytes();
+    }
+    return bytes;
+  }
+
   public void clear() {
     vectors.forEach(Vector::clear);
   }

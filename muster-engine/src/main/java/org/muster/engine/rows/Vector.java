@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import org.muster.engine.kernels.ValueCopies;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Vector {
   private static final long[] NONE = {};
-  private static final int REMEMBERED = 16;
+  private static final int MOST_REMEMBERED = 4096;
 
   private final Field field;
   private final List<String> dictionary = new ArrayList<>();
@@ -68,10 +69,7 @@ public final class Vector {
       translated[place] = otherDictionary.applyAsInt(dictionary.get(place));
     }
     long[] result = new long[size];
-    long[] ours = values;
-    for (int row = 0; row < result.length; row++) {
-      result[row] = translated[(int) ours[row]];
-    }
+    ValueCopies.lookUp(values, size, translated, result);
     boolean[] marks = nulls;
     for (int row = 0; marks != null && row < result.length; row++) {
       result[row] &= marks[row] ? 0 : -1;
@@ -98,7 +96,7 @@ public final class Vector {
     if (repeats) {
       repeats = false;
       values = values.length < size ? new long[size] : values;
-      Arrays.fill(values, 0, size, repeated);
+      ValueCopies.fill(values, 0, size, repeated);
     }
   }
 
@@ -110,7 +108,7 @@ public final class Vector {
       size += rows;
     } else if (rows > 0) {
       int first = grow(rows);
-      Arrays.fill(values, first, size, value);
+      ValueCopies.fill(values, first, size, value);
     }
   }
 
@@ -215,8 +213,7 @@ public final class Vector {
   /** Forgets the room for NULLs or carries if there are none, as after picking the other rows. */
   public void dropUnusedMarks() {
     boolean anyNull = false;
-    for (int row = 0; nulls != null && row < size; row++) {
-      anyNull |= nulls[row];
+    for (int row = 0; nulls != null && !anyNull && row < size; row++) { anyNull = nulls[row];
     }
     long anyCarry = 0;
     for (int row = 0; carries != null && row < size; row++) {
@@ -250,6 +247,16 @@ public final class Vector {
     }
   }
 
+  /** The same, but a stretch of one plain number is found and kept as that number. */
+  public void appendCompactly(Vector source, int from, int to) {
+    boolean mayRepeat = (size == 0 || repeats) && from < to && !source.repeats && source.isPlain();
+    if (mayRepeat && Arrays.mismatch(source.values, from, to - 1, source.values, from + 1, to) < 0) {
+      repeat(source.values[from], to - from);
+    } else {
+      append(source, from, to);
+    }
+  }
+
   /** Appends the rows of {@code source} that {@code picks[from..to)} name. */
   public void append(Vector source, int[] picks, int from, int to) {
     if (source.repeats) {
@@ -257,21 +264,14 @@ public final class Vector {
       return;
     }
     int offset = grow(to - from) - from;
-    long[] theirs = source.values;
-    long[] ours = values;
-    for (int i = from; i < to; i++) {
-      ours[offset + i] = theirs[picks[i]];
-    }
+    ValueCopies.pick(source.values, picks, from, to, values, offset + from);
     if (source.carries != null) {
       for (int i = from; i < to; i++) {
         setCarry(offset + i, source.carries[picks[i]]);
       }
     }
     if (source.nulls != null) {
-      boolean[] copies = allNulls();
-      for (int i = from; i < to; i++) {
-        copies[offset + i] = source.nulls[picks[i]];
-      }
+      ValueCopies.pick(source.nulls, picks, from, to, allNulls(), offset + from);
     }
     if (field == Field.VARCHAR) {
       translateTexts(source.dictionary, offset + from);
@@ -306,18 +306,13 @@ public final class Vector {
    * have few values, so a few translations are remembered.
    */
   public void translateTexts(List<String> theirDictionary, int firstRow) {
-    long[] theirs = new long[REMEMBERED];
-    long[] ours = new long[REMEMBERED];
-    Arrays.fill(theirs, -1);
-    for (int row = firstRow; row < size; row++) {
-      if (!isNull(row)) {
-        int slot = (int) values[row] & (REMEMBERED - 1);
-        if (theirs[slot] != values[row]) {
-          theirs[slot] = values[row];
-          ours[slot] = intern(theirDictionary.get((int) values[row]));
-        }
-        values[row] = ours[slot];
-      }
+    int texts = Math.clamp(Math.min(theirDictionary.size(), size - firstRow), 1, MOST_REMEMBERED);
+    long[] memo = new long[Integer.highestOneBit(2 * texts - 1)];
+    int row = firstRow;
+    while ((row = ValueCopies.translate(values, nulls, row, size, memo)) < size) {
+      int place = (int) values[row];
+      memo[place & (memo.length - 1)] =
+          (place + 1L) << Integer.SIZE | intern(theirDictionary.get(place));
     }
   }
 }

@@ -1,10 +1,10 @@
 package org.muster.engine.rules;
 
+import org.muster.engine.rows.Field;
 import java.util.List;
 import java.util.Optional;
 import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.Pipeline;
-import org.muster.engine.physical.Inputs;
 import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.Step;
 
@@ -15,7 +15,7 @@ record Concatenate() implements Operator.InMemory {
     boolean suits =
         step.inputs().stream().allMatch(Step::inMemory)
             && step.inputs().stream()
-                    .map(input -> Inputs.withoutNullability(input.types()))
+                    .map(input -> Field.withoutNullability(input.types()))
                     .distinct()
                     .count()
                 == 1;

@@ -1,27 +1,52 @@
 package org.muster.engine.rules;
 
-import java.util.Optional;
 import org.muster.core.plan.Aggregate;
-import org.muster.engine.memory.Pipeline;
+import java.util.ArrayList;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeldRows;
+import java.util.stream.IntStream;
+import com.google.common.collect.Iterators;
+import java.util.List;
+import org.muster.core.plan.Measure;
 import org.muster.engine.physical.Operator;
+import java.util.Optional;
+import org.muster.engine.memory.Pipeline;
+import org.muster.engine.physical.Place;
 import org.muster.engine.physical.PlanExecutor;
+import org.muster.core.plan.Relation;
+import org.muster.engine.rows.ordering.RowOrder;
+import org.muster.engine.rows.Rows;
+import java.util.Set;
+import org.muster.engine.rows.operators.SortedGrouping;
 import org.muster.engine.physical.Step;
 import org.muster.engine.physical.StepResult;
-import org.muster.engine.rows.operators.Combiner;
-
-/** Groups an exchange's rows by merging its batches, if they turn out to be sorted by a key. */
-record MergeAggregate(Operator otherwise) implements Operator {
+/**
+ * Groups an exchange's rows by sorting, if they are on the heap, where they are nearly in order. If
+ * the exchange's own merge has grouped them in the same way, it only picks their columns.
+ *
+ * @param columnOrder the input's columns, first those by which it is sorted
+ */
+record MergeAggregate(List<Integer> columnOrder, Operator otherwise) implements Operator {
+  private static final int SORTING_BYTES_PER_ROW = 32;
 
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
+    List<Integer> columnOrder =
+        switch (planner.behind(step.input()).operator()) {
+          case ReadExchange(int number) -> RowOrder.columnsOf(planner.exchange(number));
+          case MergeAggregate _ -> IntStream.range(0, step.input().types().size()).boxed().toList();
+          default -> List.of();
+        };
     Aggregate aggregate = step.relation().getAggregate();
-    return aggregate.getInput().hasReceive()
-        ? Combiner.of(aggregate, step.input().types())
+    boolean comparesRows = aggregate.getKeysCount() > 0 || aggregate.getMeasuresList().stream().anyMatch(Measure::getDistinct);
+    return columnOrder.isEmpty() || !comparesRows
+        ? Optional.empty()
+        : SortedGrouping.of(aggregate, step.input().types(), columnOrder)
             .map(
-                combiner ->
+                grouping ->
                     step.computedBy(
-                        new MergeAggregate(step.operator()),
-                        Pipeline.outline(combiner.resultTypes())))
-        : Optional.empty();
+                        new MergeAggregate(columnOrder, step.operator()),
+                        Pipeline.outline(grouping.resultTypes())));
   }
 
   @Override
@@ -31,15 +56,50 @@ record MergeAggregate(Operator otherwise) implements Operator {
 
   @Override
   public StepResult run(Step step, PlanExecutor executor) {
+    Aggregate aggregate = step.relation().getAggregate();
     return executor
-        .place()
-        .merged(step.relation().getAggregate())
-        .map(merged -> executor.ofRows(merged.types(), merged.rows()))
+        .held(executor.resultOf(step.input()))
+        .flatMap(
+            input ->
+                mergedColumns(aggregate, executor.place())
+                    .map(columns -> input.columns(columns).rows())
+                    .or(() -> group(aggregate, input, executor.place())))
+        .map(groups -> executor.ofRows(step.types(), groups))
         .orElseGet(() -> otherwise.run(step, executor));
   }
 
   @Override
   public boolean mayLoseRows() {
     return false;
+  }
+
+  /** Where the results are among the input's columns, if the input has one row for each group. */
+  private static Optional<List<Integer>> mergedColumns(Aggregate aggregate, Place place) {
+    Relation input = aggregate.getInput();
+    Optional<Aggregate> merge = input.hasReceive() ? place.mergeOf(input.getReceive()) : Optional.empty();
+    if (merge.isEmpty() || !Set.copyOf(merge.get().getKeysList()).equals(Set.copyOf(aggregate.getKeysList()))) {
+      return Optional.empty();
+    }
+    List<Integer> columns = new ArrayList<>(aggregate.getKeysList());
+    for (Measure measure : aggregate.getMeasuresList()) {
+      int position = merge.get().getMeasuresList().indexOf(measure);
+      if (position < 0) {
+        return Optional.empty();
+      }
+      columns.add(merge.get().getKeysCount() + position);
+    }
+    return Optional.of(columns);
+  }
+
+  private Optional<HeldRows> group(Aggregate aggregate, Pipeline.Held input, Heap heap) {
+    SortedGrouping grouping = SortedGrouping.of(aggregate, input.types(), columnOrder).orElseThrow();
+    Rows groups = Rows.empty(Field.of(grouping.resultTypes()));
+    int bytesPerRow = SORTING_BYTES_PER_ROW + 3 * Long.BYTES * groups.vectors().size();
+    if (Iterators.size(input.rows().read()) != 1 || !heap.reserveHeap(input.count(), bytesPerRow)) {
+      return Optional.empty();
+    }
+    grouping.group(input.rows().read().next(), groups);
+    heap.releaseHeap(input.count() * bytesPerRow - groups.bytes());
+    return Optional.of(HeldRows.of(groups));
   }
 }

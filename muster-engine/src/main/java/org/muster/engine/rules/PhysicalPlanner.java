@@ -96,7 +96,10 @@ public final class PhysicalPlanner {
         .toList();
   }
 
-  Optional<SiteRow> site() {
+  Exchange exchange(int number) {
+ return plan.getExchanges(number); }
+
+ Optional<SiteRow> site() {
     return site;
   }
 

@@ -145,7 +145,7 @@ public final class HuntBenchmark {
     }
   }
 
-  private static SiteProfile profile(int site) {
+  static SiteProfile profile(int site) {
     String name = "site-%04d".formatted(site);
     return new SiteProfile(
         name,

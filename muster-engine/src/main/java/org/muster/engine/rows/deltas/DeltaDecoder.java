@@ -10,7 +10,6 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.ordering.FirstColumn;
 import org.muster.engine.rows.packing.BatchWriter;
 
 /** Undoes {@link DeltaEncoder}, to the byte, and trusts nothing that it is given. */
@@ -36,7 +35,7 @@ public final class DeltaDecoder {
     check(DeltaEncoder.fits(fields, typed.getBatch()));
     base = DeltaEncoder.unpack(Field.of(earlier.getTypesList()), earlier.getBatch());
     inserted = DeltaEncoder.unpack(fields, typed.getDelta().getInserted());
-    keyFields = FirstColumn.of(typed.getTypesList()).width();
+    keyFields = Field.of(typed.getTypes(0)).size();
     copyable = Alignment.canCopy(base.fields(), fields);
     keyPicks = new int[(int) typed.getBatch().getRows()];
     valuePicks = new int[keyPicks.length];

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.deltas;
 
+import java.util.stream.IntStream;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -13,7 +14,6 @@ import org.muster.core.query.TypedBatch;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.ordering.FirstColumn;
 import org.muster.engine.rows.packing.BatchWriter;
 import org.muster.engine.rows.packing.Batches;
 
@@ -96,16 +96,16 @@ public final class DeltaEncoder {
       target.append(pages.next());
     }
     Rows base = unpack(Field.of(earlier.getTypesList()), earlier.getBatch());
-    FirstColumn key = FirstColumn.of(typed.getTypesList());
-    if (!key.isComparable(base) || !key.isComparable(target)) {
+    int keyFields = Field.of(typed.getTypes(0)).size();
+    if (!IntStream.range(0, keyFields).allMatch(field -> base.vector(field).isPlain() && target.vector(field).isPlain())) {
       return false;
     }
-    Alignment alignment = new Alignment(base, target, key.width(), target.size());
+    Alignment alignment = new Alignment(base, target, keyFields, target.size());
     delta
         .setEdits(BatchWriter.pack(alignment.edits()))
         .setInserted(BatchWriter.pack(alignment.insertedOf(target)));
-    if (key.width() < target.vectors().size()) {
-      Rows values = new Rows(target.vectors().subList(key.width(), target.vectors().size()));
+    if (keyFields < target.vectors().size()) {
+      Rows values = new Rows(target.vectors().subList(keyFields, target.vectors().size()));
       delta.setChanged(BatchWriter.pack(alignment.changedOf(values)));
     }
     return true;

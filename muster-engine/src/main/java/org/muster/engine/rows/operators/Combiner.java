@@ -9,12 +9,6 @@ import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.RowSink;
-import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.ordering.FirstColumn;
-import org.muster.engine.rows.ordering.Groups;
-import org.muster.engine.rows.ordering.RadixSort;
-import org.muster.engine.rows.packing.Batches;
 
 /**
  * An aggregate that is simple enough for {@link Totals}: counts, sums, extremes and logic over
@@ -25,28 +19,21 @@ public final class Combiner {
   private static final Set<Field> SIGNED =
       EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.BIGINT, Field.DATE, Field.TIMESTAMP);
 
-  private static final int BYTES_PER_DISTINCT_VALUE = 96;
+  
 
   private final List<Field> fields;
   private final int[] keys;
-  private final FirstColumn firstColumn;
-  private final boolean groupsByFirstColumn;
+  
   private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
     keys = Field.positions(inputTypes, keyColumns);
-    firstColumn = FirstColumn.of(inputTypes);
-    groupsByFirstColumn = keyColumns.contains(0);
+    
     keyColumns.forEach(column -> resultTypes.add(inputTypes.get(column)));
   }
 
-  public static Optional<Combiner> of(Aggregate aggregate, List<Type> inputTypes) {
-    return aggregate.getKeysCount() == 0 ? Optional.empty() : forTotals(aggregate, inputTypes);
-  }
-
-  /** The same, but the aggregate need have no keys, and then cannot {@link #combine}. */
   public static Optional<Combiner> forTotals(Aggregate aggregate, List<Type> inputTypes) {
     if (aggregate.getKeysCount() + aggregate.getMeasuresCount() == 0 || inputTypes.isEmpty()) {
       return Optional.empty();
@@ -68,16 +55,6 @@ public final class Combiner {
     return Long.BYTES * (1 + keys.length + steps.size());
   }
 
-  /** The heap for each row of the batches, which may all have to be read and sorted at once. */
-  public int bytesPerRow(Batches batches) {
-    int bytesOfSets =
-        (int) steps.stream().filter(step -> !step.distinct().isEmpty()).count()
-            * BYTES_PER_DISTINCT_VALUE;
-    return streams(batches)
-        ? Long.BYTES * (keys.length + steps.size()) + bytesOfSets
-        : bytesPerResult() + Long.BYTES * (3 + steps.size() + fields.size()) + bytesOfSets;
-  }
-
   /**
    * Whether rows that were added can be taken out again, as they cannot from an extreme or a set.
    */
@@ -96,33 +73,6 @@ public final class Combiner {
 
   public Totals totals(int groups) {
     return new Totals(steps, groups);
-  }
-
-  /** Whether {@link #combine} will need only a part of these rows on the heap at a time. */
-  public boolean streams(Batches batches) {
-    return groupsByFirstColumn && batches.areSorted();
-  }
-
-  /** Gives one row for each key, in runs that follow one another in the order of a batch. */
-  public void combine(Batches batches, RowSink sink) {
-    if (streams(batches)) {
-      RadixSort radix = new RadixSort();
-      batches.ranges(firstColumn).forEachRemaining(range -> combine(range, radix, sink));
-      return;
-    }
-    Rows rows = Rows.empty(fields);
-    rows.vectors().forEach(vector -> vector.reserve((int) batches.count()));
-    batches.read().forEachRemaining(rows::append);
-    combine(rows, new RadixSort(), sink);
-  }
-
-  private void combine(Rows rows, RadixSort radix, RowSink sink) {
-    Groups groups = Groups.of(rows, keys, radix);
-    Totals totals = totals(groups.keys().size());
-    totals.add(groups.groupOfRow(), rows.size(), rows);
-    if (rows.size() > 0) {
-      sink.accept(totals.finish(groups.keys().vectors()));
-    }
   }
 
   private boolean add(Measure measure, List<Type> inputTypes) {

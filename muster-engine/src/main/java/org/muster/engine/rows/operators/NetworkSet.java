@@ -11,7 +11,6 @@ import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.ordering.RadixSort;
 import org.muster.engine.rows.ordering.RowOrder;
 
 /**
@@ -111,7 +110,7 @@ public final class NetworkSet implements RowSink {
       lengths[row] += families[row] == 4 ? 96 : 0;
     }
 
-    int[] order = RowOrder.by(all, new int[] {0, 1, 2, 3}, new RadixSort()).rows();
+    int[] order = new RowOrder().sort(all, new int[] {0, 1, 2, 3});
     int kept = 0;
     for (int row : order) {
       if (kept == 0 || !holds(order[kept - 1], families[row], highs[row], lows[row])) {

@@ -1,11 +1,12 @@
 package org.muster.engine.rows.ordering;
 
+import org.muster.engine.kernels.Dealing;
+import org.muster.engine.kernels.ValueCopies;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Prefixes;
-import org.muster.core.runtime.SplitMix;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
@@ -34,11 +35,6 @@ public final class KeyHashes {
     byPrefix = false;
   }
 
-  /** An order that brings equal keys together. */
-  public RowOrder order(Rows rows) {
-    return RowOrder.startingWith(rows, keys);
-  }
-
   /** The array may be longer than the rows, and is overwritten by the next call. */
   public long[] of(Rows rows) {
     if (room.length < rows.size()) {
@@ -54,41 +50,51 @@ public final class KeyHashes {
 
   private void hashPrefixes(Rows rows, long[] hashes) {
     Vector families = rows.vector(keys[0]);
-    Vector highs = rows.vector(keys[1]);
-    Vector lows = rows.vector(keys[2]);
-    for (int row = 0, count = rows.size(); row < count; row++) {
-      hashes[row] =
-          mix(
-              families.value(row) == 4
-                  ? ~(lows.value(row) >>> (Integer.SIZE - Prefixes.IPV4_BITS))
-                  : highs.value(row) >>> (Long.SIZE - Prefixes.IPV6_BITS));
+    for (int from = 0, to; from < rows.size(); from = to) {
+      to = endOfStretch(families, from);
+      if (families.value(from) == 4) {
+        long[] lows = rows.vector(keys[2]).values();
+        Dealing.prefixes(lows, from, to, Integer.SIZE - Prefixes.IPV4_BITS, -1, hashes);
+      } else {
+        long[] highs = rows.vector(keys[1]).values();
+        Dealing.prefixes(highs, from, to, Long.SIZE - Prefixes.IPV6_BITS, 0, hashes);
+      }
     }
+    Dealing.mix(hashes, rows.size());
   }
 
-  private void hashValues(Rows rows, long[] hashes) {
+  /** The first row after this one that holds another number. */
+  private static int endOfStretch(Vector vector, int from) {
+    int size = vector.size();
+    int equal =
+        vector.repeats()
+            ? -1
+            : Arrays.mismatch(vector.values(), from, size - 1, vector.values(), from + 1, size);
+    return equal < 0 ? size : from + 1 + equal;
+  }
+
+private void hashValues(Rows rows, long[] hashes) {
     int count = rows.size();
     int key = 0;
     long start = 0;
     for (; key < keys.length && isOneNumber(rows.vector(keys[key])); key++) {
-      start = include(start, rows.vector(keys[key]).value(0));
+      start = Dealing.include(start, rows.vector(keys[key]).value(0));
     }
-    Arrays.fill(hashes, 0, count, start);
+    ValueCopies.fill(hashes, 0, count, start);
     for (; key < keys.length; key++) {
       include(hashes, rows.vector(keys[key]));
     }
-    for (int row = 0; row < count; row++) {
-      hashes[row] = mix(hashes[row]);
-    }
+    Dealing.mix(hashes, count);
   }
 
   /** Takes one more field of each row's key into the hashes of the fields before it. */
   public static void include(long[] hashes, Vector vector) {
     long[] values = comparable(vector);
-    boolean plain = vector.nulls() == null && vector.carries() == null;
+    if (vector.nulls() == null && vector.carries() == null) { Dealing.include(hashes, values, vector.size()); return; }
     for (int row = 0, count = vector.size(); row < count; row++) {
       long value =
-          plain ? values[row] : vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
-      hashes[row] = include(hashes[row], value);
+           vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
+      hashes[row] = Dealing.include(hashes[row], value);
     }
   }
 
@@ -96,19 +102,9 @@ public final class KeyHashes {
     return vector.repeats() && vector.field() != Field.DOUBLE;
   }
 
-  /** The same for one plain value. */
-  static long include(long hash, long value) {
-    long product = (hash + value) * SplitMix.GOLDEN_RATIO;
-    return product ^ (product >>> Integer.SIZE);
-  }
-
   /** The bucket of a key whose fields have all been {@linkplain #include included}, from zero. */
   public static int bucket(long included, int buckets) {
-    return partition(mix(included), buckets);
-  }
-
-  public static int partition(long hash, int partitions) {
-    return (int) (((hash >>> Integer.SIZE) * partitions) >>> Integer.SIZE);
+    return Dealing.partition(Dealing.mix(included), buckets);
   }
 
   /** Numbers that are equal whenever the values are, in any vector. */
@@ -137,7 +133,4 @@ public final class KeyHashes {
     return numbers;
   }
 
-  private static long mix(long value) {
-    return SplitMix.at(value, 0);
   }
-}

@@ -2,63 +2,40 @@ package org.muster.engine.rows.ordering;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
+import org.muster.core.plan.Exchange;
+import org.muster.engine.rows.Field;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.muster.engine.rows.Bits;
+import org.muster.core.runtime.Interruption;
+import org.muster.engine.kernels.LaneSort;
+import java.util.List;
 import org.muster.engine.rows.Rows;
+import java.util.stream.Stream;
+import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Vector;
+import com.google.common.collect.Comparators;
 
 /**
  * Orders rows by some of their fields. Neighbours are then alike, which makes a batch small, and
- * equal keys are together. It is not SQL's order, and no reader relies on it.
+ * equal keys are together. It is not SQL's order: in each field NULLs come last, and the others go
+ * by their signed number or their text, and then by their carry. Its room is used again.
  */
 public final class RowOrder {
-  private static final int KEY_BITS = 32;
-  private static final int ROW_BITS = 31;
-
-  private final List<long[]> lanes;
-  private final int size;
-  private final boolean[] ties;
-  private final RadixSort radix;
-  private final int @Nullable [] order;
-
-  private RowOrder(Rows rows, int[] fields, RadixSort radix) {
-    lanes = lanesOf(rows, fields);
-    this.radix = radix;
-    size = rows.size();
-    ties = new boolean[size];
-    order = isSorted() ? null : sorted();
-  }
-
-  public static RowOrder by(Rows rows, int[] fields, RadixSort radix) {
-    return new RowOrder(rows, fields, radix);
-  }
+  private final LaneSort sort = new LaneSort(Interruption::check);
+  private int[] groupOfRow = {};
+  private int[] firstRows = {};
 
   /**
-   * By the keys and then by all other fields. The outcome does not depend on how the rows came, so
-   * a site that replays a contribution gets the same bytes.
+   * The columns by which a batch is sorted: the exchange's keys, and then all others. The outcome
+   * does not depend on how the rows came, so a site that replays a contribution gets the same bytes.
    */
-  static RowOrder startingWith(Rows rows, int[] keys) {
-    IntStream all = IntStream.range(0, rows.vectors().size());
-    return by(
-        rows, IntStream.concat(Arrays.stream(keys), all).distinct().toArray(), new RadixSort());
+  public static List<Integer> columnsOf(Exchange exchange) {
+    Stream<Integer> all = IntStream.range(0, exchange.getTypesCount()).boxed();
+    return Stream.concat(exchange.getKeysList().stream(), all).distinct().toList();
   }
 
-  /** The number of the row at each place. */
-  public int[] rows() {
-    return order == null ? Rows.numbers(0, size) : order;
-  }
-
-  /** Whether each row is at its own place. */
-  public boolean wasSorted() {
-    return order == null;
-  }
-
-  /** Whether the row at each place equals the one before it, in the fields that were sorted by. */
-  boolean[] ties() {
-    return ties;
+  /** The fields of those columns. */
+  public static int[] fieldsOf(Exchange exchange) {
+    return Field.positions(exchange.getTypesList(), columnsOf(exchange));
   }
 
   /**
@@ -67,42 +44,64 @@ public final class RowOrder {
    * @param strictly whether two rows that agree in these fields are out of order
    */
   public static boolean ascend(Rows rows, int[] fields, boolean strictly) {
-    long[][] all = lanesOf(rows, fields).toArray(long[][]::new);
-    int size = rows.size();
-    for (int row = nextInDoubt(all, 1, size); row < size; row = nextInDoubt(all, row + 1, size)) {
-      int order = compareWithPrevious(all, row);
-      if (order < 0 || (order == 0 && strictly)) {
-        return false;
-      }
-    }
-    return true;
+    return rows.size() < 2 || LaneSort.ascend(lanesOf(rows, fields), rows.size(), strictly);
   }
 
-  private static int compareWithPrevious(long[][] lanes, int row) {
-    for (long[] lane : lanes) {
-      if (lane[row] != lane[row - 1]) {
-        return Long.compare(lane[row], lane[row - 1]);
-      }
+  /** Compares two values, which may be in different vectors. */
+  static int compare(Vector one, int row, Vector other, int otherRow) {
+    boolean isNull = one.isNull(row);
+    if (isNull || other.isNull(otherRow)) {
+      return Boolean.compare(isNull, other.isNull(otherRow));
     }
-    return 0;
+    if (one.field() == Field.VARCHAR) {
+      return one.text(row).compareTo(other.text(otherRow));
+    }
+    int order = Long.compare(one.value(row), other.value(otherRow));
+    return order != 0 ? order : Long.compare(one.carry(row), other.carry(otherRow));
   }
 
-  private static List<long[]> lanesOf(Rows rows, int[] fields) {
+  /**
+   * The number of the row at each place. The next sort overwrites it, and after the first it may be
+   * longer than the rows.
+   */
+  public int[] sort(Rows rows, int[] fields) {
+    sort.sort(lanesOf(rows, fields), rows.size());
+    return sort.order();
+  }
+
+  /** Numbers the rows by these fields. The next call overwrites the result. */
+  public Groups group(Rows rows, int[] fields) {
+    int room = sort(rows, fields).length;
+    if (groupOfRow.length < room) {
+      groupOfRow = new int[room];
+      firstRows = new int[room];
+    }
+    return new Groups(sort.group(rows.size(), groupOfRow, firstRows), groupOfRow, firstRows);
+  }
+
+  /** Gives one to the first of all the rows that agree in these fields, and zero to the others. */
+  public void markFirsts(Rows rows, int[] fields, long[] marks) {
+    var _ = sort(rows, fields);
+    sort.markFirsts(rows.size(), marks);
+  }
+
+  private static long[][] lanesOf(Rows rows, int[] fields) {
     List<long[]> lanes = new ArrayList<>();
     for (int field : fields) {
       addLanes(rows.vector(field), lanes);
     }
-    return lanes;
+    return lanes.toArray(new long[lanes.size()][]);
   }
 
   private static void addLanes(Vector vector, List<long[]> lanes) {
     if (vector.nulls() != null) {
       long[] nulls = new long[vector.size()];
-      Arrays.setAll(nulls, row -> vector.isNull(row) ? 1 : 0);
+      ValueCopies.toNumbers(vector.nulls(), nulls.length, nulls);
       lanes.add(nulls);
     }
     if (!vector.isConstant()) {
-      lanes.add(vector.dictionary().size() > 1 ? ranksOfTexts(vector) : vector.values());
+      boolean placesAreRanks = Comparators.isInOrder(vector.dictionary(), String::compareTo);
+      lanes.add(placesAreRanks ? vector.values() : ranksOfTexts(vector));
     }
     if (vector.carries() != null) {
       lanes.add(vector.carries());
@@ -110,138 +109,14 @@ public final class RowOrder {
   }
 
   private static long[] ranksOfTexts(Vector vector) {
-    List<String> sorted = vector.dictionary().stream().sorted().toList();
-    int[] ranks =
-        vector.dictionary().stream()
-            .mapToInt(text -> Collections.binarySearch(sorted, text))
-            .toArray();
+    String[] sorted = vector.dictionary().toArray(new String[0]);
+    Arrays.sort(sorted);
+    int[] ranks = new int[sorted.length];
+    for (int rank = 0; rank < sorted.length; rank++) {
+      ranks[vector.placeOf(sorted[rank])] = rank;
+    }
     long[] lane = new long[vector.size()];
-    Arrays.setAll(lane, row -> ranks[(int) vector.values()[row]]);
+    ValueCopies.lookUp(vector.values(), lane.length, ranks, lane);
     return lane;
-  }
-
-  /** Rows often come sorted. Finds the ties if so. */
-  private boolean isSorted() {
-    long[][] all = lanes.toArray(long[][]::new);
-    for (int row = nextInDoubt(all, 1, size); row < size; row = nextInDoubt(all, row + 1, size)) {
-      int order = compareWithPrevious(all, row);
-      if (order < 0) {
-        Arrays.fill(ties, 0, row, false);
-        return false;
-      }
-      ties[row] = order == 0;
-    }
-    return true;
-  }
-
-  /** Passes over rows that the first three lanes, as many as an address has, show to ascend. */
-  private static int nextInDoubt(long[][] lanes, int from, int size) {
-    if (lanes.length == 0) {
-      return from;
-    }
-    long[] first = lanes[0];
-    long[] second = lanes[Math.min(1, lanes.length - 1)];
-    long[] third = lanes[Math.min(2, lanes.length - 1)];
-    for (int row = from; row < size; row++) {
-      boolean ascends =
-          first[row] != first[row - 1]
-              ? first[row] > first[row - 1]
-              : second[row] != second[row - 1]
-                  ? second[row] > second[row - 1]
-                  : third[row] > third[row - 1];
-      if (!ascends) {
-        return row;
-      }
-    }
-    return size;
-  }
-
-  private int[] sorted() {
-    int[] rows = Rows.numbers(0, size);
-    sort(rows, 0, size, 0);
-    return rows;
-  }
-
-  /** Sorts by the leading bits in which the values differ, then sorts each tie in turn. */
-  private void sort(int[] rows, int from, int to, int lane) {
-
-    if (lane == lanes.size()) {
-      Arrays.fill(ties, from + 1, to, true);
-      return;
-    }
-    long[] values = lanes.get(lane);
-    long least = values[rows[from]];
-    long greatest = least;
-    for (int i = from + 1; i < to; i++) {
-      long value = values[rows[i]];
-      least = value < least ? value : least;
-      greatest = value > greatest ? value : greatest;
-    }
-    if (least == greatest) {
-      sort(rows, from, to, lane + 1);
-      return;
-    }
-    int bits = Bits.length(greatest - least);
-    int dropped = Math.max(0, bits - KEY_BITS);
-    enter(values, rows, from, to, least, dropped);
-    radix.sort(from, to, ROW_BITS, ROW_BITS + bits - dropped);
-    takeSorted(rows, from, to);
-    int nextLane = dropped == 0 ? lane + 1 : lane;
-    if (nextLane < lanes.size()) {
-      sortTies(rows, from, to, nextLane);
-    }
-  }
-
-  private void enter(long[] values, int[] rows, int from, int to, long least, int dropped) {
-    long[] entries = radix.entries(size);
-    for (int i = from; i < to; i++) {
-      entries[i] = ((values[rows[i]] - least) >>> dropped) << ROW_BITS | rows[i];
-    }
-  }
-
-  private void takeSorted(int[] rows, int from, int to) {
-    long[] entries = radix.entries(size);
-    boolean[] same = ties;
-    long before = -1;
-    for (int i = from; i < to; i++) {
-      long key = entries[i] >>> ROW_BITS;
-      rows[i] = (int) entries[i] & Integer.MAX_VALUE;
-      same[i] = key == before;
-      before = key;
-    }
-  }
-
-  /** Ties are often whole, as when sites send the same network, and those are passed over. */
-  private void sortTies(int[] rows, int from, int to, int lane) {
-    int unequal = firstUnequal(rows, from + 1, to, lane);
-    while (unequal < to) {
-      int start = unequal;
-      while (ties[start]) {
-        start--;
-      }
-      int end = unequal;
-      while (end < to && ties[end]) {
-        end++;
-      }
-      sort(rows, start, end, lane);
-      unequal = firstUnequal(rows, end + 1, to, lane);
-    }
-  }
-
-  /** The first place that is tied with the one before, and may differ in this lane or later. */
-  private int firstUnequal(int[] rows, int from, int to, int lane) {
-    long[] values = lanes.get(lane);
-    long[] more = lanes.get(Math.min(lane + 1, lanes.size() - 1));
-    long others = lane + 2 < lanes.size() ? 1 : 0;
-    boolean[] same = ties;
-    for (int i = from; i < to; i++) {
-      int row = rows[i];
-      int before = rows[i - 1];
-      long difference = (values[row] ^ values[before]) | (more[row] ^ more[before]) | others;
-      if ((difference & (same[i] ? -1 : 0)) != 0) {
-        return i;
-      }
-    }
-    return to;
   }
 }

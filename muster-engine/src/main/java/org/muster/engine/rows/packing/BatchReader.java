@@ -1,5 +1,7 @@
 package org.muster.engine.rows.packing;
 
+import org.muster.engine.kernels.ValueChecks;
+import org.muster.engine.kernels.ValueCopies;
 import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -61,11 +63,8 @@ final class BatchReader extends AbstractIterator<Rows> {
   private void read(Vector vector, int count) throws IOException {
     int flags = in.readUInt32();
     long[] marks = (flags & BatchWriter.HAS_NULLS) == 0 ? null : readNumbers(count);
-    int present = count;
-    for (int row = 0; marks != null && row < count; row++) {
-      present -= marks[row] == 0 ? 0 : 1;
-    }
-    if (vector.field() == Field.VARCHAR) {
+    int present = marks == null ? count : ValueChecks.countZeros(marks, count);
+if (vector.field() == Field.VARCHAR) {
       int texts = in.readUInt32();
       check(texts <= present);
       for (; texts > 0; texts--) {
@@ -75,20 +74,12 @@ final class BatchReader extends AbstractIterator<Rows> {
     long unit = (flags & BatchWriter.HAS_UNIT) == 0 ? 1 : in.readUInt64();
     packing.read(in, vector, present);
     if (unit != 1) {
-      long[] values = vector.values();
-      for (int row = 0; row < present; row++) {
-        values[row] *= unit;
-      }
+      ValueCopies.multiply(vector.values(), present, unit);
     }
     checkRange(vector);
     if (marks != null && present < count) {
       vector.grow(count - present);
-      long[] values = vector.values();
-      boolean[] nulls = vector.allNulls();
-      for (int row = count - 1; row >= 0; row--) {
-        nulls[row] = marks[row] != 0;
-        values[row] = nulls[row] ? 0 : values[--present];
-      }
+      ValueCopies.spreadOut(vector.values(), present, marks, count, vector.allNulls());
     }
     if ((flags & BatchWriter.HAS_CARRIES) != 0) {
       long[] carries = readNumbers(count);
@@ -107,9 +98,7 @@ final class BatchReader extends AbstractIterator<Rows> {
   private static void checkRange(Vector vector) {
     if (vector.field() == Field.VARCHAR || vector.field() == Field.BOOLEAN) {
       int bound = vector.field() == Field.BOOLEAN ? 2 : vector.dictionary().size();
-      for (int row = 0; row < vector.size(); row++) {
-        check(vector.value(row) >= 0 && vector.value(row) < bound);
-      }
+      check(ValueChecks.areWithin(vector.values(), vector.size(), 0, bound - 1));
     }
   }
 

@@ -1,5 +1,8 @@
 package org.muster.engine.rows.packing;
 
+import java.util.List;
+import org.muster.engine.kernels.ValueChecks;
+import org.muster.engine.kernels.ValueCopies;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -7,14 +10,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Exchange;
-import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.ordering.FirstColumn;
 
 /**
  * Writes a batch as a sequence of pages.
@@ -36,80 +36,54 @@ public final class BatchWriter {
   private final OutputBudget budget;
   private final ByteString.Output bytes = ByteString.newOutput();
   private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 512);
-  private final FirstColumn firstColumn;
-  private long @Nullable [] last;
-  private boolean sorted;
   private long rowCount;
 
   /** What was written before all that is in {@link #bytes}. */
   private ByteString spilled = ByteString.EMPTY;
 
-  /**
-   * The writers of one thread may share the page and the packing, which are only room to work in.
-   */
-  public BatchWriter(Exchange exchange, Rows page, NumberPacking packing, OutputBudget budget) {
+  /** The writers of one thread may share the packing, which is only room to work in. */
+  BatchWriter(List<Field> fields, NumberPacking packing, OutputBudget budget) {
     this.budget = budget;
-    this.page = page;
     this.packing = packing;
-    firstColumn = FirstColumn.of(exchange.getTypesList());
-    sorted = exchange.getKeysCount() == 0 || exchange.getKeys(0) == 0;
+    page = Rows.empty(fields);
   }
 
   /** Packs a few rows in the order that they have, as a batch of no particular exchange. */
   public static Batch pack(Rows rows) {
-    // The exchange only decides whether the batch is marked as sorted.
-    Exchange any = Exchange.newBuilder().addTypes(Type.getDefaultInstance()).build();
-    BatchWriter writer =
-        new BatchWriter(
-            any, Rows.empty(rows.fields()), new NumberPacking(), new OutputBudget(null));
-    writer.write(rows, null, rows.size());
-    return writer.finish(0).clearSorted().build();
+    BatchWriter writer = new BatchWriter(rows.fields(), new NumberPacking(), new OutputBudget(null));
+    writer.write(rows, null, 0, rows.size());
+    return writer.finish(0).build();
   }
 
   /**
-   * Writes the first {@code count} rows that are picked, or the first of all if there are no picks.
-   * They must be in the exchange's order among themselves.
+   * Writes some of the rows that are picked, or some of all if there are no picks. An unfinished
+   * page waits for more, so the bytes do not depend on how the rows were divided among calls.
    */
-  void write(Rows rows, int @Nullable [] picks, int count) {
-    write(rows, picks, 0, count);
-  }
-
-  /** The same for a part of the picks. */
   void write(Rows rows, int @Nullable [] picks, int from, int to) {
-    try {
-      for (int start = from; start < to; start += PAGE_ROWS) {
-        Interruption.check();
-
-        int end = Math.min(to, start + PAGE_ROWS);
-        page.clear();
-        if (picks == null) {
-          page.append(rows, start, end);
-        } else {
-          page.append(rows, picks, start, end);
-        }
-        // Equal rows must give equal bytes, whatever rows they were picked from.
-        page.vectors().forEach(Vector::dropUnusedMarks);
-        sorted &=
-            firstColumn.isComparable(page)
-                && (last == null || firstColumn.compare(page, 0, last) >= 0);
-        last = firstColumn.valueAt(page, page.size() - 1);
-        int before = out.getTotalBytesWritten();
-        out.writeUInt32NoTag(page.size());
-        for (Vector vector : page.vectors()) {
-          write(vector);
-        }
-        budget.add(out.getTotalBytesWritten() - before);
-        if (budget.wantsSpilled(bytes.size())) {
-          spill();
-        }
+    for (int start = from; start < to; ) {
+      int end = Math.min(to, start + PAGE_ROWS - page.size());
+      if (picks == null) {
+        page.append(rows, start, end);
+      } else {
+        page.append(rows, picks, start, end);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      if (page.size() == PAGE_ROWS) {
+        endPage();
+      }
+      start = end;
     }
     rowCount += to - from;
   }
 
+  /** Writes the unfinished page if it takes more of the heap than this. */
+  void endPageBeyond(long mostBytes) {
+    if (page.usedBytes() > mostBytes) {
+      endPage();
+    }
+  }
+
   Batch.Builder finish(int exchange) {
+    endPageBeyond(0);
     try {
       out.flush();
       if (!spilled.isEmpty()) {
@@ -121,22 +95,33 @@ public final class BatchWriter {
     return Batch.newBuilder()
         .setExchange(exchange)
         .setRows(rowCount)
-        .setSorted(sorted)
         .setSpilled(!spilled.isEmpty())
         .setData(spilled.concat(bytes.toByteString()));
+  }
+
+  private void endPage() {
+    Interruption.check();
+    try {
+      int before = out.getTotalBytesWritten();
+      out.writeUInt32NoTag(page.size());
+      for (Vector vector : page.vectors()) {
+        // Equal rows must give equal bytes, whatever rows they were picked from.
+        vector.dropUnusedMarks();
+        write(vector);
+        vector.clear();
+      }
+      budget.add(out.getTotalBytesWritten() - before);
+      if (budget.wantsSpilled(bytes.size())) {
+        spill();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void spill() throws IOException {
     spilled = spilled.concat(budget.spill(bytes.toByteString()));
     bytes.reset();
-  }
-
-  /** Null if all are zero, so that the bytes depend on the page's rows alone. */
-  private static long @Nullable [] carriesOf(Vector vector) {
-    long[] carries = vector.carries();
-    return carries != null && Arrays.stream(carries, 0, vector.size()).anyMatch(carry -> carry != 0)
-        ? carries
-        : null;
   }
 
   /**
@@ -149,14 +134,13 @@ public final class BatchWriter {
       return 1;
     }
     long divisor = 0;
-    for (int row = 0; row < count && divisor != 1; row++) {
-      if (times[row] < 0) {
-        return 1;
-      } else if (divisor == 0 || times[row] % divisor != 0) {
-        divisor = LongMath.gcd(divisor, times[row]);
+    for (int row = 0; row < count; row = ValueChecks.firstIndivisible(times, row + 1, count, divisor)) {
+      divisor = times[row] < 0 ? 1 : LongMath.gcd(divisor, times[row]);
+      if (divisor == 1) {
+        break;
       }
     }
-    return divisor;
+return divisor;
   }
 
   /** Spoils the vector, which is the page's own copy. */
@@ -167,16 +151,15 @@ public final class BatchWriter {
       return;
     }
     boolean[] nulls = vector.nulls();
-    long[] carries = carriesOf(vector);
+    long[] carries = vector.carries();
     long[] values = vector.values();
     long[] marks = new long[nulls == null ? 0 : vector.size()];
-    int present = nulls == null ? vector.size() : 0;
-    for (int row = 0; nulls != null && row < marks.length; row++) {
-      marks[row] = nulls[row] ? 1 : 0;
-      values[present] = values[row];
-      present += 1 - (int) marks[row];
+    int present = vector.size();
+    if (nulls != null) {
+      ValueCopies.toNumbers(nulls, marks.length, marks);
+      present = ValueCopies.closeUp(values, marks, marks.length);
     }
-    boolean hasNulls = nulls != null;
+boolean hasNulls = nulls != null;
     long unit = vector.field() == Field.TIMESTAMP ? commonDivisor(values, present) : 1;
     out.writeUInt32NoTag(
         (hasNulls ? HAS_NULLS : 0)
@@ -194,9 +177,7 @@ public final class BatchWriter {
     }
     if (unit > 1) {
       out.writeUInt64NoTag(unit);
-      for (int row = 0; row < present; row++) {
-        values[row] /= unit;
-      }
+      ValueCopies.divide(values, present, unit);
     }
     packing.write(values, present, out);
     if (carries != null) {

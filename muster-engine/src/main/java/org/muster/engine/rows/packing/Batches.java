@@ -3,14 +3,12 @@ package org.muster.engine.rows.packing;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
-import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.ordering.FirstColumn;
 
 /** All that some bundles hold of one exchange. Rows are unpacked only as they are read. */
 public final class Batches implements RowSource {
@@ -65,10 +63,6 @@ public final class Batches implements RowSource {
         Iterators.transform(batches.iterator(), batch -> pages(batch, page, packing)));
   }
 
-  public boolean areSorted() {
-    return batches.stream().allMatch(Batch::getSorted);
-  }
-
   /** Whether a {@link HashPartitioner} has dealt all the rows into buckets. */
   public boolean areInBuckets() {
     return batches.stream().allMatch(Batch::hasBucket);
@@ -78,21 +72,17 @@ public final class Batches implements RowSource {
     return batches;
   }
 
-  /** Only if they are sorted. */
-  public Iterator<Rows> ranges(FirstColumn column) {
+  public List<Field> fields() {
+    return fields;
+  }
+
+  /** The pages of each batch, for reading them side by side. */
+  public List<Iterator<Rows>> readEach() {
     NumberPacking packing = new NumberPacking();
-    return new KeyRanges(
-        batches.stream().map(batch -> pages(batch, Rows.empty(fields), packing)).toList(),
-        fields,
-        column);
+    return batches.stream().map(batch -> pages(batch, Rows.empty(fields), packing)).toList();
   }
 
-  /** Only if they are sorted. Hands over the rows in runs that follow one another in that order. */
-  public void copyInOrder(List<Type> types, RowSink sink) {
-    ranges(FirstColumn.of(types)).forEachRemaining(sink::accept);
-  }
-
-  /** Hands over the rows in runs of about this many bytes. */
+/** Hands over the rows in runs of about this many bytes. */
   public void copyTo(RowSink sink, long runBytes) {
     int capacity =
         (int) Math.clamp(count(), 0, runBytes / Long.BYTES / fields.size() + BatchWriter.PAGE_ROWS);

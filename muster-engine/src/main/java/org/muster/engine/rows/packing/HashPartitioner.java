@@ -1,9 +1,10 @@
 package org.muster.engine.rows.packing;
 
+import org.muster.engine.kernels.Dealing;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
@@ -11,18 +12,20 @@ import org.muster.core.query.HotKey;
 import org.muster.core.query.Layout;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
-import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ordering.KeyHashes;
 import org.muster.engine.rows.ordering.RowOrder;
 
 /** Deals the rows of an exchange to partitions by their keys. Equal input is dealt equally. */
-public final class HashPartitioner implements RowSink {
-  private static final int EVERY_PARTITION = -1;
+public final class HashPartitioner implements ExchangeWriter {
+  /** For the unfinished pages of all partitions. Longer pages pack better, but leave the cache. */
+ private static final long MOST_WAITING_BYTES = 2 << 20;
 
   private final int number;
   private final KeyHashes keys;
-  private final long[] spreadKeys;
+  private final int[] sortedBy;
+ private final RowOrder order = new RowOrder();
+ private final long[] spreadKeys;
   private final long[] copiedKeys;
   private final List<BatchWriter> writers = new ArrayList<>();
   private int[] destinations = {};
@@ -52,21 +55,38 @@ public final class HashPartitioner implements RowSink {
         spread.stream().noneMatch(copied::contains), "a key is spread on both sides of a join");
     spreadKeys = spread.stream().mapToLong(Long::longValue).sorted().toArray();
     copiedKeys = copied.stream().mapToLong(Long::longValue).sorted().toArray();
-    Rows page = Rows.empty(Field.of(exchange.getTypesList()));
+    sortedBy = RowOrder.fieldsOf(exchange);
+ List<Field> fields = Field.of(exchange.getTypesList());
     NumberPacking packing = new NumberPacking();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
-      writers.add(new BatchWriter(exchange, page, packing, budget));
+      writers.add(new BatchWriter(fields, packing, budget));
     }
   }
 
   @Override
   public void accept(Rows run) {
-    RowOrder sorted = keys.order(run);
-    int[] order = sorted.wasSorted() ? null : sorted.rows();
-    int[] starts = findDestinations(keys.of(run), order, run.size());
-    pick(order, run.size(), starts.clone());
-    for (int partition = 0; partition < writers.size(); partition++) {
-      writers.get(partition).write(run, picks, starts[partition], starts[partition + 1]);
+    acceptSorted(
+        RowOrder.ascend(run, sortedBy, false) ? run : run.pick(order.sort(run, sortedBy), run.size()));
+  }
+
+  @Override
+  public void acceptSorted(Rows run) {
+    int count = run.size();
+    findDestinations(keys.of(run), count);
+    picks = atLeast(picks, count);
+    int[] ends = new int[everyPartition() + 1];
+    Dealing.deal(destinations, count, picks, ends);
+    int[] copies = Arrays.copyOfRange(picks, ends[everyPartition() - 1], count);
+    for (int partition = 0, start = 0; partition < writers.size(); start = ends[partition++]) {
+      BatchWriter writer = writers.get(partition);
+      if (copies.length == 0) {
+        writer.write(run, picks, start, ends[partition]);
+      } else {
+        int[] all = Ints.concat(Arrays.copyOfRange(picks, start, ends[partition]), copies);
+        Arrays.sort(all);
+        writer.write(run, all, 0, all.length);
+      }
+      writer.endPageBeyond(MOST_WAITING_BYTES / writers.size());
     }
   }
 
@@ -75,56 +95,34 @@ public final class HashPartitioner implements RowSink {
     return writers.stream().map(writer -> writer.finish(number).build()).toList();
   }
 
-  /** Gives where each partition's rows will start among the picks, and where the last end. */
-  private int[] findDestinations(long[] hashes, int @Nullable [] order, int count) {
+  /** The destination of the rows that are copied to all. */
+  private int everyPartition() {
+    return writers.size();
+  }
+
+  private void findDestinations(long[] hashes, int count) {
     destinations = atLeast(destinations, count);
-    int[] found = destinations;
-    int partitions = writers.size();
-    boolean hasHotKeys = spreadKeys.length + copiedKeys.length > 0;
-    // The first counts the rows for every partition.
-    int[] starts = new int[partitions + 1];
-    for (int i = 0; i < count; i++) {
-      long hash = hashes[order == null ? i : order[i]];
-      int destination = hasHotKeys ? destination(hash) : KeyHashes.partition(hash, partitions);
-      found[i] = destination;
-      starts[destination - EVERY_PARTITION]++;
+    if (spreadKeys.length + copiedKeys.length == 0) {
+      Dealing.partition(hashes, count, writers.size(), destinations);
+      return;
     }
-    int copies = starts[0];
-    starts[0] = 0;
-    for (int partition = 0; partition < partitions; partition++) {
-      starts[partition + 1] = Math.addExact(starts[partition], starts[partition + 1] + copies);
-    }
-    return starts;
-  }
-
-  private void pick(int @Nullable [] order, int count, int[] next) {
-    picks = atLeast(picks, next[writers.size()]);
-    int[] picked = picks;
-    int[] found = destinations;
-    for (int i = 0; i < count; i++) {
-      int row = order == null ? i : order[i];
-      if (found[i] == EVERY_PARTITION) {
-        for (int partition = 0; partition < writers.size(); partition++) {
-          picked[next[partition]++] = row;
-        }
-      } else {
-        picked[next[found[i]]++] = row;
-      }
+    for (int row = 0; row < count; row++) {
+      destinations[row] = destination(hashes[row]);
     }
   }
 
-  private static int[] atLeast(int[] room, int length) {
+private static int[] atLeast(int[] room, int length) {
     return room.length < length ? new int[length + length / 4] : room;
   }
 
   private int destination(long hash) {
     if (Arrays.binarySearch(copiedKeys, hash) >= 0) {
-      return EVERY_PARTITION;
+      return everyPartition();
     }
     if (Arrays.binarySearch(spreadKeys, hash) >= 0) {
       nextInTurn = (nextInTurn + 1) % writers.size();
       return nextInTurn;
     }
-    return KeyHashes.partition(hash, writers.size());
+    return Dealing.partition(hash, writers.size());
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.screening;
 
+import org.muster.engine.rows.ordering.OrderCheck;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -12,7 +13,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Relation;
@@ -25,7 +25,6 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.ordering.FirstColumn;
 import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.engine.rows.packing.Batches;
 import org.muster.protocol.dataflow.engine.Submission;
@@ -40,7 +39,7 @@ final class BatchCheck {
     private final List<Field> fields;
     private final List<ColumnCheck> columns = new ArrayList<>();
     private final long mostRows;
-    private final FirstColumn firstColumn;
+    
 
     /** The fields in which no two rows may agree, in the order by which a site sorts its rows. */
     private final int @Nullable [] key;
@@ -56,16 +55,13 @@ final class BatchCheck {
         field += Field.of(exchange.getTypes(column)).size();
       }
       mostRows = bounds.mostRows().min(BigInteger.valueOf(UnpackedSize.MOST_ROWS)).longValue();
-      firstColumn = FirstColumn.of(exchange.getTypesList());
-      Stream<Integer> sortedBy =
-          Stream.concat(
-              exchange.getKeysList().stream(), IntStream.range(0, columns.size()).boxed());
+      
       var unique = bounds.key();
       key =
           unique == null
               ? null
               : Field.positions(
-                  exchange.getTypesList(), sortedBy.distinct().filter(unique::contains).toList());
+                  exchange.getTypesList(), RowOrder.columnsOf(exchange).stream().filter(unique::contains).toList());
     }
 
     /**
@@ -88,9 +84,7 @@ final class BatchCheck {
               });
     }
 
-    private boolean keyBeginsWithFirstColumn() {
-      return key != null && key.length > 0 && key[0] == 0;
-    }
+    
   }
 
   private final Rules rules;
@@ -174,10 +168,10 @@ final class BatchCheck {
     private final Iterator<Rows> pages;
     private final UnpackedSize size = new UnpackedSize();
 
-    /** The last row of the page before, and then the first of this one. */
-    private final Rows seam = Rows.empty(rules.fields);
+    /** Keys that strictly ascend are unique, which spares nearly every batch a second reading. */
+    private final @Nullable OrderCheck order = rules.key == null ? null : new OrderCheck(rules.key, true);
 
-    private boolean ascending = true;
+private boolean ascending = true;
 
     Inspection(Iterator<Rows> pages) {
       this.pages = pages;
@@ -195,31 +189,8 @@ final class BatchCheck {
       for (ColumnCheck column : rules.columns) {
         column.check(page, sender);
       }
-      seam.append(page, 0, 1);
-      checkOrder(page);
-      seam.clear();
-      seam.append(page, page.size() - 1, page.size());
-      return page;
-    }
-
-    /** Keys that strictly ascend are unique, which spares nearly every batch a second reading. */
-    private void checkOrder(Rows page) {
-      int[] key = rules.key;
-      ascending =
-          ascending
-              && key != null
-              && RowOrder.ascend(seam, key, true)
-              && RowOrder.ascend(page, key, true);
-      if (batch.getSorted()) {
-        // The merge relies on this claim to bring equal keys together.
-        int[] first = Rows.numbers(0, rules.firstColumn.width());
-        require(
-            rules.firstColumn.isComparable(page)
-                && ((ascending && rules.keyBeginsWithFirstColumn())
-                    || (RowOrder.ascend(seam, first, false)
-                        && RowOrder.ascend(page, first, false))),
-            "the rows are said to be sorted, and are not");
-      }
-    }
-  }
+      ascending = order != null && order.holdsWith(page);
+ return page;
+ }
+ }
 }

@@ -1,5 +1,7 @@
 package org.muster.engine.rows.screening;
 
+import org.muster.engine.kernels.ValueChecks;
+import org.muster.engine.kernels.ValueCopies;
 import static org.muster.engine.rows.screening.BatchCheck.require;
 
 import java.math.BigDecimal;
@@ -30,6 +32,7 @@ final class ColumnCheck {
   private final int fields;
   private final long least;
   private final long greatest;
+ private final long[][] spelledOut;
 
   ColumnCheck(Type type, ColumnBounds bounds, int firstField) {
     this.type = type;
@@ -37,6 +40,7 @@ final class ColumnCheck {
     this.firstField = firstField;
     List<Field> parts = Field.of(type);
     fields = parts.size();
+ spelledOut = new long[fields][0];
     boolean narrow = parts.getFirst() == Field.INTEGER || parts.getFirst() == Field.DATE;
     least = within(bounds.least(), narrow ? Integer.MAX_VALUE : Long.MAX_VALUE);
     greatest = within(bounds.greatest(), narrow ? Integer.MAX_VALUE : Long.MAX_VALUE);
@@ -73,9 +77,10 @@ final class ColumnCheck {
       return;
     }
     long[] values = numbers.values();
-    boolean plain = numbers.isPlain();
+    if (numbers.carries() == null && ValueChecks.areWithin(values, numbers.size(), least, greatest)) {
+ return; }
     for (int row = 0, size = numbers.size(); row < size; row++) {
-      if (plain || (!numbers.isNull(row) && numbers.carry(row) == 0)) {
+      if (!numbers.isNull(row) && numbers.carry(row) == 0) {
         require(values[row] >= least && values[row] <= greatest, OUT_OF_RANGE);
       } else if (numbers.isNull(row)) {
         require(numbers.carry(row) == 0, OUT_OF_RANGE);
@@ -125,29 +130,31 @@ final class ColumnCheck {
   }
 
   private void checkAddresses(Rows page) {
-    Vector families = page.vector(firstField);
-    Vector highs = page.vector(firstField + 1);
-    Vector lows = page.vector(firstField + 2);
-    Vector lengths = type.getKind() == Type.Kind.CIDR ? page.vector(firstField + 3) : null;
-    for (int row = 0, size = page.size(); row < size; row++) {
-      long family = families.value(row);
-      long high = highs.value(row);
-      long low = lows.value(row);
-      require(
-          family == 4 ? (high | low >>> 32) == 0 : family == 6 || families.isNull(row),
-          "an address is malformed");
-      if (lengths != null) {
-        long width = family == 4 ? 32 : 128;
-        long length = lengths.value(row);
-        int zeros =
-            low != 0 ? Long.numberOfTrailingZeros(low) : 64 + Long.numberOfTrailingZeros(high);
-        require(
-            length >= 0 && length <= width && zeros >= width - length, "a network is malformed");
-      }
-    }
+    long[] families = valuesOf(page, 0);
+    long[] highs = valuesOf(page, 1);
+    long[] lows = valuesOf(page, 2);
+    boolean[] nulls = page.vector(firstField).nulls();
+    require(ValueChecks.areAddresses(families, highs, lows, nulls, page.size()), "an address is malformed");
+    require(
+        type.getKind() != Type.Kind.CIDR
+            || ValueChecks.areNetworks(families, highs, lows, valuesOf(page, 3), page.size()),
+        "a network is malformed");
   }
 
-  /** The bound, brought into the range of a signed type whose greatest value is {@code most}. */
+  /** Leaves a vector of one number as it is, since the merge is then quicker. */
+  private long[] valuesOf(Rows page, int part) {
+    Vector vector = page.vector(firstField + part);
+    if (!vector.repeats()) {
+      return vector.values();
+    }
+    if (spelledOut[part].length < page.size()) {
+      spelledOut[part] = new long[page.size()];
+    }
+    ValueCopies.fill(spelledOut[part], 0, page.size(), vector.value(0));
+    return spelledOut[part];
+  }
+
+/** The bound, brought into the range of a signed type whose greatest value is {@code most}. */
   private static long within(BigInteger bound, long most) {
     return bound.min(BigInteger.valueOf(most)).max(BigInteger.valueOf(~most)).longValueExact();
   }

@@ -17,7 +17,7 @@ class GroupsTest {
   /** Keys are narrow or wide, and many agree in their first fields or in their leading bits. */
   @Test
   void groupsAreTheDistinctKeysInOrder() {
-    RadixSort room = new RadixSort();
+    RowOrder room = new RowOrder();
     for (int round = 0; round < 400; round++) {
       int width = 1 + random.nextInt(5);
       int size = 1 + random.nextInt(round % 4 == 0 ? 5000 : 200);
@@ -28,10 +28,11 @@ class GroupsTest {
         expected.add(keyAt(rows, row));
       }
 
-      Groups groups = Groups.of(rows, Rows.numbers(0, width), room);
+      Groups groups = room.group(rows, Rows.numbers(0, width));
+ Rows distinct = groups.keysOf(rows);
 
-      long[][] keys = new long[groups.keys().size()][];
-      Arrays.setAll(keys, group -> keyAt(groups.keys(), group));
+      long[][] keys = new long[distinct.size()][];
+      Arrays.setAll(keys, group -> keyAt(distinct, group));
       assertThat(keys).isDeepEqualTo(expected.toArray(long[][]::new));
       for (int row = 0; row < size; row++) {
         assertThat(keys[groups.groupOfRow()[row]]).isEqualTo(keyAt(rows, row));

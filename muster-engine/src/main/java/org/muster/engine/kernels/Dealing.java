@@ -1,0 +1,68 @@
+package org.muster.engine.kernels;
+
+import org.muster.core.runtime.SplitMix;
+
+/** Hashes keys and deals their rows to partitions, in the same way at every peer. */
+public final class Dealing {
+  private Dealing() {}
+
+  /** Takes one more value of a key into the hash of those before it. */
+  public static long include(long hash, long value) {
+    long product = (hash + value) * SplitMix.GOLDEN_RATIO;
+    return product ^ (product >>> Integer.SIZE);
+  }
+
+  public static void include(long[] hashes, long[] values, int count) {
+    for (int row = 0; row < count; row++) {
+      hashes[row] = include(hashes[row], values[row]);
+    }
+  }
+
+  /** Finishes a hash that includes all of its key. */
+  public static long mix(long included) {
+    return SplitMix.at(included, 0);
+  }
+
+  public static void mix(long[] hashes, int count) {
+    for (int row = 0; row < count; row++) {
+      hashes[row] = mix(hashes[row]);
+    }
+  }
+
+  /** The leading bits of some halves of addresses, inverted by a mask that tells their family. */
+  public static void prefixes(
+      long[] halves, int from, int to, int dropped, long inversion, long[] prefixes) {
+    for (int row = from; row < to; row++) {
+      prefixes[row] = (halves[row] >>> dropped) ^ inversion;
+    }
+  }
+
+  public static int partition(long hash, int partitions) {
+    return (int) (((hash >>> Integer.SIZE) * partitions) >>> Integer.SIZE);
+  }
+
+  public static void partition(long[] hashes, int count, int partitions, int[] destinations) {
+    for (int row = 0; row < count; row++) {
+      destinations[row] = partition(hashes[row], partitions);
+    }
+  }
+
+  /**
+   * Lists the rows of each destination in turn, in their order.
+   *
+   * @param ends all zero; receives where each destination's rows end among the picks
+   */
+  public static void deal(int[] destinations, int count, int[] picks, int[] ends) {
+    for (int row = 0; row < count; row++) {
+      ends[destinations[row]]++;
+    }
+    for (int destination = 0, start = 0; destination < ends.length; destination++) {
+      int rows = ends[destination];
+      ends[destination] = start;
+      start += rows;
+    }
+    for (int row = 0; row < count; row++) {
+      picks[ends[destinations[row]]++] = row;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.muster.engine.kernels;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Moves the values of vectors about. */
+public final class ValueCopies {
+  private ValueCopies() {}
+
+  /** The JDK's own is a plain loop, which the optimising compiler sees only if it is called here. */
+  public static void fill(long[] values, int from, int to, long value) {
+    Arrays.fill(values, from, to, value);
+  }
+
+  /** The values that {@code picks[from..to)} name go to the target, from its row {@code first}. */
+  public static void pick(long[] source, int[] picks, int from, int to, long[] target, int first) {
+    for (int i = from; i < to; i++) {
+      target[first - from + i] = source[picks[i]];
+    }
+  }
+
+  public static void pick(
+      boolean[] source, int[] picks, int from, int to, boolean[] target, int first) {
+    for (int i = from; i < to; i++) {
+      target[first - from + i] = source[picks[i]];
+    }
+  }
+
+  public static void lookUp(long[] places, int count, int[] table, long[] target) {
+    for (int row = 0; row < count; row++) {
+      target[row] = table[(int) places[row]];
+    }
+  }
+
+  /**
+   * Replaces places by what a memo has for them, and returns the first row for which it has nothing.
+   * The memo's length is a power of two. A place's entry is at its low bits, and holds the place
+   * plus one above what replaces it.
+   */
+  public static int translate(
+      long[] places, boolean @Nullable [] nulls, int from, int to, long[] memo) {
+    for (int row = from; row < to; row++) {
+      if (nulls == null || !nulls[row]) {
+        long entry = memo[(int) places[row] & (memo.length - 1)];
+        if (entry >>> Integer.SIZE != places[row] + 1) {
+          return row;
+        }
+        places[row] = (int) entry;
+      }
+    }
+    return to;
+  }
+
+  public static void toNumbers(boolean[] marks, int count, long[] numbers) {
+    for (int row = 0; row < count; row++) {
+      numbers[row] = marks[row] ? 1 : 0;
+    }
+  }
+
+  /** Closes up the values whose mark is zero, and returns how many they are. */
+  public static int closeUp(long[] values, long[] marks, int count) {
+    int present = 0;
+    for (int row = 0; row < count; row++) {
+      values[present] = values[row];
+      present += 1 - (int) marks[row];
+    }
+    return present;
+  }
+
+  /** Undoes {@link #closeUp}. */
+  public static void spreadOut(
+      long[] values, int present, long[] marks, int count, boolean[] nulls) {
+    int left = present;
+    for (int row = count - 1; row >= 0; row--) {
+      nulls[row] = marks[row] != 0;
+      values[row] = nulls[row] ? 0 : values[--left];
+    }
+  }
+
+  public static void multiply(long[] values, int count, long factor) {
+    for (int row = 0; row < count; row++) {
+      values[row] *= factor;
+    }
+  }
+
+  public static void divide(long[] values, int count, long divisor) {
+    for (int row = 0; row < count; row++) {
+      values[row] /= divisor;
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package org.muster.engine.rows.merging;
+
+import java.util.ArrayList;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.muster.engine.rows.ordering.RowKey;
+import org.muster.engine.rows.Rows;
+/**
+ * Reads sorted inputs side by side, and gathers all their rows for one range of keys at a time. No
+ * key is in two ranges, so each range can be worked on alone, inside the processor's cache.
+ */
+public final class KeyRanges {
+  /** An input is taken in steps of this share of a range. Finer steps make ranges more even. */
+  private static final int STEPS_IN_A_RANGE = 32;
+
+  /** A range's vectors grow by doubling, and it is sorted and copied once. */
+  private static final int ROOM_FOR_EACH_BYTE = 3;
+
+  private static final int SORTING_BYTES_PER_ROW = 32;
+
+  private final List<Cursor> cursors = new ArrayList<>();
+
+  private final PriorityQueue<Cursor> unfinished =
+      new PriorityQueue<>((one, other) -> one.stepEnd.compareWith(other.stepEnd));
+  private final List<Rows> targets = new ArrayList<>();
+  private final int leastRows;
+  private final Heap heap;
+  private long reservedBytes;
+
+  public KeyRanges(int leastRows, Heap heap) {
+    this.leastRows = leastRows;
+    this.heap = heap;
+  }
+
+  /**
+   * Adds inputs that have the same fields.
+   *
+   * @return where their rows of each range will be, until the next overwrites them
+   */
+  public Rows add(List<Iterator<Rows>> inputs, List<Field> fields, int[] key, boolean byPrefix) {
+    Rows target = Rows.empty(fields);
+    targets.add(target);
+    for (Iterator<Rows> pages : inputs) {
+      if (pages.hasNext()) {
+        Cursor cursor = new Cursor(pages, target, key, byPrefix);
+        heap.requireHeap(cursor.page.bytes(), 1);
+        cursors.add(cursor);
+        unfinished.add(cursor);
+      }
+    }
+    return target;
+  }
+
+  /**
+   * Gathers the next range, and says whether there was one. Throws {@link
+   * org.muster.engine.rows.Fallback} if the rows of one key do not fit on the heap.
+   */
+  public boolean advance() {
+    if (unfinished.isEmpty()) {
+      return false;
+    }
+    targets.forEach(Rows::clear);
+    int taken = 0;
+    while (!unfinished.isEmpty() && taken < leastRows) {
+      taken += takeEarliestStep();
+    }
+    if (!unfinished.isEmpty()) {
+      RowKey end = unfinished.element().stepEnd.copy();
+      while (!unfinished.isEmpty() && unfinished.element().stepEnd.compareWith(end) <= 0) {
+        var _ = takeEarliestStep();
+      }
+      unfinished.forEach(cursor -> cursor.takeThrough(end));
+    }
+    cursors.forEach(Cursor::copyTaken);
+    reserveRoom();
+    return true;
+  }
+
+  private int takeEarliestStep() {
+    Cursor earliest = unfinished.remove();
+    int rows = earliest.stepEndRow + 1 - earliest.taken;
+    if (earliest.takeStep()) {
+      unfinished.add(earliest);
+    }
+    return rows;
+  }
+
+  private void reserveRoom() {
+    long bytes = 0;
+    for (Rows target : targets) {
+      bytes += ROOM_FOR_EACH_BYTE * target.usedBytes() + (long) SORTING_BYTES_PER_ROW * target.size();
+    }
+    if (bytes > reservedBytes) {
+      heap.requireHeap(bytes - reservedBytes, 1);
+      reservedBytes = bytes;
+    }
+  }
+
+  private final class Cursor {
+    private final Iterator<Rows> pages;
+    private final Rows target;
+    private final RowKey stepEnd;
+    private Rows page;
+    private int stepEndRow;
+
+    // The page's rows that belong to this range or to earlier ones, and those that are copied.
+    private int taken;
+    private int copied;
+
+    Cursor(Iterator<Rows> pages, Rows target, int[] key, boolean byPrefix) {
+      this.pages = pages;
+      this.target = target;
+      page = pages.next();
+      stepEnd = new RowKey(key, byPrefix).at(page, 0);
+      planStep();
+    }
+
+    /** Says whether there are more rows. */
+    boolean takeStep() {
+      taken = stepEndRow + 1;
+      if (taken == page.size()) {
+        copyTaken();
+        reserveRoom();
+        if (!pages.hasNext()) {
+          return false;
+        }
+        page = pages.next();
+        stepEnd.at(page, 0);
+        taken = 0;
+        copied = 0;
+      }
+      planStep();
+      return true;
+    }
+
+    /** The step must go on beyond this end. */
+    void takeThrough(RowKey end) {
+      int beyond = stepEndRow;
+      while (taken < beyond) {
+        int middle = (taken + beyond) >>> 1;
+        if (stepEnd.at(middle).compareWith(end) <= 0) {
+          taken = middle + 1;
+        } else {
+          beyond = middle;
+        }
+      }
+      stepEnd.at(stepEndRow);
+    }
+
+    void copyTaken() {
+      for (int field = 0; copied < taken && field < target.vectors().size(); field++) {
+        target.vector(field).appendCompactly(page.vector(field), copied, taken);
+      }
+      copied = taken;
+    }
+
+    private void planStep() {
+      stepEndRow = Math.min(page.size(), taken + Math.ceilDiv(leastRows, STEPS_IN_A_RANGE)) - 1;
+ stepEnd.at(stepEndRow);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.muster.engine.rows.merging;
+
+import com.google.common.collect.AbstractIterator;
+import org.muster.core.plan.Aggregate;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.core.plan.Exchange;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.muster.engine.rows.ordering.OrderCheck;
+import org.muster.engine.rows.ordering.RowOrder;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.operators.SortedGrouping;
+import org.muster.core.plan.Type;
+/**
+ * All the rows of an exchange's batches in their order, in runs that each overwrite the one before.
+ * If the exchange's merge is a simple aggregate, it is applied on the way. Reading may throw {@link
+ * OutOfOrderException}, or as {@link KeyRanges#advance} does.
+ */
+public final class MergedRuns extends AbstractIterator<Rows> {
+  /** With the room for sorting them, about so many stay in a processor's second cache. */
+  private static final int ROWS_IN_A_RANGE = Integer.getInteger("range", 8_192);
+
+  private final Optional<SortedGrouping> grouping;
+  private final int[] sortedBy;
+  private final RowOrder order = new RowOrder();
+  private final OrderCheck check;
+  private final KeyRanges ranges;
+  private final Rows range;
+  private final Rows sorted;
+
+  public MergedRuns(int number, Exchange exchange, Batches batches, Heap heap) {
+    grouping = groupingOf(number, exchange);
+    int keys = grouping.isPresent() ? exchange.getMerge().getAggregate().getKeysCount() : exchange.getTypesCount();
+    sortedBy = Field.positions(exchange.getTypesList(), RowOrder.columnsOf(exchange).subList(0, keys));
+    check = new OrderCheck(sortedBy, true);
+    ranges = new KeyRanges(ROWS_IN_A_RANGE, heap);
+    range = ranges.add(batches.readEach(), batches.fields(), sortedBy, false);
+    sorted = Rows.empty(batches.fields());
+  }
+
+  /** Whether the runs will have one row for each key of the exchange's merge. */
+  public static boolean combine(int number, Exchange exchange) {
+    return groupingOf(number, exchange).isPresent();
+  }
+
+  @Override
+  protected @Nullable Rows computeNext() {
+    if (!ranges.advance()) {
+      return endOfData();
+    }
+    sorted.clear();
+    if (grouping.isPresent()) {
+      grouping.get().group(range, sorted);
+    } else {
+      sorted.append(range, order.sort(range, sortedBy), 0, range.size());
+    }
+    // Each range is sorted here, so a batch's disorder matters only if it makes two overlap.
+    OutOfOrderException.unless(check.holdsWithSorted(sorted));
+    return sorted;
+  }
+
+  /** The merge must keep the rows' columns, and their order. */
+  private static Optional<SortedGrouping> groupingOf(int number, Exchange exchange) {
+    Aggregate merge = exchange.getMerge().getAggregate();
+    List<Integer> keys = merge.getKeysList();
+    if (!merge.getInput().hasReceive()
+        || merge.getInput().getReceive() != number
+        || keys.isEmpty() || !keys.equals(IntStream.range(0, keys.size()).boxed().toList())
+        || !keys.containsAll(exchange.getKeysList())) {
+      return Optional.empty();
+    }
+    List<Type> types = exchange.getTypesList();
+    return SortedGrouping.of(merge, types, RowOrder.columnsOf(exchange))
+        .filter(grouping -> Field.withoutNullability(grouping.resultTypes()).equals(Field.withoutNullability(types)));
+  }
+}

@@ -1,0 +1,134 @@
+package org.muster.engine.run;
+
+import org.muster.engine.rows.QueryException;
+import java.util.ArrayList;
+import org.muster.core.query.Batch;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.core.plan.Exchange;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeldRows;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import org.muster.engine.rows.merging.MergedRuns;
+import java.util.Optional;
+import org.muster.engine.rows.merging.OutOfOrderException;
+import org.muster.engine.rows.packing.OutputBudget;
+import org.muster.engine.rows.packing.Packer;
+import org.muster.engine.physical.PhysicalPlan;
+import org.muster.engine.rules.PhysicalPlanner;
+import org.muster.core.plan.Plan;
+import org.muster.engine.physical.PlanCounts;
+import org.muster.engine.physical.PlanExecutor;
+import org.muster.engine.physical.QueryLists;
+import org.muster.core.plan.Relation;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.RowSource;
+import org.muster.engine.rows.Rows;
+import java.sql.SQLException;
+import org.muster.engine.physical.Target;
+import org.muster.engine.duckdb.Workspace;
+import java.util.function.BiFunction;
+import org.muster.engine.run.AfterExchange.Received;
+
+/** What the steps that follow an exchange have in common. */
+record Reduction(Plan plan, QueryLists lists, Workspace workspace, OutputBudget budget, PlanCounts counts) {
+  /** Work that relies on each batch being sorted, once it has gone through the function. */
+  interface InOrder<T> {
+    T run(BiFunction<Integer, Batches, Batches> prepared) throws SQLException;
+  }
+
+  /**
+   * Does the work, and does it afresh on sorted copies if a batch turns out not to be sorted. Empty
+   * if the heap has no room for it.
+   */
+  <T> Optional<T> inOrder(InOrder<T> work) throws SQLException {
+    try {
+      return attempt(work, (_, batches) -> batches);
+    } catch (OutOfOrderException unsorted) {
+      try { return attempt(work, this::sorted); } catch (OutOfOrderException malformed) { throw QueryException.damagedBatch(); }
+    }
+  }
+
+  MergedRuns merged(int number, Batches batches) {
+    return new MergedRuns(number, plan.getExchanges(number), batches, heap());
+  }
+
+  boolean combines(int number) {
+    return MergedRuns.combine(number, plan.getExchanges(number));
+  }
+
+  /** All of an exchange's rows: merged on the heap if they can be, and otherwise still packed. */
+  Received whole(int number, Batches batches) throws SQLException {
+    Optional<Received> held = combines(number) ? inOrder(prepared -> hold(number, prepared.apply(number, batches))) : Optional.empty();
+    return held.orElse(new Received(batches, false));
+  }
+
+  PhysicalPlan physical(List<Relation> shared, List<Target> targets) {
+    return PhysicalPlanner.plan(plan, Optional.empty(), shared, Lists.transform(targets, Target::relation));
+  }
+
+  void run(PhysicalPlan physical, Map<Integer, Received> inputs, List<Target> targets) throws SQLException {
+    PlanExecutor.run(physical, targets, new AfterExchange(plan, inputs, workspace, lists), counts);
+  }
+
+  /** Computes a relation over one exchange's rows. */
+  void run(int number, RowSource rows, Target target) throws SQLException {
+    List<Target> targets = List.of(target);
+    run(physical(List.of(), targets), Map.of(number, new Received(rows, false)), targets);
+  }
+
+  /** The same, for the plan with one more exchange. */
+  Reduction with(Exchange more) {
+    return new Reduction(plan.toBuilder().addExchanges(more).build(), lists, workspace, budget, counts);
+  }
+
+  Heap heap() {
+    return new AfterExchange(plan, Map.of(), workspace, lists);
+  }
+
+  /** Gives back what has been reserved since the workspace had so much. */
+  void releaseHeapAbove(long bytes) {
+    workspace.releaseHeap(workspace.reservedHeap() - bytes);
+  }
+
+  private <T> Optional<T> attempt(InOrder<T> work, BiFunction<Integer, Batches, Batches> prepared) throws SQLException {
+    long reserved = workspace.reservedHeap();
+    try {
+      return Optional.of(work.run(prepared));
+    } catch (Fallback heapIsFull) {
+      releaseHeapAbove(reserved);
+      return Optional.empty();
+    } catch (OutOfOrderException unsorted) {
+      releaseHeapAbove(reserved);
+      throw unsorted;
+    }
+  }
+
+  private Received hold(int number, Batches batches) {
+    long reserved = workspace.reservedHeap();
+    Rows all = Rows.empty(batches.fields());
+    for (MergedRuns runs = merged(number, batches); runs.hasNext(); ) {
+      Rows run = runs.next();
+      // The vectors grow by doubling.
+      heap().requireHeap(run.usedBytes(), 2);
+      all.append(run);
+    }
+    releaseHeapAbove(reserved + all.bytes());
+    return new Received(HeldRows.of(all), true);
+  }
+
+  /** The same rows, with a batch for each sorted run. */
+  private Batches sorted(int number, Batches batches) {
+    List<Batch> runs = new ArrayList<>();
+    batches.copyTo(
+        run -> {
+          Packer packer = new Packer(number, plan.getExchanges(number), false, budget);
+          packer.accept(run);
+          runs.add(packer.finish());
+        },
+        RowSink.RUN_BYTES);
+    return new Batches(batches.fields(), runs);
+  }
+}
