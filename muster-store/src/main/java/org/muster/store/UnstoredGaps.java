@@ -83,7 +83,7 @@ public final class UnstoredGaps {
   }
 
   private static int checksum(ByteBuffer note) {
-    return Hashing.crc32c().hashBytes(note.array(), 0, TIMES_BYTES).asInt();
+    return Hashing.crc32c().hashBytes(note.slice(0, TIMES_BYTES)).asInt();
   }
 
   /** For a site that no longer has a listener. */
