@@ -1,9 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.rows.packing.Batches;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.ordering.RowOrder;
-import org.muster.engine.rows.Rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.core.plan.Type.Kind.BIGINT;
@@ -45,7 +41,11 @@ import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.ordering.RowOrder;
+import org.muster.engine.rows.packing.Batches;
 import org.muster.store.LogBatch;
 
 /** An aggregate directly over an exchange is merged by sorting. A projection makes it DuckDB's. */
@@ -129,7 +129,9 @@ class MergeTest {
       List<Bundle> seals = pact.seal(Query.newBuilder().setPlan(plan).build());
       for (Bundle seal : seals) {
         Rows first = Rows.empty(Field.of(types));
-        new Batches(first.fields(), List.of(seal.getBatches(0))).read().forEachRemaining(first::append);
+        new Batches(first.fields(), List.of(seal.getBatches(0)))
+            .read()
+            .forEachRemaining(first::append);
         assertThat(RowOrder.ascend(first, Rows.numbers(0, 3), true)).isTrue();
       }
       // One cell has enough rows to be dealt into buckets. They fit some numbers of partitions.

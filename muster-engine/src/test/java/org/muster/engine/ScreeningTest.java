@@ -125,7 +125,7 @@ class ScreeningTest {
   void aRepeatedKeyIsFoundWhereverItStands() {
     Query query = Queries.of(SPREAD);
     rejects(query, ScreeningTest::twice);
-    
+
     rejects(query, honest -> honest.toBuilder().addBatches(honest.getBatches(0)).build());
   }
 

@@ -244,7 +244,14 @@ public final class LaneSort {
   }
 
   private static void distribute(
-      long[] source, long[] target, int from, int to, int shift, int mask, int[] places, int first) {
+      long[] source,
+      long[] target,
+      int from,
+      int to,
+      int shift,
+      int mask,
+      int[] places,
+      int first) {
     for (int i = from; i < to; i++) {
       long entry = source[i];
       target[places[first + ((int) (entry >>> (Integer.SIZE + shift)) & mask)]++] = entry;

@@ -109,7 +109,8 @@ public final class NumberEncoder {
       position = writeFixed(numbers, count, width, words, position);
     } else {
       writeHeader(form | CODED, usual, base);
-      // All the lengths come first, so that a reader finds each number without waiting for the last.
+      // All the lengths come first, so that a reader finds each number without waiting for the
+      // last.
       position = writeLengths(numbers, count, usual, words, position);
       position = writeCoded(numbers, count, usual, words, position);
     }
@@ -128,7 +129,8 @@ public final class NumberEncoder {
     position += width;
   }
 
-  // In these loops the open word stays in a register, and each returns the position that it reached.
+  // In these loops the open word stays in a register, and each returns the position that it
+  // reached.
 
   private static int writeFixed(long[] numbers, int count, int width, long[] words, int start) {
     int at = start;

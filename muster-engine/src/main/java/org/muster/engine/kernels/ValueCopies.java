@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 public final class ValueCopies {
   private ValueCopies() {}
 
-  /** The JDK's own is a plain loop, which the optimising compiler sees only if it is called here. */
+  /**
+   * The JDK's own is a plain loop, which the optimising compiler sees only if it is called here.
+   */
   public static void fill(long[] values, int from, int to, long value) {
     Arrays.fill(values, from, to, value);
   }
@@ -33,9 +35,9 @@ public final class ValueCopies {
   }
 
   /**
-   * Replaces places by what a memo has for them, and returns the first row for which it has nothing.
-   * The memo's length is a power of two. A place's entry is at its low bits, and holds the place
-   * plus one above what replaces it.
+   * Replaces places by what a memo has for them, and returns the first row for which it has
+   * nothing. The memo's length is a power of two. A place's entry is at its low bits, and holds the
+   * place plus one above what replaces it.
    */
   public static int translate(
       long[] places, boolean @Nullable [] nulls, int from, int to, long[] memo) {

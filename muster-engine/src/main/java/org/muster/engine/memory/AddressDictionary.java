@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.ordering.RowOrder;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,6 +14,7 @@ import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
 import org.muster.engine.rows.ordering.Groups;
+import org.muster.engine.rows.ordering.RowOrder;
 
 /**
  * The distinct addresses of one column of a site's recent rows (dictionary encoding). It is

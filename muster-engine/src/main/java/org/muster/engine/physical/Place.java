@@ -18,8 +18,8 @@ public interface Place extends Resources {
   }
 
   /** The exchange's own merge, if it has been applied to all the received rows together. */
- default Optional<Aggregate> mergeOf(int exchange) {
-return Optional.empty();
+  default Optional<Aggregate> mergeOf(int exchange) {
+    return Optional.empty();
   }
 
   /** Runs one statement of relations that need no more rewriting. */

@@ -1,11 +1,10 @@
 package org.muster.engine.rows;
 
-
 /** Counts bits. */
 public final class Bits {
   private Bits() {}
 
-/**
+  /**
    * The number of bits up to the highest one. It is read from a double's exponent, because the
    * JVM's quick compiler has no instruction for counting zeros.
    */
@@ -15,5 +14,4 @@ public final class Bits {
     // Zero has the exponent 0, and the sign makes it too large when the highest of all bits is set.
     return Math.min(Long.SIZE, Math.max(0, (int) exponent - 1022));
   }
-
-  }
+}

@@ -1,6 +1,5 @@
 package org.muster.engine.rows;
 
-import org.muster.engine.kernels.ValueCopies;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.muster.engine.kernels.ValueCopies;
 
 /**
  * One field of many rows. Every value is a number, so that sorting, hashing and packing are written
@@ -213,7 +213,8 @@ public final class Vector {
   /** Forgets the room for NULLs or carries if there are none, as after picking the other rows. */
   public void dropUnusedMarks() {
     boolean anyNull = false;
-    for (int row = 0; nulls != null && !anyNull && row < size; row++) { anyNull = nulls[row];
+    for (int row = 0; nulls != null && !anyNull && row < size; row++) {
+      anyNull = nulls[row];
     }
     long anyCarry = 0;
     for (int row = 0; carries != null && row < size; row++) {
@@ -250,7 +251,8 @@ public final class Vector {
   /** The same, but a stretch of one plain number is found and kept as that number. */
   public void appendCompactly(Vector source, int from, int to) {
     boolean mayRepeat = (size == 0 || repeats) && from < to && !source.repeats && source.isPlain();
-    if (mayRepeat && Arrays.mismatch(source.values, from, to - 1, source.values, from + 1, to) < 0) {
+    if (mayRepeat
+        && Arrays.mismatch(source.values, from, to - 1, source.values, from + 1, to) < 0) {
       repeat(source.values[from], to - from);
     } else {
       append(source, from, to);

@@ -1,12 +1,12 @@
 package org.muster.engine.rules;
 
-import org.muster.engine.rows.Field;
 import java.util.List;
 import java.util.Optional;
 import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.Pipeline;
 import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.Step;
+import org.muster.engine.rows.Field;
 
 /** A union of inputs that have the same types. */
 record Concatenate() implements Operator.InMemory {

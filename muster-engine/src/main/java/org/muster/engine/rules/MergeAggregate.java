@@ -1,26 +1,27 @@
 package org.muster.engine.rules;
 
-import org.muster.core.plan.Aggregate;
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.Relation;
+import org.muster.engine.memory.Pipeline;
+import org.muster.engine.physical.Operator;
+import org.muster.engine.physical.Place;
+import org.muster.engine.physical.PlanExecutor;
+import org.muster.engine.physical.Step;
+import org.muster.engine.physical.StepResult;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.HeldRows;
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterators;
-import java.util.List;
-import org.muster.core.plan.Measure;
-import org.muster.engine.physical.Operator;
-import java.util.Optional;
-import org.muster.engine.memory.Pipeline;
-import org.muster.engine.physical.Place;
-import org.muster.engine.physical.PlanExecutor;
-import org.muster.core.plan.Relation;
-import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.engine.rows.Rows;
-import java.util.Set;
 import org.muster.engine.rows.operators.SortedGrouping;
-import org.muster.engine.physical.Step;
-import org.muster.engine.physical.StepResult;
+import org.muster.engine.rows.ordering.RowOrder;
+
 /**
  * Groups an exchange's rows by sorting, if they are on the heap, where they are nearly in order. If
  * the exchange's own merge has grouped them in the same way, it only picks their columns.
@@ -38,7 +39,9 @@ record MergeAggregate(List<Integer> columnOrder, Operator otherwise) implements 
           default -> List.of();
         };
     Aggregate aggregate = step.relation().getAggregate();
-    boolean comparesRows = aggregate.getKeysCount() > 0 || aggregate.getMeasuresList().stream().anyMatch(Measure::getDistinct);
+    boolean comparesRows =
+        aggregate.getKeysCount() > 0
+            || aggregate.getMeasuresList().stream().anyMatch(Measure::getDistinct);
     return columnOrder.isEmpty() || !comparesRows
         ? Optional.empty()
         : SortedGrouping.of(aggregate, step.input().types(), columnOrder)
@@ -76,8 +79,10 @@ record MergeAggregate(List<Integer> columnOrder, Operator otherwise) implements 
   /** Where the results are among the input's columns, if the input has one row for each group. */
   private static Optional<List<Integer>> mergedColumns(Aggregate aggregate, Place place) {
     Relation input = aggregate.getInput();
-    Optional<Aggregate> merge = input.hasReceive() ? place.mergeOf(input.getReceive()) : Optional.empty();
-    if (merge.isEmpty() || !Set.copyOf(merge.get().getKeysList()).equals(Set.copyOf(aggregate.getKeysList()))) {
+    Optional<Aggregate> merge =
+        input.hasReceive() ? place.mergeOf(input.getReceive()) : Optional.empty();
+    if (merge.isEmpty()
+        || !Set.copyOf(merge.get().getKeysList()).equals(Set.copyOf(aggregate.getKeysList()))) {
       return Optional.empty();
     }
     List<Integer> columns = new ArrayList<>(aggregate.getKeysList());
@@ -92,7 +97,8 @@ record MergeAggregate(List<Integer> columnOrder, Operator otherwise) implements 
   }
 
   private Optional<HeldRows> group(Aggregate aggregate, Pipeline.Held input, Heap heap) {
-    SortedGrouping grouping = SortedGrouping.of(aggregate, input.types(), columnOrder).orElseThrow();
+    SortedGrouping grouping =
+        SortedGrouping.of(aggregate, input.types(), columnOrder).orElseThrow();
     Rows groups = Rows.empty(Field.of(grouping.resultTypes()));
     int bytesPerRow = SORTING_BYTES_PER_ROW + 3 * Long.BYTES * groups.vectors().size();
     if (Iterators.size(input.rows().read()) != 1 || !heap.reserveHeap(input.count(), bytesPerRow)) {

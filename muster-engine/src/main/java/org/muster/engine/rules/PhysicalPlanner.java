@@ -97,9 +97,10 @@ public final class PhysicalPlanner {
   }
 
   Exchange exchange(int number) {
- return plan.getExchanges(number); }
+    return plan.getExchanges(number);
+  }
 
- Optional<SiteRow> site() {
+  Optional<SiteRow> site() {
     return site;
   }
 

@@ -1,21 +1,24 @@
 package org.muster.engine.run;
 
-import org.muster.core.plan.Aggregate;
-import org.muster.engine.physical.Inputs;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.muster.engine.memory.Pipeline;
-import org.muster.engine.physical.Place;
+import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Plan;
-import org.muster.engine.physical.QueryLists;
 import org.muster.core.plan.Relation;
-import org.muster.engine.rows.RowSource;
-import java.sql.SQLException;
-import org.muster.engine.physical.Target;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.memory.Pipeline;
+import org.muster.engine.physical.Inputs;
+import org.muster.engine.physical.Place;
+import org.muster.engine.physical.QueryLists;
+import org.muster.engine.physical.Target;
+import org.muster.engine.rows.RowSource;
+
 /** A merge or a later stage. The rows are other sites', so nothing is kept for later queries. */
-record AfterExchange(Plan plan, Map<Integer, Received> exchanges, Workspace workspace, QueryLists lists) implements Place {
+record AfterExchange(
+    Plan plan, Map<Integer, Received> exchanges, Workspace workspace, QueryLists lists)
+    implements Place {
   /**
    * @param isMerged whether the exchange's merge has been applied to all these rows together
    */
@@ -24,7 +27,9 @@ record AfterExchange(Plan plan, Map<Integer, Received> exchanges, Workspace work
   @Override
   public Optional<Pipeline.Streamed> received(int exchange) {
     return Optional.ofNullable(exchanges.get(exchange))
-        .map(received -> new Pipeline.Streamed(plan.getExchanges(exchange).getTypesList(), received.rows));
+        .map(
+            received ->
+                new Pipeline.Streamed(plan.getExchanges(exchange).getTypesList(), received.rows));
   }
 
   @Override

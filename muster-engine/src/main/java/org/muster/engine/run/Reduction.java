@@ -1,39 +1,40 @@
 package org.muster.engine.run;
 
-import org.muster.engine.rows.QueryException;
-import java.util.ArrayList;
-import org.muster.core.query.Batch;
-import org.muster.engine.rows.packing.Batches;
-import org.muster.core.plan.Exchange;
-import org.muster.engine.rows.Fallback;
-import org.muster.engine.rows.Heap;
-import org.muster.engine.rows.HeldRows;
-import java.util.List;
 import com.google.common.collect.Lists;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import org.muster.engine.rows.merging.MergedRuns;
 import java.util.Optional;
-import org.muster.engine.rows.merging.OutOfOrderException;
-import org.muster.engine.rows.packing.OutputBudget;
-import org.muster.engine.rows.packing.Packer;
-import org.muster.engine.physical.PhysicalPlan;
-import org.muster.engine.rules.PhysicalPlanner;
+import java.util.function.BiFunction;
+import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Relation;
+import org.muster.core.query.Batch;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.physical.PhysicalPlan;
 import org.muster.engine.physical.PlanCounts;
 import org.muster.engine.physical.PlanExecutor;
 import org.muster.engine.physical.QueryLists;
-import org.muster.core.plan.Relation;
+import org.muster.engine.physical.Target;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
-import java.sql.SQLException;
-import org.muster.engine.physical.Target;
-import org.muster.engine.duckdb.Workspace;
-import java.util.function.BiFunction;
+import org.muster.engine.rows.merging.MergedRuns;
+import org.muster.engine.rows.merging.OutOfOrderException;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.packing.OutputBudget;
+import org.muster.engine.rows.packing.Packer;
+import org.muster.engine.rules.PhysicalPlanner;
 import org.muster.engine.run.AfterExchange.Received;
 
 /** What the steps that follow an exchange have in common. */
-record Reduction(Plan plan, QueryLists lists, Workspace workspace, OutputBudget budget, PlanCounts counts) {
+record Reduction(
+    Plan plan, QueryLists lists, Workspace workspace, OutputBudget budget, PlanCounts counts) {
   /** Work that relies on each batch being sorted, once it has gone through the function. */
   interface InOrder<T> {
     T run(BiFunction<Integer, Batches, Batches> prepared) throws SQLException;
@@ -47,7 +48,11 @@ record Reduction(Plan plan, QueryLists lists, Workspace workspace, OutputBudget 
     try {
       return attempt(work, (_, batches) -> batches);
     } catch (OutOfOrderException unsorted) {
-      try { return attempt(work, this::sorted); } catch (OutOfOrderException malformed) { throw QueryException.damagedBatch(); }
+      try {
+        return attempt(work, this::sorted);
+      } catch (OutOfOrderException malformed) {
+        throw QueryException.damagedBatch();
+      }
     }
   }
 
@@ -61,15 +66,20 @@ record Reduction(Plan plan, QueryLists lists, Workspace workspace, OutputBudget 
 
   /** All of an exchange's rows: merged on the heap if they can be, and otherwise still packed. */
   Received whole(int number, Batches batches) throws SQLException {
-    Optional<Received> held = combines(number) ? inOrder(prepared -> hold(number, prepared.apply(number, batches))) : Optional.empty();
+    Optional<Received> held =
+        combines(number)
+            ? inOrder(prepared -> hold(number, prepared.apply(number, batches)))
+            : Optional.empty();
     return held.orElse(new Received(batches, false));
   }
 
   PhysicalPlan physical(List<Relation> shared, List<Target> targets) {
-    return PhysicalPlanner.plan(plan, Optional.empty(), shared, Lists.transform(targets, Target::relation));
+    return PhysicalPlanner.plan(
+        plan, Optional.empty(), shared, Lists.transform(targets, Target::relation));
   }
 
-  void run(PhysicalPlan physical, Map<Integer, Received> inputs, List<Target> targets) throws SQLException {
+  void run(PhysicalPlan physical, Map<Integer, Received> inputs, List<Target> targets)
+      throws SQLException {
     PlanExecutor.run(physical, targets, new AfterExchange(plan, inputs, workspace, lists), counts);
   }
 
@@ -81,7 +91,8 @@ record Reduction(Plan plan, QueryLists lists, Workspace workspace, OutputBudget 
 
   /** The same, for the plan with one more exchange. */
   Reduction with(Exchange more) {
-    return new Reduction(plan.toBuilder().addExchanges(more).build(), lists, workspace, budget, counts);
+    return new Reduction(
+        plan.toBuilder().addExchanges(more).build(), lists, workspace, budget, counts);
   }
 
   Heap heap() {
@@ -93,7 +104,8 @@ record Reduction(Plan plan, QueryLists lists, Workspace workspace, OutputBudget 
     workspace.releaseHeap(workspace.reservedHeap() - bytes);
   }
 
-  private <T> Optional<T> attempt(InOrder<T> work, BiFunction<Integer, Batches, Batches> prepared) throws SQLException {
+  private <T> Optional<T> attempt(InOrder<T> work, BiFunction<Integer, Batches, Batches> prepared)
+      throws SQLException {
     long reserved = workspace.reservedHeap();
     try {
       return Optional.of(work.run(prepared));

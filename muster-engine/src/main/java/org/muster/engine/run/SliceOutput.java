@@ -1,18 +1,19 @@
 package org.muster.engine.run;
 
-import org.muster.core.plan.Exchange;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.HeldRows;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import org.muster.engine.rules.PhysicalPlanner;
+import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
-import org.muster.engine.rows.Rows;
-import java.sql.SQLException;
 import org.muster.core.plan.Stage;
-import org.muster.engine.physical.Target;
 import org.muster.core.plan.Type;
+import org.muster.engine.physical.Target;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rules.PhysicalPlanner;
+
 /** One output of a {@link SlicedStage}. Most send each slice's rows straight on. */
 interface SliceOutput {
   /** What each slice computes. */
@@ -27,11 +28,14 @@ interface SliceOutput {
     while (sort.hasProject()) {
       sort = sort.getProject().getInput();
     }
-    if (!sort.getSort().hasLimit() || sort.getSort().getOffset() != 0 || sort.getSort().getLimit() > Leaders.MOST_ROWS) {
+    if (!sort.getSort().hasLimit()
+        || sort.getSort().getOffset() != 0
+        || sort.getSort().getLimit() > Leaders.MOST_ROWS) {
       return () -> target;
     }
     List<Type> types =
-        PhysicalPlanner.plan(reduction.plan(), Optional.empty(), stage.getSharedList(), List.of(sort))
+        PhysicalPlanner.plan(
+                reduction.plan(), Optional.empty(), stage.getSharedList(), List.of(sort))
             .outputs()
             .getFirst()
             .types();
@@ -88,14 +92,20 @@ interface SliceOutput {
 
     private void rank(Target output) throws SQLException {
       long reserved = reduction.workspace().reservedHeap();
-      reduction.run(exchange, HeldRows.of(kept), new Target(overKept(output.relation()), output.types(), output.sink()));
+      reduction.run(
+          exchange,
+          HeldRows.of(kept),
+          new Target(overKept(output.relation()), output.types(), output.sink()));
       reduction.releaseHeapAbove(reserved);
     }
 
     private Relation overKept(Relation relation) {
       return RelationTrees.mapInputs(
           relation,
-          input -> relation.hasSort() ? Relation.newBuilder().setReceive(exchange).build() : overKept(input));
+          input ->
+              relation.hasSort()
+                  ? Relation.newBuilder().setReceive(exchange).build()
+                  : overKept(input));
     }
   }
 }

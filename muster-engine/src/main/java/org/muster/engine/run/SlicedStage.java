@@ -1,27 +1,27 @@
 package org.muster.engine.run;
 
-import java.util.ArrayList;
-import org.muster.engine.rows.packing.Batches;
-import org.muster.core.plan.Exchange;
-import org.muster.engine.rows.Field;
-import java.util.HashMap;
-import org.muster.engine.rows.HeldRows;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
-import org.muster.engine.rows.merging.KeyRanges;
+import com.google.common.collect.Lists;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import org.muster.engine.rows.ordering.OrderCheck;
-import org.muster.engine.rows.merging.OutOfOrderException;
-import org.muster.engine.physical.PhysicalPlan;
-import org.muster.engine.rows.Rows;
-import java.sql.SQLException;
-import org.muster.core.plan.Stage;
-import org.muster.engine.physical.Target;
-import java.util.Collection;
 import java.util.function.BiFunction;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Stage;
+import org.muster.engine.physical.PhysicalPlan;
+import org.muster.engine.physical.Target;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.merging.KeyRanges;
+import org.muster.engine.rows.merging.OutOfOrderException;
+import org.muster.engine.rows.ordering.OrderCheck;
+import org.muster.engine.rows.packing.Batches;
 import org.muster.engine.run.AfterExchange.Received;
 
 /**
@@ -53,7 +53,8 @@ final class SlicedStage {
 
   boolean pays() {
     return !stage.getSingle()
-        && received.keySet().stream().allMatch(number -> isBroadcast(number) || canBeCut(exchange(number)))
+        && received.keySet().stream()
+            .allMatch(number -> isBroadcast(number) || canBeCut(exchange(number)))
         && received.entrySet().stream()
                 .filter(each -> !isBroadcast(each.getKey()))
                 .mapToLong(each -> each.getValue().count())
@@ -62,7 +63,8 @@ final class SlicedStage {
   }
 
   /** The sinks must not keep the runs that they are given. See {@link Reduction#inOrder}. */
-  void run(List<Target> targets, BiFunction<Integer, Batches, Batches> prepared) throws SQLException {
+  void run(List<Target> targets, BiFunction<Integer, Batches, Batches> prepared)
+      throws SQLException {
     Map<Integer, Received> inputs = new HashMap<>();
     for (int number : received.keySet()) {
       if (isBroadcast(number)) {
@@ -70,7 +72,8 @@ final class SlicedStage {
       }
     }
     long broadcast = inputs.values().stream().mapToLong(input -> input.rows().count()).sum();
-    int sliceRows = Math.clamp(ROWS_PER_BROADCAST_ROW * broadcast, ROWS_IN_A_SLICE, MOST_ROWS_IN_A_SLICE);
+    int sliceRows =
+        Math.clamp(ROWS_PER_BROADCAST_ROW * broadcast, ROWS_IN_A_SLICE, MOST_ROWS_IN_A_SLICE);
     Map<KeyShape, Cut> cuts = new LinkedHashMap<>();
     for (int number : received.keySet()) {
       if (!isBroadcast(number)) {
@@ -78,7 +81,8 @@ final class SlicedStage {
             .add(number, prepared.apply(number, received.get(number)));
       }
     }
-    List<SliceOutput> outputs = targets.stream().map(target -> SliceOutput.of(reduction, stage, target)).toList();
+    List<SliceOutput> outputs =
+        targets.stream().map(target -> SliceOutput.of(reduction, stage, target)).toList();
     List<Target> ofSlice = outputs.stream().map(SliceOutput::ofSlice).toList();
     PhysicalPlan physical = reduction.physical(stage.getSharedList(), ofSlice);
     while (advance(cuts.values(), inputs)) {
@@ -112,13 +116,15 @@ final class SlicedStage {
 
   /** Equal doubles may have different bits, and then lie apart. */
   private static boolean canBeCut(Exchange exchange) {
-    return exchange.getDistribution() == Exchange.Distribution.HASH && !keyFields(exchange).contains(Field.DOUBLE);
+    return exchange.getDistribution() == Exchange.Distribution.HASH
+        && !keyFields(exchange).contains(Field.DOUBLE);
   }
 
   private static KeyShape shapeOf(Exchange exchange) {
     return exchange.getByPrefix()
         ? new KeyShape(true, List.of())
-        : new KeyShape(false, Lists.transform(keyFields(exchange), field -> field == Field.VARCHAR));
+        : new KeyShape(
+            false, Lists.transform(keyFields(exchange), field -> field == Field.VARCHAR));
   }
 
   private static List<Field> keyFields(Exchange exchange) {
@@ -144,13 +150,17 @@ final class SlicedStage {
           isMerged
               ? List.of(reduction.merged(number, batches))
               : batches.readEach().stream().map(pages -> checked(pages, key)).toList();
-      parts.add(new Part(number, ranges.add(inputs, batches.fields(), key, exchange.getByPrefix()), isMerged));
+      parts.add(
+          new Part(
+              number, ranges.add(inputs, batches.fields(), key, exchange.getByPrefix()), isMerged));
     }
 
     boolean advance(Map<Integer, Received> inputs) {
       boolean hasRows = ranges.advance();
       for (Part part : parts) {
-        inputs.put(part.number, new Received(hasRows ? HeldRows.of(part.slice) : new HeldRows(), part.isMerged));
+        inputs.put(
+            part.number,
+            new Received(hasRows ? HeldRows.of(part.slice) : new HeldRows(), part.isMerged));
       }
       return hasRows;
     }

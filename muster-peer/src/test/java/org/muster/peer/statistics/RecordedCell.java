@@ -94,7 +94,8 @@ public record RecordedCell(Path folder) {
             break;
           }
           ResultRows found = ResultRows.parse(List.of(), asker.run(scout.plan(), 1));
-          pass = scout.next().apply(found.rows().stream().map(row -> row.getFirst().asInt()).toList());
+          pass =
+              scout.next().apply(found.rows().stream().map(row -> row.getFirst().asInt()).toList());
         }
       }
     }

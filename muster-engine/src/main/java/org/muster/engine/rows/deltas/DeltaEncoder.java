@@ -1,12 +1,12 @@
 package org.muster.engine.rows.deltas;
 
-import java.util.stream.IntStream;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Delta;
@@ -97,7 +97,8 @@ public final class DeltaEncoder {
     }
     Rows base = unpack(Field.of(earlier.getTypesList()), earlier.getBatch());
     int keyFields = Field.of(typed.getTypes(0)).size();
-    if (!IntStream.range(0, keyFields).allMatch(field -> base.vector(field).isPlain() && target.vector(field).isPlain())) {
+    if (!IntStream.range(0, keyFields)
+        .allMatch(field -> base.vector(field).isPlain() && target.vector(field).isPlain())) {
       return false;
     }
     Alignment alignment = new Alignment(base, target, keyFields, target.size());

@@ -1,13 +1,14 @@
 package org.muster.engine.rows.merging;
 
 import java.util.ArrayList;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Heap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.muster.engine.rows.ordering.RowKey;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.ordering.RowKey;
+
 /**
  * Reads sorted inputs side by side, and gathers all their rows for one range of keys at a time. No
  * key is in two ranges, so each range can be worked on alone, inside the processor's cache.
@@ -91,7 +92,8 @@ public final class KeyRanges {
   private void reserveRoom() {
     long bytes = 0;
     for (Rows target : targets) {
-      bytes += ROOM_FOR_EACH_BYTE * target.usedBytes() + (long) SORTING_BYTES_PER_ROW * target.size();
+      bytes +=
+          ROOM_FOR_EACH_BYTE * target.usedBytes() + (long) SORTING_BYTES_PER_ROW * target.size();
     }
     if (bytes > reservedBytes) {
       heap.requireHeap(bytes - reservedBytes, 1);
@@ -159,7 +161,7 @@ public final class KeyRanges {
 
     private void planStep() {
       stepEndRow = Math.min(page.size(), taken + Math.ceilDiv(leastRows, STEPS_IN_A_RANGE)) - 1;
- stepEnd.at(stepEndRow);
+      stepEnd.at(stepEndRow);
     }
   }
 }

@@ -1,20 +1,21 @@
 package org.muster.engine.rows.merging;
 
 import com.google.common.collect.AbstractIterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Aggregate;
-import org.muster.engine.rows.packing.Batches;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import org.muster.engine.rows.ordering.OrderCheck;
-import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.operators.SortedGrouping;
-import org.muster.core.plan.Type;
+import org.muster.engine.rows.ordering.OrderCheck;
+import org.muster.engine.rows.ordering.RowOrder;
+import org.muster.engine.rows.packing.Batches;
+
 /**
  * All the rows of an exchange's batches in their order, in runs that each overwrite the one before.
  * If the exchange's merge is a simple aggregate, it is applied on the way. Reading may throw {@link
@@ -34,8 +35,12 @@ public final class MergedRuns extends AbstractIterator<Rows> {
 
   public MergedRuns(int number, Exchange exchange, Batches batches, Heap heap) {
     grouping = groupingOf(number, exchange);
-    int keys = grouping.isPresent() ? exchange.getMerge().getAggregate().getKeysCount() : exchange.getTypesCount();
-    sortedBy = Field.positions(exchange.getTypesList(), RowOrder.columnsOf(exchange).subList(0, keys));
+    int keys =
+        grouping.isPresent()
+            ? exchange.getMerge().getAggregate().getKeysCount()
+            : exchange.getTypesCount();
+    sortedBy =
+        Field.positions(exchange.getTypesList(), RowOrder.columnsOf(exchange).subList(0, keys));
     check = new OrderCheck(sortedBy, true);
     ranges = new KeyRanges(ROWS_IN_A_RANGE, heap);
     range = ranges.add(batches.readEach(), batches.fields(), sortedBy, false);
@@ -69,12 +74,16 @@ public final class MergedRuns extends AbstractIterator<Rows> {
     List<Integer> keys = merge.getKeysList();
     if (!merge.getInput().hasReceive()
         || merge.getInput().getReceive() != number
-        || keys.isEmpty() || !keys.equals(IntStream.range(0, keys.size()).boxed().toList())
+        || keys.isEmpty()
+        || !keys.equals(IntStream.range(0, keys.size()).boxed().toList())
         || !keys.containsAll(exchange.getKeysList())) {
       return Optional.empty();
     }
     List<Type> types = exchange.getTypesList();
     return SortedGrouping.of(merge, types, RowOrder.columnsOf(exchange))
-        .filter(grouping -> Field.withoutNullability(grouping.resultTypes()).equals(Field.withoutNullability(types)));
+        .filter(
+            grouping ->
+                Field.withoutNullability(grouping.resultTypes())
+                    .equals(Field.withoutNullability(types)));
   }
 }

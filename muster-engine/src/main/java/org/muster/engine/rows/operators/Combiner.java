@@ -19,18 +19,16 @@ public final class Combiner {
   private static final Set<Field> SIGNED =
       EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.BIGINT, Field.DATE, Field.TIMESTAMP);
 
-  
-
   private final List<Field> fields;
   private final int[] keys;
-  
+
   private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
     keys = Field.positions(inputTypes, keyColumns);
-    
+
     keyColumns.forEach(column -> resultTypes.add(inputTypes.get(column)));
   }
 

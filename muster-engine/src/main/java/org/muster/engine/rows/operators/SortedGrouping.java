@@ -1,19 +1,19 @@
 package org.muster.engine.rows.operators;
 
-import org.muster.core.plan.Aggregate;
 import java.util.ArrayList;
-import org.muster.engine.rows.Field;
-import java.util.function.Function;
-import org.muster.engine.rows.ordering.Groups;
 import java.util.List;
-import org.muster.core.plan.Measure;
 import java.util.Optional;
-import org.muster.engine.rows.ordering.RowOrder;
-import org.muster.engine.rows.Rows;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.muster.core.plan.Type;
-import org.muster.engine.rows.Vector;
+import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Measure;
 import org.muster.core.plan.MeasureOrBuilder;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.Groups;
+import org.muster.engine.rows.ordering.RowOrder;
 
 /**
  * Runs a {@link Combiner} by sorting. That is quicker than hashing for rows from an exchange, which
@@ -33,7 +33,8 @@ public final class SortedGrouping {
   private final List<DistinctCount> distinctCounts;
   private final RowOrder order = new RowOrder();
 
-  private SortedGrouping(Combiner combiner, int[] keys, int[] sortedBy, List<DistinctCount> distinctCounts) {
+  private SortedGrouping(
+      Combiner combiner, int[] keys, int[] sortedBy, List<DistinctCount> distinctCounts) {
     this.combiner = combiner;
     this.keys = keys;
     this.sortedBy = sortedBy;
@@ -45,7 +46,8 @@ public final class SortedGrouping {
    *
    * @param columnOrder all the input's columns, first those by which it is likely to be sorted
    */
-  public static Optional<SortedGrouping> of(Aggregate aggregate, List<Type> types, List<Integer> columnOrder) {
+  public static Optional<SortedGrouping> of(
+      Aggregate aggregate, List<Type> types, List<Integer> columnOrder) {
     Function<List<Integer>, int[]> inOrder =
         columns -> Field.positions(types, columnOrder.stream().filter(columns::contains).toList());
     Aggregate.Builder summing = aggregate.toBuilder();
@@ -57,15 +59,21 @@ public final class SortedGrouping {
         counts.add(
             new DistinctCount(
                 Field.positions(types, argument)[0],
-                inOrder.apply(Stream.concat(aggregate.getKeysList().stream(), argument.stream()).toList()),
+                inOrder.apply(
+                    Stream.concat(aggregate.getKeysList().stream(), argument.stream()).toList()),
                 new Vector(Field.BIGINT)));
-        measure.setFunction(Measure.Function.SUM).setDistinct(false).setArguments(0, withMarks.size());
+        measure
+            .setFunction(Measure.Function.SUM)
+            .setDistinct(false)
+            .setArguments(0, withMarks.size());
         withMarks.add(MARK);
       }
     }
     int[] keys = Field.positions(types, aggregate.getKeysList());
     return Combiner.forTotals(summing.build(), withMarks)
-        .map(combiner -> new SortedGrouping(combiner, keys, inOrder.apply(aggregate.getKeysList()), counts));
+        .map(
+            combiner ->
+                new SortedGrouping(combiner, keys, inOrder.apply(aggregate.getKeysList()), counts));
   }
 
   public List<Type> resultTypes() {

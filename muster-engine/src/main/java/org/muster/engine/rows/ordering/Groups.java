@@ -1,6 +1,7 @@
 package org.muster.engine.rows.ordering;
 
 import org.muster.engine.rows.Rows;
+
 /**
  * Rows numbered by their keys, in the order in which a batch holds those. The arrays may be longer
  * than they need be.

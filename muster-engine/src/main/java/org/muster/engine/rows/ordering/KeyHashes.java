@@ -1,12 +1,12 @@
 package org.muster.engine.rows.ordering;
 
-import org.muster.engine.kernels.Dealing;
-import org.muster.engine.kernels.ValueCopies;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Prefixes;
+import org.muster.engine.kernels.Dealing;
+import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
@@ -73,7 +73,7 @@ public final class KeyHashes {
     return equal < 0 ? size : from + 1 + equal;
   }
 
-private void hashValues(Rows rows, long[] hashes) {
+  private void hashValues(Rows rows, long[] hashes) {
     int count = rows.size();
     int key = 0;
     long start = 0;
@@ -90,10 +90,12 @@ private void hashValues(Rows rows, long[] hashes) {
   /** Takes one more field of each row's key into the hashes of the fields before it. */
   public static void include(long[] hashes, Vector vector) {
     long[] values = comparable(vector);
-    if (vector.nulls() == null && vector.carries() == null) { Dealing.include(hashes, values, vector.size()); return; }
+    if (vector.nulls() == null && vector.carries() == null) {
+      Dealing.include(hashes, values, vector.size());
+      return;
+    }
     for (int row = 0, count = vector.size(); row < count; row++) {
-      long value =
-           vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
+      long value = vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
       hashes[row] = Dealing.include(hashes[row], value);
     }
   }
@@ -132,5 +134,4 @@ private void hashValues(Rows rows, long[] hashes) {
     }
     return numbers;
   }
-
-  }
+}

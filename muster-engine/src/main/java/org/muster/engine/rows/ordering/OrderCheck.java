@@ -2,6 +2,7 @@ package org.muster.engine.rows.ordering;
 
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.rows.Rows;
+
 /** Follows the pages of one batch, to see whether all its rows are in {@link RowOrder}. */
 public final class OrderCheck {
   private final int[] fields;

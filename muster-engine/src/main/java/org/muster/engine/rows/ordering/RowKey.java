@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.muster.core.plan.Prefixes;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+
 /** The key of one row, which can be compared with those of other pages and other exchanges. */
 public final class RowKey {
   private static final int FIELDS_OF_AN_ADDRESS = 3;

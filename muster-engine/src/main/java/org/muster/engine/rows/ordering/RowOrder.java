@@ -1,18 +1,18 @@
 package org.muster.engine.rows.ordering;
 
+import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.muster.core.plan.Exchange;
-import org.muster.engine.rows.Field;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.muster.core.plan.Exchange;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.kernels.LaneSort;
-import java.util.List;
-import org.muster.engine.rows.Rows;
-import java.util.stream.Stream;
 import org.muster.engine.kernels.ValueCopies;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import com.google.common.collect.Comparators;
 
 /**
  * Orders rows by some of their fields. Neighbours are then alike, which makes a batch small, and
@@ -26,7 +26,8 @@ public final class RowOrder {
 
   /**
    * The columns by which a batch is sorted: the exchange's keys, and then all others. The outcome
-   * does not depend on how the rows came, so a site that replays a contribution gets the same bytes.
+   * does not depend on how the rows came, so a site that replays a contribution gets the same
+   * bytes.
    */
   public static List<Integer> columnsOf(Exchange exchange) {
     Stream<Integer> all = IntStream.range(0, exchange.getTypesCount()).boxed();

@@ -1,7 +1,5 @@
 package org.muster.engine.rows.packing;
 
-import org.muster.engine.kernels.ValueChecks;
-import org.muster.engine.kernels.ValueCopies;
 import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -10,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.runtime.SpilledBytes;
+import org.muster.engine.kernels.ValueChecks;
+import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
@@ -64,7 +64,7 @@ final class BatchReader extends AbstractIterator<Rows> {
     int flags = in.readUInt32();
     long[] marks = (flags & BatchWriter.HAS_NULLS) == 0 ? null : readNumbers(count);
     int present = marks == null ? count : ValueChecks.countZeros(marks, count);
-if (vector.field() == Field.VARCHAR) {
+    if (vector.field() == Field.VARCHAR) {
       int texts = in.readUInt32();
       check(texts <= present);
       for (; texts > 0; texts--) {

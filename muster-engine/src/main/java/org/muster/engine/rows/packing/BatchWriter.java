@@ -1,17 +1,17 @@
 package org.muster.engine.rows.packing;
 
-import java.util.List;
-import org.muster.engine.kernels.ValueChecks;
-import org.muster.engine.kernels.ValueCopies;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Batch;
 import org.muster.core.runtime.Interruption;
+import org.muster.engine.kernels.ValueChecks;
+import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -50,7 +50,8 @@ public final class BatchWriter {
 
   /** Packs a few rows in the order that they have, as a batch of no particular exchange. */
   public static Batch pack(Rows rows) {
-    BatchWriter writer = new BatchWriter(rows.fields(), new NumberPacking(), new OutputBudget(null));
+    BatchWriter writer =
+        new BatchWriter(rows.fields(), new NumberPacking(), new OutputBudget(null));
     writer.write(rows, null, 0, rows.size());
     return writer.finish(0).build();
   }
@@ -134,13 +135,15 @@ public final class BatchWriter {
       return 1;
     }
     long divisor = 0;
-    for (int row = 0; row < count; row = ValueChecks.firstIndivisible(times, row + 1, count, divisor)) {
+    for (int row = 0;
+        row < count;
+        row = ValueChecks.firstIndivisible(times, row + 1, count, divisor)) {
       divisor = times[row] < 0 ? 1 : LongMath.gcd(divisor, times[row]);
       if (divisor == 1) {
         break;
       }
     }
-return divisor;
+    return divisor;
   }
 
   /** Spoils the vector, which is the page's own copy. */
@@ -159,7 +162,7 @@ return divisor;
       ValueCopies.toNumbers(nulls, marks.length, marks);
       present = ValueCopies.closeUp(values, marks, marks.length);
     }
-boolean hasNulls = nulls != null;
+    boolean hasNulls = nulls != null;
     long unit = vector.field() == Field.TIMESTAMP ? commonDivisor(values, present) : 1;
     out.writeUInt32NoTag(
         (hasNulls ? HAS_NULLS : 0)

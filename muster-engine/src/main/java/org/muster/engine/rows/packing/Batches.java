@@ -82,7 +82,7 @@ public final class Batches implements RowSource {
     return batches.stream().map(batch -> pages(batch, Rows.empty(fields), packing)).toList();
   }
 
-/** Hands over the rows in runs of about this many bytes. */
+  /** Hands over the rows in runs of about this many bytes. */
   public void copyTo(RowSink sink, long runBytes) {
     int capacity =
         (int) Math.clamp(count(), 0, runBytes / Long.BYTES / fields.size() + BatchWriter.PAGE_ROWS);

@@ -1,6 +1,5 @@
 package org.muster.engine.rows.packing;
 
-import org.muster.engine.kernels.Dealing;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.HotKey;
 import org.muster.core.query.Layout;
+import org.muster.engine.kernels.Dealing;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
@@ -19,13 +19,13 @@ import org.muster.engine.rows.ordering.RowOrder;
 /** Deals the rows of an exchange to partitions by their keys. Equal input is dealt equally. */
 public final class HashPartitioner implements ExchangeWriter {
   /** For the unfinished pages of all partitions. Longer pages pack better, but leave the cache. */
- private static final long MOST_WAITING_BYTES = 2 << 20;
+  private static final long MOST_WAITING_BYTES = 2 << 20;
 
   private final int number;
   private final KeyHashes keys;
   private final int[] sortedBy;
- private final RowOrder order = new RowOrder();
- private final long[] spreadKeys;
+  private final RowOrder order = new RowOrder();
+  private final long[] spreadKeys;
   private final long[] copiedKeys;
   private final List<BatchWriter> writers = new ArrayList<>();
   private int[] destinations = {};
@@ -56,7 +56,7 @@ public final class HashPartitioner implements ExchangeWriter {
     spreadKeys = spread.stream().mapToLong(Long::longValue).sorted().toArray();
     copiedKeys = copied.stream().mapToLong(Long::longValue).sorted().toArray();
     sortedBy = RowOrder.fieldsOf(exchange);
- List<Field> fields = Field.of(exchange.getTypesList());
+    List<Field> fields = Field.of(exchange.getTypesList());
     NumberPacking packing = new NumberPacking();
     for (int partition = 0; partition < layout.getPartitions(); partition++) {
       writers.add(new BatchWriter(fields, packing, budget));
@@ -66,7 +66,9 @@ public final class HashPartitioner implements ExchangeWriter {
   @Override
   public void accept(Rows run) {
     acceptSorted(
-        RowOrder.ascend(run, sortedBy, false) ? run : run.pick(order.sort(run, sortedBy), run.size()));
+        RowOrder.ascend(run, sortedBy, false)
+            ? run
+            : run.pick(order.sort(run, sortedBy), run.size()));
   }
 
   @Override
@@ -111,7 +113,7 @@ public final class HashPartitioner implements ExchangeWriter {
     }
   }
 
-private static int[] atLeast(int[] room, int length) {
+  private static int[] atLeast(int[] room, int length) {
     return room.length < length ? new int[length + length / 4] : room;
   }
 

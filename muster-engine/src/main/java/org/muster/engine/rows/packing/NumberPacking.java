@@ -1,16 +1,17 @@
 package org.muster.engine.rows.packing;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import org.muster.engine.kernels.NumberDecoder;
 import org.muster.engine.kernels.NumberEncoder;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Vector;
+
 /**
  * Writes and reads the numbers of one field of a page: how many bits they take, and then those
  * bits. Numbers that are all equal take none, and their value follows. Its room is used again.

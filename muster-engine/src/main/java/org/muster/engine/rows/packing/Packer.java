@@ -22,11 +22,11 @@ public final class Packer implements ExchangeWriter {
   private final int number;
   private final KeyHashes keys;
   private final boolean countsKeys;
- private final int[] sortedBy;
- private final RowOrder order = new RowOrder();
+  private final int[] sortedBy;
+  private final RowOrder order = new RowOrder();
   private final BatchWriter writer;
   private final Map<Long, Long> rowsByHash = new HashMap<>();
- private long rowCount;
+  private long rowCount;
 
   public Packer(int number, Exchange exchange, boolean countsKeys, OutputBudget budget) {
     this.number = number;
@@ -75,7 +75,7 @@ public final class Packer implements ExchangeWriter {
     }
   }
 
-private List<HeavyKey> heavyKeys() {
+  private List<HeavyKey> heavyKeys() {
     return rowsByHash.entrySet().stream()
         .map(key -> HeavyKey.newBuilder().setHash(key.getKey()).setRows(key.getValue()).build())
         .sorted(

@@ -1,6 +1,5 @@
 package org.muster.engine.rows.screening;
 
-import org.muster.engine.rows.ordering.OrderCheck;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -25,6 +24,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.OrderCheck;
 import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.engine.rows.packing.Batches;
 import org.muster.protocol.dataflow.engine.Submission;
@@ -39,7 +39,6 @@ final class BatchCheck {
     private final List<Field> fields;
     private final List<ColumnCheck> columns = new ArrayList<>();
     private final long mostRows;
-    
 
     /** The fields in which no two rows may agree, in the order by which a site sorts its rows. */
     private final int @Nullable [] key;
@@ -55,13 +54,14 @@ final class BatchCheck {
         field += Field.of(exchange.getTypes(column)).size();
       }
       mostRows = bounds.mostRows().min(BigInteger.valueOf(UnpackedSize.MOST_ROWS)).longValue();
-      
+
       var unique = bounds.key();
       key =
           unique == null
               ? null
               : Field.positions(
-                  exchange.getTypesList(), RowOrder.columnsOf(exchange).stream().filter(unique::contains).toList());
+                  exchange.getTypesList(),
+                  RowOrder.columnsOf(exchange).stream().filter(unique::contains).toList());
     }
 
     /**
@@ -83,8 +83,6 @@ final class BatchCheck {
                     || computed.get(column).getScale() != sent.getScale();
               });
     }
-
-    
   }
 
   private final Rules rules;
@@ -169,9 +167,10 @@ final class BatchCheck {
     private final UnpackedSize size = new UnpackedSize();
 
     /** Keys that strictly ascend are unique, which spares nearly every batch a second reading. */
-    private final @Nullable OrderCheck order = rules.key == null ? null : new OrderCheck(rules.key, true);
+    private final @Nullable OrderCheck order =
+        rules.key == null ? null : new OrderCheck(rules.key, true);
 
-private boolean ascending = true;
+    private boolean ascending = true;
 
     Inspection(Iterator<Rows> pages) {
       this.pages = pages;
@@ -190,7 +189,7 @@ private boolean ascending = true;
         column.check(page, sender);
       }
       ascending = order != null && order.holdsWith(page);
- return page;
- }
- }
+      return page;
+    }
+  }
 }

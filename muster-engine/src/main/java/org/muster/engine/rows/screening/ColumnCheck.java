@@ -1,7 +1,5 @@
 package org.muster.engine.rows.screening;
 
-import org.muster.engine.kernels.ValueChecks;
-import org.muster.engine.kernels.ValueCopies;
 import static org.muster.engine.rows.screening.BatchCheck.require;
 
 import java.math.BigDecimal;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.checks.ColumnBounds;
+import org.muster.engine.kernels.ValueChecks;
+import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.Rows;
@@ -32,7 +32,7 @@ final class ColumnCheck {
   private final int fields;
   private final long least;
   private final long greatest;
- private final long[][] spelledOut;
+  private final long[][] spelledOut;
 
   ColumnCheck(Type type, ColumnBounds bounds, int firstField) {
     this.type = type;
@@ -40,7 +40,7 @@ final class ColumnCheck {
     this.firstField = firstField;
     List<Field> parts = Field.of(type);
     fields = parts.size();
- spelledOut = new long[fields][0];
+    spelledOut = new long[fields][0];
     boolean narrow = parts.getFirst() == Field.INTEGER || parts.getFirst() == Field.DATE;
     least = within(bounds.least(), narrow ? Integer.MAX_VALUE : Long.MAX_VALUE);
     greatest = within(bounds.greatest(), narrow ? Integer.MAX_VALUE : Long.MAX_VALUE);
@@ -77,8 +77,10 @@ final class ColumnCheck {
       return;
     }
     long[] values = numbers.values();
-    if (numbers.carries() == null && ValueChecks.areWithin(values, numbers.size(), least, greatest)) {
- return; }
+    if (numbers.carries() == null
+        && ValueChecks.areWithin(values, numbers.size(), least, greatest)) {
+      return;
+    }
     for (int row = 0, size = numbers.size(); row < size; row++) {
       if (!numbers.isNull(row) && numbers.carry(row) == 0) {
         require(values[row] >= least && values[row] <= greatest, OUT_OF_RANGE);
@@ -134,7 +136,9 @@ final class ColumnCheck {
     long[] highs = valuesOf(page, 1);
     long[] lows = valuesOf(page, 2);
     boolean[] nulls = page.vector(firstField).nulls();
-    require(ValueChecks.areAddresses(families, highs, lows, nulls, page.size()), "an address is malformed");
+    require(
+        ValueChecks.areAddresses(families, highs, lows, nulls, page.size()),
+        "an address is malformed");
     require(
         type.getKind() != Type.Kind.CIDR
             || ValueChecks.areNetworks(families, highs, lows, valuesOf(page, 3), page.size()),
@@ -154,7 +158,7 @@ final class ColumnCheck {
     return spelledOut[part];
   }
 
-/** The bound, brought into the range of a signed type whose greatest value is {@code most}. */
+  /** The bound, brought into the range of a signed type whose greatest value is {@code most}. */
   private static long within(BigInteger bound, long most) {
     return bound.min(BigInteger.valueOf(most)).max(BigInteger.valueOf(~most)).longValueExact();
   }

@@ -29,7 +29,7 @@ class GroupsTest {
       }
 
       Groups groups = room.group(rows, Rows.numbers(0, width));
- Rows distinct = groups.keysOf(rows);
+      Rows distinct = groups.keysOf(rows);
 
       long[][] keys = new long[distinct.size()][];
       Arrays.setAll(keys, group -> keyAt(distinct, group));
