@@ -94,7 +94,7 @@ public final class LaneSort {
     int[] rows = order;
     byte[] same = ties;
     for (int place = 0; place < size; place++) {
-      marks[rows[place]] = 1 - same[place];
+      marks[rows[place]] = 1L - same[place];
     }
   }
 

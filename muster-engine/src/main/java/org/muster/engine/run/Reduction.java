@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import java.util.Iterator;
 import com.google.common.collect.Lists;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -121,7 +122,7 @@ record Reduction(
   private Received hold(int number, Batches batches) {
     long reserved = workspace.reservedHeap();
     Rows all = Rows.empty(batches.fields());
-    for (MergedRuns runs = merged(number, batches); runs.hasNext(); ) {
+    for (Iterator<Rows> runs = merged(number, batches); runs.hasNext(); ) {
       Rows run = runs.next();
       // The vectors grow by doubling.
       heap().requireHeap(run.usedBytes(), 2);

@@ -2,6 +2,7 @@ package org.muster.engine.run;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import static java.util.Objects.requireNonNull;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -68,7 +69,7 @@ final class SlicedStage {
     Map<Integer, Received> inputs = new HashMap<>();
     for (int number : received.keySet()) {
       if (isBroadcast(number)) {
-        inputs.put(number, reduction.whole(number, received.get(number)));
+        inputs.put(number, reduction.whole(number, requireNonNull(received.get(number))));
       }
     }
     long broadcast = inputs.values().stream().mapToLong(input -> input.rows().count()).sum();
@@ -78,7 +79,7 @@ final class SlicedStage {
     for (int number : received.keySet()) {
       if (!isBroadcast(number)) {
         cuts.computeIfAbsent(shapeOf(exchange(number)), _ -> new Cut(sliceRows))
-            .add(number, prepared.apply(number, received.get(number)));
+            .add(number, prepared.apply(number, requireNonNull(received.get(number))));
       }
     }
     List<SliceOutput> outputs =
