@@ -1,9 +1,9 @@
 package org.muster.engine.run;
 
-import java.util.Iterator;
 import com.google.common.collect.Lists;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
