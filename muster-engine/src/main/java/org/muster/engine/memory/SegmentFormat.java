@@ -11,7 +11,6 @@ import org.muster.engine.kernels.Widening;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.ordering.RadixSort;
 import org.muster.engine.rows.ordering.RowOrder;
 
 /**
@@ -67,6 +66,6 @@ record SegmentFormat(
   }
 
   private static int[] sorted(Vector keys) {
-    return RowOrder.by(new Rows(List.of(keys)), new int[] {0}, new RadixSort()).rows();
+    return new RowOrder().sort(new Rows(List.of(keys)), new int[] {0});
   }
 }
