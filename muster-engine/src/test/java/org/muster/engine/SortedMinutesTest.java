@@ -1,30 +1,31 @@
 package org.muster.engine;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Joiner;
 import java.io.ByteArrayInputStream;
-import org.muster.core.query.Contribution;
-import java.time.Duration;
-import org.muster.engine.rows.Fallback;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
-import org.muster.core.schema.IpAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.nio.file.Path;
-import org.muster.sql.Planner;
-import org.muster.core.query.Query;
 import java.util.Random;
-import org.muster.store.Retention;
-import org.muster.core.plan.Table;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.muster.store.Withdrawal;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Table;
+import org.muster.core.query.Contribution;
+import org.muster.core.query.Query;
+import org.muster.core.schema.IpAddress;
+import org.muster.engine.rows.Fallback;
+import org.muster.sql.Planner;
 import org.muster.sql.fuzz.Template;
-import com.google.common.base.Joiner;
+import org.muster.store.Retention;
+import org.muster.store.Withdrawal;
 
 /**
  * Logs that are dense enough to be sealed and rolled up grow for many minutes, and are asked what a
@@ -76,7 +77,9 @@ class SortedMinutesTest {
       appendFlows(21_000, 1500);
       if (round % 4 == 0) {
         appendFlows(round % 8 == 0 ? 12 * MINUTE : 2 * MINUTE, round % 8 == 0 ? 300 : 5000);
-        append(Table.BLOCKLIST, Template.fill("network\n45.0.«0¦1».«0¦8»/29\n2001:db8::/«126¦32»\n", random));
+        append(
+            Table.BLOCKLIST,
+            Template.fill("network\n45.0.«0¦1».«0¦8»/29\n2001:db8::/«126¦32»\n", random));
       }
       for (LocalPact pact : List.of(inMemory, inDuckDb)) {
         if (round == 10) {
@@ -87,19 +90,28 @@ class SortedMinutesTest {
       }
       for (int question = 0; question < 14; question++) {
         String keys = Template.fill(KEYS, random);
-        String sql = Template.fill("SELECT %s %s, %2$s FROM flows f WHERE %s AND %s GROUP BY %1$s ()".formatted(keys, MEASURE, WINDOW, FILTER), random);
+        String sql =
+            Template.fill(
+                "SELECT %s %s, %2$s FROM flows f WHERE %s AND %s GROUP BY %1$s ()"
+                    .formatted(keys, MEASURE, WINDOW, FILTER),
+                random);
         Query query = query(sql);
         Contribution expected = inDuckDb.contribute(0, query);
         assertThat(expected.hasRows()).as(sql).isTrue();
-        assertThat(inMemory.contribute(0, query).getRows().getBundle()).as("round %d: %s", round, sql).isEqualTo(expected.getRows().getBundle());
+        assertThat(inMemory.contribute(0, query).getRows().getBundle())
+            .as("round %d: %s", round, sql)
+            .isEqualTo(expected.getRows().getBundle());
       }
     }
-    assertThat(Fallback.Reason.values()).allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
+    assertThat(Fallback.Reason.values())
+        .allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
   }
 
   @Test
   void aSnapshotOutlastsTheSealingOfItsMinute() throws IOException {
-    Query query = query("SELECT src_ip, count(*), max(ts) FROM flows WHERE ts > now() - INTERVAL '9 minutes' GROUP BY 1");
+    Query query =
+        query(
+            "SELECT src_ip, count(*), max(ts) FROM flows WHERE ts > now() - INTERVAL '9 minutes' GROUP BY 1");
     List<Contribution.Rows> earlier = new ArrayList<>();
     for (int batch = 0; batch < 14; batch++) {
       now += 15_000;
@@ -107,7 +119,10 @@ class SortedMinutesTest {
       earlier.add(inMemory.contribute(0, query).getRows());
     }
     for (Contribution.Rows rows : earlier) {
-      assertThat(LocalPact.<Contribution.Rows>value(done -> inMemory.engine(0).replay(query, rows.getSnapshot(), done))).isEqualTo(rows);
+      assertThat(
+              LocalPact.<Contribution.Rows>value(
+                  done -> inMemory.engine(0).replay(query, rows.getSnapshot(), done)))
+          .isEqualTo(rows);
     }
     assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
   }
@@ -118,21 +133,24 @@ class SortedMinutesTest {
 
   /** In one minute of seven the flags have too many values to be a key of its roll-ups. */
   private void appendFlows(long spanMillis, int count) throws IOException {
-    StringBuilder csv = new StringBuilder("ts,src_ip,dst_ip,src_port,dst_port,packets,bytes,tcp_flags,proto,direction,reply,sampling\n");
+    StringBuilder csv =
+        new StringBuilder(
+            "ts,src_ip,dst_ip,src_port,dst_port,packets,bytes,tcp_flags,proto,direction,reply,sampling\n");
     for (int row = 0; row < count; row++) {
       long millis = now - random.nextLong(spanMillis);
       millis -= row % 50 == 0 ? millis % MINUTE : row % 5 == 0 ? millis % 1000 : 0;
       csv.append(
-          Joiner.on(',').join(
-              Instant.ofEpochMilli(millis),
-              address(),
-              address(),
-              random.nextInt(1000),
-              Template.fill("«¦1¦22¦443¦65535»", random),
-              random.nextInt(9),
-              random.nextInt(row % 100 == 0 ? 1 << 20 : 1000),
-              random.nextInt(millis / MINUTE % 7 == 0 ? 200 : 1) + 2,
-              row % 3 == 0 ? Template.fill(FEW_VALUES, random) : "6,inbound,false,"))
+              Joiner.on(',')
+                  .join(
+                      Instant.ofEpochMilli(millis),
+                      address(),
+                      address(),
+                      random.nextInt(1000),
+                      Template.fill("«¦1¦22¦443¦65535»", random),
+                      random.nextInt(9),
+                      random.nextInt(row % 100 == 0 ? 1 << 20 : 1000),
+                      random.nextInt(millis / MINUTE % 7 == 0 ? 200 : 1) + 2,
+                      row % 3 == 0 ? Template.fill(FEW_VALUES, random) : "6,inbound,false,"))
           .append('\n');
     }
     append(Table.FLOWS, csv.toString());

@@ -29,16 +29,15 @@ record FewValues(BitSet places, byte[] ofRows, int[] firstRows) {
       EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.VARCHAR);
 
   static boolean suit(Field field) {
-return SUITABLE.contains(field);
-}
+    return SUITABLE.contains(field);
+  }
 
-/** Takes as many of the vectors as fit, beginning with those that have the fewest values. */
+  /** Takes as many of the vectors as fit, beginning with those that have the fewest values. */
   static FewValues among(Rows rows, IntPredicate mayBeTaken) {
     FewValues all = new FewValues(new BitSet(), new byte[rows.size()], new int[] {0});
     List<FewValues> candidates =
         IntStream.range(0, rows.vectors().size())
-            .filter(
-                place -> mayBeTaken.test(place) && suit(rows.vector(place).field()))
+            .filter(place -> mayBeTaken.test(place) && suit(rows.vector(place).field()))
             .mapToObj(place -> of(place, rows.vector(place)))
             .flatMap(Optional::stream)
             .sorted(Comparator.comparingInt(each -> each.firstRows.length))

@@ -1,15 +1,18 @@
 package org.muster.engine.memory;
 
-import java.util.BitSet;
-import org.muster.core.plan.Call;
-import org.muster.core.plan.Expression;
-import org.muster.engine.rows.Field;
-import java.util.HashSet;
 import com.google.common.collect.Iterables;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-/** What some expressions over a log can tell apart, and so what a roll-up must keep apart for them. */
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.engine.rows.Field;
+
+/**
+ * What some expressions over a log can tell apart, and so what a roll-up must keep apart for them.
+ */
 final class Grain {
   private static final long SECOND_MICROS = 1_000_000;
 
@@ -30,7 +33,8 @@ final class Grain {
   /** Makes the grain fine enough for one more expression. False if no roll-up is that fine. */
   boolean include(Expression expression) {
     if (expression.hasColumn()) {
-      return include(log.searchOf(expression).map(CodedSource.Search::column).orElse(expression.getColumn()));
+      return include(
+          log.searchOf(expression).map(CodedSource.Search::column).orElse(expression.getColumn()));
     }
     int time = log.time().orElseThrow();
     List<Expression> operands = expression.getCall().getArgumentsList();
@@ -55,14 +59,17 @@ final class Grain {
       bySource = true;
       return true;
     }
-    if (column >= log.columns().size() || !FewValues.suit(Field.of(log.columns().get(column)).getFirst())) {
+    if (column >= log.columns().size()
+        || !FewValues.suit(Field.of(log.columns().get(column)).getFirst())) {
       return false;
     }
     places.set(log.vectorOf(column));
     return true;
   }
 
-  /** Whether each expression has one value for all the records that a row of the roll-up stands for. */
+  /**
+   * Whether each expression has one value for all the records that a row of the roll-up stands for.
+   */
   boolean allows(RollUp rollUp) {
     boolean bySecond = rollUp.by() == RollUp.By.SECOND;
     if ((bySecond && bySource) || !places.stream().allMatch(rollUp.keys()::get)) {
@@ -80,7 +87,8 @@ final class Grain {
       }
     }
     for (long width : widths) {
-      if (Math.floorDiv(earliest, width) != Math.floorDiv(latest, width) && !(bySecond && width % SECOND_MICROS == 0)) {
+      if (Math.floorDiv(earliest, width) != Math.floorDiv(latest, width)
+          && !(bySecond && width % SECOND_MICROS == 0)) {
         return false;
       }
     }

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import java.util.Optional;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -126,7 +126,8 @@ public final class InMemoryEngine {
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
     Optional<WeightedGrouping> weighted = WeightedGrouping.of(input, grouping, resources);
     if (weighted.isPresent()) {
-      return WeightedGrouping.restored(aggregate(weighted.get().input(), weighted.get().grouping()), grouping);
+      return WeightedGrouping.restored(
+          aggregate(weighted.get().input(), weighted.get().grouping()), grouping);
     }
     List<Expression> keys =
         input.project(grouping.columns().subList(0, grouping.keyCount())).outputs();

@@ -1,11 +1,11 @@
 package org.muster.engine.memory;
 
-import java.util.HashMap;
-import java.util.Map;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -137,7 +137,8 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
 
   /** Without the rows from before a time. */
   Minutes since(long micros, SegmentFormat format) {
-    return new Minutes(since(sealed, micros, format), since(open, micros, format), openMinute, rollUps);
+    return new Minutes(
+        since(sealed, micros, format), since(open, micros, format), openMinute, rollUps);
   }
 
   private static List<Segment> since(List<Segment> segments, long micros, SegmentFormat format) {
@@ -165,7 +166,11 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   Minutes map(UnaryOperator<Segment> change) {
     Map<Segment, Segment> changed = new HashMap<>();
     UnaryOperator<Segment> once = segment -> changed.computeIfAbsent(segment, change);
-    return new Minutes(sealed.stream().map(once).toList(), open.stream().map(once).toList(), openMinute, rollUps.map(once));
+    return new Minutes(
+        sealed.stream().map(once).toList(),
+        open.stream().map(once).toList(),
+        openMinute,
+        rollUps.map(once));
   }
 
   private static Segment sorted(Rows rows, SegmentFormat format) {
@@ -189,7 +194,8 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
 
   /** Whether the segment has many rows, all of one minute. */
   static boolean isWholeMinute(Segment segment) {
-    return segment.size() >= LEAST_ROWS && isOfOnly(Math.floorDiv(segment.earliest(), MICROS), segment);
+    return segment.size() >= LEAST_ROWS
+        && isOfOnly(Math.floorDiv(segment.earliest(), MICROS), segment);
   }
 
   private static boolean isOfOnly(long minute, Segment segment) {

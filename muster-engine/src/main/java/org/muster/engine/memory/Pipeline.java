@@ -43,15 +43,22 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    *
    * @param selection present if only some of its rows are to be read
    * @param grain present if roll-ups that are this fine may be read in place of records
- */
+   */
   record Stored(
-      Table table, List<Type> columns, List<Search> searches, Optional<Selection> selection, Optional<Grain> grain)
+      Table table,
+      List<Type> columns,
+      List<Search> searches,
+      Optional<Selection> selection,
+      Optional<Grain> grain)
       implements CodedSource {
     Stored(Table table) {
       this(
           table,
           Schema.ingestedColumns(table).stream().map(Column::getType).toList(),
-          List.of(), Optional.empty(), Optional.empty()); }
+          List.of(),
+          Optional.empty(),
+          Optional.empty());
+    }
 
     /** The column of times, if the table is a log. */
     Optional<Integer> time() {
@@ -70,12 +77,16 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     }
 
     Stored only(Selection rows) {
-      return new Stored(table, columns, searches, Optional.of(rows), grain); }
+      return new Stored(table, columns, searches, Optional.of(rows), grain);
+    }
 
     /** With the two further columns of a {@link RollUp}. */
     Stored weighted(Optional<Grain> finest) {
-      Stream<Type> more = Stream.of(Type.Kind.BIGINT, Type.Kind.TIMESTAMP).map(kind -> Type.newBuilder().setKind(kind).build());
-      return new Stored(table, Stream.concat(columns.stream(), more).toList(), searches, selection, finest);
+      Stream<Type> more =
+          Stream.of(Type.Kind.BIGINT, Type.Kind.TIMESTAMP)
+              .map(kind -> Type.newBuilder().setKind(kind).build());
+      return new Stored(
+          table, Stream.concat(columns.stream(), more).toList(), searches, selection, finest);
     }
 
     /** The times that some conditions on these rows ask for. */

@@ -1,13 +1,13 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.Iterables;
-import java.util.Optional;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.muster.core.plan.Table;
 import org.muster.engine.rows.Field;
@@ -42,10 +42,15 @@ public final class RecentRows {
     return minutes;
   }
 
-  /** The segments that reach into a window. Given a grain, they are weighted and may be roll-ups. */
+  /**
+   * The segments that reach into a window. Given a grain, they are weighted and may be roll-ups.
+   */
   List<Segment> segments(TimeWindow window, Optional<Grain> grain) {
-    List<Segment> records = minutes.segments().stream().filter(each -> each.overlaps(window)).toList();
-    return grain.map(finest -> minutes.rollUps().inPlaceOf(records, finest, format)).orElse(records);
+    List<Segment> records =
+        minutes.segments().stream().filter(each -> each.overlaps(window)).toList();
+    return grain
+        .map(finest -> minutes.rollUps().inPlaceOf(records, finest, format))
+        .orElse(records);
   }
 
   /** Together with those segments of some earlier copies that this one lacks. */

@@ -1,20 +1,22 @@
 package org.muster.engine.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
-import org.muster.engine.memory.expressions.Combinations;
-import org.muster.engine.rows.Field;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
-import org.muster.engine.rows.Rows;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.muster.engine.memory.expressions.Combinations;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import static java.util.Objects.requireNonNull;
+
 /**
- * Totals of some segments' rows, in a segment of their own. One row stands for the records that agree
- * in the keys. It has the sums of their BIGINTs and the earliest of their times. Two further vectors
- * have their number, which is the row's <em>weight</em>, and the latest of their times.
+ * Totals of some segments' rows, in a segment of their own. One row stands for the records that
+ * agree in the keys. It has the sums of their BIGINTs and the earliest of their times. Two further
+ * vectors have their number, which is the row's <em>weight</em>, and the latest of their times.
  *
  * @param keys the places of the few-valued vectors that are keys too
  * @param rows empty if they would not be much fewer than those they are made from
@@ -38,9 +40,17 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
         IntStream.range(0, minute.fields().size())
             .filter(place -> minute.fields().get(place) == Field.BIGINT)
             .mapToObj(minute::bounds)
-            .allMatch(bounds -> !bounds.hasNulls() && bounds.least() >= 0 && bounds.greatest() <= GREATEST_SUMMAND);
+            .allMatch(
+                bounds ->
+                    !bounds.hasNulls()
+                        && bounds.least() >= 0
+                        && bounds.greatest() <= GREATEST_SUMMAND);
     BitSet keys = minute.combinedPlaces();
-    return new RollUp(List.of(minute), by, keys, adds ? totals(minute.weighted(format), by, keys, 0.6, format) : Optional.empty());
+    return new RollUp(
+        List.of(minute),
+        by,
+        keys,
+        adds ? totals(minute.weighted(format), by, keys, 0.6, format) : Optional.empty());
   }
 
   /** Of several roll-ups by source, which all have rows. */
@@ -67,7 +77,8 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
   }
 
   /** Empty unless they are at most this share of the rows. */
-  private static Optional<Segment> totals(Segment weighted, By by, BitSet keys, double mostShare, SegmentFormat format) {
+  private static Optional<Segment> totals(
+      Segment weighted, By by, BitSet keys, double mostShare, SegmentFormat format) {
     int time = format.time().orElseThrow();
     int[] all = Rows.numbers(0, weighted.size());
     int[] groups = new int[all.length];
@@ -76,7 +87,8 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
     byte[] combinations = requireNonNull(weighted.combinationsOf(new int[0])).ofRows();
     int count =
         by == By.SOURCE
-            ? bySource(weighted.read(format.source().orElseThrow(), room), combinations, groups, firstRows)
+            ? bySource(
+                weighted.read(format.source().orElseThrow(), room), combinations, groups, firstRows)
             : bySecond(weighted.read(time, room), combinations, groups, firstRows);
     if (count > mostShare * all.length) {
       return Optional.empty();
@@ -92,7 +104,8 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
         weighted.appendTo(place, total, firstRows, count);
         keepExtremes(weighted.read(place, room), place == time ? 0 : -1, groups, total.values());
       } else {
-        boolean isKey = keys.get(place) || (by == By.SOURCE && format.source().equals(Optional.of(place)));
+        boolean isKey =
+            keys.get(place) || (by == By.SOURCE && format.source().equals(Optional.of(place)));
         // Nothing reads the other vectors, and one value throughout takes no room.
         weighted.appendTo(place, total, isKey ? firstRows : new int[count], count);
       }
@@ -119,13 +132,24 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
     int count = 0;
     for (int row = 0; row < groups.length; row++) {
       int second = (int) (times[row] - start) / SECOND_MICROS;
-      count = enter(known, (combinations[row] & 0xff) * SECONDS + second, 0, count, row, groups, firstRows);
+      count =
+          enter(
+              known,
+              (combinations[row] & 0xff) * SECONDS + second,
+              0,
+              count,
+              row,
+              groups,
+              firstRows);
     }
     return count;
   }
 
-  /** Puts a row in a slot's group, or in a new one if that is too old. Gives the number of groups. */
-  private static int enter(int[] slots, int slot, int oldest, int count, int row, int[] groups, int[] firstRows) {
+  /**
+   * Puts a row in a slot's group, or in a new one if that is too old. Gives the number of groups.
+   */
+  private static int enter(
+      int[] slots, int slot, int oldest, int count, int row, int[] groups, int[] firstRows) {
     int known = slots[slot];
     int isNew = (known - oldest) >>> 31;
     int group = known + isNew * (count - known);

@@ -1,16 +1,17 @@
 package org.muster.engine.memory;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * The roll-ups of a log's sealed segments. Each names the very segments that it was made from, and
  * stands in for only those. So late rows, which are in other segments, cannot make one wrong.
@@ -28,7 +29,8 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
     if (format.source().isEmpty()) {
       return NONE;
     }
-    Map<Segment, List<RollUp>> known = ofMinutes.stream().collect(Collectors.groupingBy(each -> each.of().getFirst()));
+    Map<Segment, List<RollUp>> known =
+        ofMinutes.stream().collect(Collectors.groupingBy(each -> each.of().getFirst()));
     List<RollUp> minutes = new ArrayList<>();
     for (Segment segment : sealed) {
       if (known.containsKey(segment)) {
@@ -43,7 +45,9 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
       long time = minute.of().getFirst().earliest();
       latest = Math.max(latest, time);
       if (minute.by() == RollUp.By.SOURCE && minute.rows().isPresent()) {
-        byStretch.computeIfAbsent(Math.floorDiv(time, STRETCH_MICROS), _ -> new ArrayList<>()).add(minute);
+        byStretch
+            .computeIfAbsent(Math.floorDiv(time, STRETCH_MICROS), _ -> new ArrayList<>())
+            .add(minute);
       }
     }
     long unfinished = Math.floorDiv(latest + Minutes.MICROS, STRETCH_MICROS);
@@ -64,7 +68,8 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
   }
 
   Stream<Segment> segments() {
-    return Stream.concat(ofMinutes.stream(), ofStretches.stream()).flatMap(each -> each.rows().stream());
+    return Stream.concat(ofMinutes.stream(), ofStretches.stream())
+        .flatMap(each -> each.rows().stream());
   }
 
   RollUps map(UnaryOperator<Segment> change) {

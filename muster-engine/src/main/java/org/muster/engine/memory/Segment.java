@@ -1,13 +1,13 @@
 package org.muster.engine.memory;
 
-import java.util.BitSet;
-import java.util.stream.IntStream;
-import com.google.common.collect.ObjectArrays;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ObjectArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.kernels.Filters;
 import org.muster.engine.memory.expressions.Combinations;
@@ -31,8 +31,8 @@ final class Segment implements Page.Block {
 
   private static final int ROWS_PER_FENCE = 64;
 
-/** It stores nothing, and so serves for any number of rows. */
-private static final NarrowVector ONES = ones();
+  /** It stores nothing, and so serves for any number of rows. */
+  private static final NarrowVector ONES = ones();
 
   /** One that is among the combinations has a value for each of those, and not for each row. */
   private final NarrowVector[] vectors;
@@ -113,8 +113,7 @@ private static final NarrowVector ONES = ones();
 
   /** A copy of all the rows of at least one segment, with room for so many more. */
   static Rows rowsOf(List<Segment> segments, int more) {
-    Rows rows =
-        Rows.empty(segments.getFirst().fields());
+    Rows rows = Rows.empty(segments.getFirst().fields());
     int total = more + segments.stream().mapToInt(Segment::size).sum();
     rows.vectors().forEach(vector -> vector.reserve(total));
     for (Segment segment : segments) {
@@ -132,7 +131,9 @@ private static final NarrowVector ONES = ones();
 
   BitSet combinedPlaces() {
     BitSet places = new BitSet();
-    IntStream.range(0, combined.length).filter(place -> combined[place] != null).forEach(places::set);
+    IntStream.range(0, combined.length)
+        .filter(place -> combined[place] != null)
+        .forEach(places::set);
     return places;
   }
 

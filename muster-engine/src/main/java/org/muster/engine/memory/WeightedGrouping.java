@@ -1,48 +1,63 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Aggregate;
-import java.util.ArrayList;
-import org.muster.core.plan.Call;
-import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.rows.Fallback;
-import java.util.stream.IntStream;
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
-import org.muster.core.plan.Literal;
-import org.muster.core.plan.Measure;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.muster.core.plan.Type;
+import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Measure;
 import org.muster.core.plan.MeasureOrBuilder;
+import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.rows.Fallback;
 
 /**
  * An aggregate of a log, rewritten so that a row may stand for several records, as one of a {@link
- * RollUp} does. A count becomes a sum of weights, for example. The scan then takes a roll-up wherever
- * that is fine enough for the keys, the conditions and the measures, and elsewhere the records.
+ * RollUp} does. A count becomes a sum of weights, for example. The scan then takes a roll-up
+ * wherever that is fine enough for the keys, the conditions and the measures, and elsewhere the
+ * records.
  */
 record WeightedGrouping(Pipeline input, Grouping grouping) {
   private static final Type BIGINT = Type.newBuilder().setKind(Type.Kind.BIGINT).build();
-  private static final Type HUGEINT = Type.newBuilder().setKind(Type.Kind.HUGEINT).setNullable(true).build();
+  private static final Type HUGEINT =
+      Type.newBuilder().setKind(Type.Kind.HUGEINT).setNullable(true).build();
 
   /** Empty unless some roll-up would be read. */
   static Optional<WeightedGrouping> of(Pipeline input, Grouping grouping, Resources resources) {
-    if (!(input.source() instanceof Pipeline.Stored log) || log.source().isEmpty() || log.selection().isPresent() || log.grain().isPresent()) {
+    if (!(input.source() instanceof Pipeline.Stored log)
+        || log.source().isEmpty()
+        || log.selection().isPresent()
+        || log.grain().isPresent()) {
       return Optional.empty();
     }
     Grain grain = new Grain(log.weighted(Optional.empty()));
     Pipeline.Stored weighted = log.weighted(Optional.of(grain));
-    List<Expression> conditions = input.conditions().stream().map(each -> moved(each, log, weighted)).toList();
-    List<Expression> read = input.project(grouping.columns()).outputs().stream().map(each -> moved(each, log, weighted)).toList();
+    List<Expression> conditions =
+        input.conditions().stream().map(each -> moved(each, log, weighted)).toList();
+    List<Expression> read =
+        input.project(grouping.columns()).outputs().stream()
+            .map(each -> moved(each, log, weighted))
+            .toList();
     List<Expression> columns = new ArrayList<>(read.subList(0, grouping.keyCount()));
     if (!Iterables.all(Iterables.concat(columns, conditions), grain::include)) {
       return Optional.empty();
     }
     Aggregate.Builder aggregate = grouping.aggregate().toBuilder();
     for (Measure.Builder measure : aggregate.getMeasuresBuilderList()) {
-      Expression argument = measure.getArgumentsCount() == 0 ? Expressions.truth() : read.get(measure.getArguments(0));
-      Optional<Expression> weighed = measure.getArgumentsCount() > 1 ? Optional.empty() : new Weighing(weighted, grain).argumentOf(measure, argument);
+      Expression argument =
+          measure.getArgumentsCount() == 0
+              ? Expressions.truth()
+              : read.get(measure.getArguments(0));
+      Optional<Expression> weighed =
+          measure.getArgumentsCount() > 1
+              ? Optional.empty()
+              : new Weighing(weighted, grain).argumentOf(measure, argument);
       if (weighed.isEmpty()) {
         return Optional.empty();
       }
@@ -54,7 +69,8 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     }
     Pipeline rows = new Pipeline(weighted, conditions, columns);
     return readsRollUps(rows, weighted, grain, resources)
-        ? Grouping.of(aggregate.build(), rows.types()).map(ofWeights -> new WeightedGrouping(rows, ofWeights))
+        ? Grouping.of(aggregate.build(), rows.types())
+            .map(ofWeights -> new WeightedGrouping(rows, ofWeights))
         : Optional.empty();
   }
 
@@ -67,7 +83,10 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     List<Expression> outputs = new ArrayList<>();
     for (Measure measure : original.aggregate().getMeasuresList()) {
       Expression total = Expressions.column(outputs.size());
-      outputs.add(isPlainCount(measure) ? Expressions.call(measure.getType(), Call.Operator.COALESCE, List.of(total, zero)) : total);
+      outputs.add(
+          isPlainCount(measure)
+              ? Expressions.call(measure.getType(), Call.Operator.COALESCE, List.of(total, zero))
+              : total);
     }
     return result.project(outputs);
   }
@@ -76,18 +95,30 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     return measure.getFunction() == Measure.Function.COUNT && !measure.getDistinct();
   }
 
-  private static boolean readsRollUps(Pipeline rows, Pipeline.Stored log, Grain grain, Resources resources) {
+  private static boolean readsRollUps(
+      Pipeline rows, Pipeline.Stored log, Grain grain, Resources resources) {
     TimeWindow window = log.windowOf(rows.conditions());
-    return resources.recentRows(log.table(), window.from())
+    return resources
+        .recentRows(log.table(), window.from())
         .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK))
-        .minutes().rollUps().ofMinutes().stream()
-        .anyMatch(each -> each.rows().isPresent() && each.of().getFirst().overlaps(window) && grain.allows(each));
+        .minutes()
+        .rollUps()
+        .ofMinutes()
+        .stream()
+        .anyMatch(
+            each ->
+                each.rows().isPresent()
+                    && each.of().getFirst().overlaps(window)
+                    && grain.allows(each));
   }
 
   /** The two further columns come before those that no plan can name. */
   private static Expression moved(Expression expression, Pipeline.Stored from, Pipeline.Stored to) {
     int width = from.columns().size();
-    return Expressions.substitute(expression, column -> Expressions.column(column < width ? column : column + to.columns().size() - width));
+    return Expressions.substitute(
+        expression,
+        column ->
+            Expressions.column(column < width ? column : column + to.columns().size() - width));
   }
 
   private record Weighing(Pipeline.Stored log, Grain grain) {
@@ -100,7 +131,12 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
       }
       return switch (measure.getFunction()) {
         case COUNT -> counted(argument);
-        case SUM -> !isWhole(argument) ? Optional.empty() : isLinear(argument) ? Optional.of(argument) : ofKeys(argument).map(this::timesWeight);
+        case SUM ->
+            !isWhole(argument)
+                ? Optional.empty()
+                : isLinear(argument)
+                    ? Optional.of(argument)
+                    : ofKeys(argument).map(this::timesWeight);
         case MIN -> ofTime ? Optional.of(argument) : ofKeys(argument);
         case MAX -> ofTime ? Optional.of(lastTime) : ofKeys(argument);
         case BOOL_AND, BOOL_OR -> ofKeys(argument);
@@ -113,17 +149,26 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     }
 
     private Optional<Expression> counted(Expression argument) {
-      if (argument.equals(Expressions.truth()) || (argument.hasColumn() && !typeOf(argument).getNullable())) {
+      if (argument.equals(Expressions.truth())
+          || (argument.hasColumn() && !typeOf(argument).getNullable())) {
         return Optional.of(weight());
       }
-      Expression counts = Expressions.condition(Call.Operator.NOT, Expressions.condition(Call.Operator.IS_NULL, argument));
+      Expression counts =
+          Expressions.condition(
+              Call.Operator.NOT, Expressions.condition(Call.Operator.IS_NULL, argument));
       return ofKeys(argument).map(_ -> timesWeight(counts));
     }
 
     private Expression timesWeight(Expression value) {
       Type.Kind kind = typeOf(value).getKind();
-      Type wide = kind == Type.Kind.BOOLEAN || kind == Type.Kind.INTEGER ? BIGINT.toBuilder().setNullable(true).build() : HUGEINT;
-      return Expressions.call(wide, Call.Operator.MULTIPLY, List.of(Expressions.call(wide, Call.Operator.CAST, List.of(value)), weight()));
+      Type wide =
+          kind == Type.Kind.BOOLEAN || kind == Type.Kind.INTEGER
+              ? BIGINT.toBuilder().setNullable(true).build()
+              : HUGEINT;
+      return Expressions.call(
+          wide,
+          Call.Operator.MULTIPLY,
+          List.of(Expressions.call(wide, Call.Operator.CAST, List.of(value)), weight()));
     }
 
     /**
@@ -134,7 +179,8 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
       List<Expression> operands = expression.getCall().getArgumentsList();
       if (expression.hasLiteral()) {
         Literal constant = expression.getLiteral();
-        return constant.equals(Literal.getDefaultInstance()) || (constant.hasInteger() && constant.getInteger() == 0);
+        return constant.equals(Literal.getDefaultInstance())
+            || (constant.hasInteger() && constant.getInteger() == 0);
       }
       Type.Kind kind = typeOf(expression).getKind();
       if (expression.hasColumn() || (kind != Type.Kind.BIGINT && kind != Type.Kind.HUGEINT)) {
@@ -143,16 +189,22 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
       return switch (expression.getCall().getOperator()) {
         case CAST, ADD -> operands.stream().allMatch(this::isLinear);
         case MULTIPLY ->
-            Stream.of(operands, operands.reversed()).anyMatch(pair -> isLinear(pair.getFirst()) && grain.include(pair.getLast()));
+            Stream.of(operands, operands.reversed())
+                .anyMatch(pair -> isLinear(pair.getFirst()) && grain.include(pair.getLast()));
         case CASE ->
             IntStream.range(0, operands.size())
-                .allMatch(i -> (i % 2 == 0 && i + 1 < operands.size()) ? grain.include(operands.get(i)) : isLinear(operands.get(i)));
+                .allMatch(
+                    i ->
+                        (i % 2 == 0 && i + 1 < operands.size())
+                            ? grain.include(operands.get(i))
+                            : isLinear(operands.get(i)));
         default -> false;
       };
     }
 
     private boolean isWhole(Expression expression) {
-      return Set.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.HUGEINT).contains(typeOf(expression).getKind());
+      return Set.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.HUGEINT)
+          .contains(typeOf(expression).getKind());
     }
 
     private Expression weight() {
