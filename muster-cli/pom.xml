@@ -111,6 +111,8 @@
                 <zip destfile="${program.folder}/lib/${duckdb.jar}">
                   <zipfileset src="${org.duckdb:duckdb_jdbc:jar}" excludes="libduckdb_java.so_*"/>
                 </zip>
+                <!-- PeerJvm gives these to a peer that has less than a core. -->
+                <copy file="${project.basedir}/src/main/jvm/compilers.json" todir="${program.folder}/lib"/>
               </target>
             </configuration>
           </execution>

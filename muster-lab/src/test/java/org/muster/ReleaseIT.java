@@ -100,7 +100,7 @@ class ReleaseIT {
     assertThat(run(given, "peer", "--help")).isZero();
     assertThat(folder.resolve("output"))
         .content()
-        .contains("muster.jar.aot", "-XX:MaxHeapSize=1073741824", "TieredStopAtLevel=1");
+        .contains("muster.jar.aot", "-XX:MaxHeapSize=1073741824", "2 compiler directives added");
     assertThat(run(Map.of("MUSTER_MEMORY", "lots"), "peer", "--help")).isEqualTo(2);
   }
 

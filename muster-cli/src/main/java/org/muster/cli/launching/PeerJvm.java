@@ -63,7 +63,7 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
   /** For a peer that runs this jar. Options that follow these override them. */
   public List<String> options(Path jar) {
     List<String> options = new ArrayList<>(ALWAYS);
-    options.addAll(compilers());
+    options.addAll(compilers(jar.resolveSibling("lib").resolve("compilers.json")));
     options.addAll(heap());
     // Even a fraction of a core needs two threads, so that a long task does not hold up a short
     // one.
@@ -71,23 +71,38 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
         cores -> options.add("-XX:ActiveProcessorCount=" + Math.max(2, (int) Math.ceil(cores))));
     if (StartupCache.isCurrent(jar)) {
       options.addAll(List.of("-XX:AOTCache=" + StartupCache.of(jar), "-Xlog:aot=off"));
+      // Otherwise whatever the cache's recording compiled would stay with the quick compiler.
+      options.add("-XX:-AOTReplayTraining");
     }
     return options;
   }
 
-  /** With less than a core, the optimising compiler takes the CPU that questions need. */
-  private List<String> compilers() {
+  /**
+   * With less than a core, optimising all busy code takes the CPU that questions need. So the
+   * directives allow the optimising compiler only the engine's kernels. See
+   * journal/optimising-the-kernels.md.
+   */
+  private List<String> compilers(Path directives) {
     if (cpus.orElse(1) >= 1) {
-      // Otherwise whatever the cache's recording compiled would stay with the quick compiler.
-      return List.of("-XX:-AOTReplayTraining");
+      return List.of();
     }
     return List.of(
-        "-XX:TieredStopAtLevel=1",
-        // The usual size with both compilers. Filling a smaller one sets off full collections.
-        "-XX:ReservedCodeCacheSize=240m",
-        // Compiles what the cache's recording found hot while the peer starts.
-        "-XX:+UnlockExperimentalVMOptions",
-        "-XX:+AOTCompileEagerly");
+        "-XX:CompilerDirectivesFile=" + directives,
+        // The JVM says that it has read them, which must not go among the peer's own output.
+        "-XX:+DisplayVMOutputToStderr",
+        // The quick compiler's profiling code is slow, so the interpreter profiles instead, from a
+        // hundredth of tier 3's thresholds on. A method reaches tier 4's thresholds first, and if it
+        // is excluded there it gets the quick compiler's plain code.
+        "-XX:Tier0ProfilingStartPercentage=1",
+        "-XX:Tier3InvocationThreshold=1500",
+        "-XX:Tier3MinInvocationThreshold=1500",
+        "-XX:Tier3CompileThreshold=100000",
+        "-XX:Tier3BackEdgeThreshold=200000",
+        // These are low, since code that runs once for each question would else be interpreted for minutes.
+        "-XX:Tier0InvokeNotifyFreqLog=4",
+        "-XX:Tier4InvocationThreshold=15",
+        "-XX:Tier4MinInvocationThreshold=2",
+        "-XX:Tier4CompileThreshold=2000");
   }
 
   /**

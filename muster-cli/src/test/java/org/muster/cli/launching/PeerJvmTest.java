@@ -17,17 +17,17 @@ class PeerJvmTest {
   @Test
   void aPeerThatIsGivenNothingTakesNoMemoryAheadAndOptimisesEverything() {
     assertThat(options("", "").toString())
-        .doesNotContain("-Xmx", "PreTouch", "TieredStop", "ActiveProcessorCount");
+        .doesNotContain("-Xmx", "PreTouch", "CompilerDirectives", "ActiveProcessorCount");
   }
 
   @Test
   void theCpuDecidesTheCompilersAndTheMemoryDecidesTheHeap() {
     assertThat(options("0.33", "2G"))
         .contains(
-            "-Xms1024m", "-Xmx1024m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
+            "-Xms1024m", "-Xmx1024m", "-XX:ActiveProcessorCount=2", "-XX:CompilerDirectivesFile=" + folder.resolve("lib/compilers.json"));
     assertThat(options("3.5", "").toString())
         .contains("ActiveProcessorCount=4")
-        .doesNotContain("TieredStop");
+        .doesNotContain("CompilerDirectives");
   }
 
   /** A peer with the least shares was seen to hold 571 MB outside its heap. */
