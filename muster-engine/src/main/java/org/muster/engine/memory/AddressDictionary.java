@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.kernels.Widening;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
@@ -75,6 +76,39 @@ final class AddressDictionary {
 
   int size() {
     return serialOfCode.length;
+  }
+
+  /** The code after the last one whose address is in the same subnet as this code's. */
+  int endOfSubnet(int code, int ipv4Bits, int ipv6Bits) {
+    if (code < ipv4.length) {
+      long last = (ipv4[code] & 0xffff_ffffL) | hostBits(Integer.SIZE + ipv4Bits);
+      return countBefore(4, 0, last, true);
+    }
+    // The halves are in signed order, so one that is all host bits ends at the greatest long.
+    long high = ipv6Bits == 0 ? Long.MAX_VALUE : highs[code - ipv4.length] | hostBits(ipv6Bits);
+    long low =
+        ipv6Bits <= Long.SIZE
+            ? Long.MAX_VALUE
+            : lows[code - ipv4.length] | hostBits(ipv6Bits - Long.SIZE);
+    return countBefore(6, high, low, true);
+  }
+
+  /** Writes the first code of each code's subnet, for a range that begins with such a code. */
+  void firstsOfSubnets(int from, int to, int ipv4Bits, int ipv6Bits, int[] firsts) {
+    int mask = (int) ~hostBits(Integer.SIZE + ipv4Bits);
+    KeyWords.firstsOfRuns(ipv4, from, Math.min(to, ipv4.length), mask, firsts);
+    long highMask = ~hostBits(ipv6Bits);
+    long lowMask = ~hostBits(ipv6Bits - Long.SIZE);
+    for (int wide = Math.max(0, from - ipv4.length), first = wide; wide < to - ipv4.length; wide++) {
+      long difference =
+          ((highs[wide] ^ highs[first]) & highMask) | ((lows[wide] ^ lows[first]) & lowMask);
+      first = difference == 0 ? first : wide;
+      firsts[ipv4.length + wide - from] = ipv4.length + first;
+    }
+  }
+
+  private static long hostBits(int networkBits) {
+    return networkBits <= 0 ? -1 : networkBits >= Long.SIZE ? 0 : -1L >>> networkBits;
   }
 
   long bytes() {

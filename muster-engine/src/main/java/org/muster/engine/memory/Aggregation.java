@@ -1,161 +1,290 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.Bounds;
+import com.google.common.collect.AbstractIterator;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import org.muster.engine.rows.operators.Combiner;
+import java.util.Deque;
+import org.muster.core.plan.Expression;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
 import java.util.HashMap;
+import org.muster.engine.memory.expressions.Interpreter;
+import com.google.common.collect.Iterables;
+import java.util.Iterator;
+import org.muster.engine.rows.ordering.KeyHashes;
+import org.muster.engine.kernels.KeySort;
+import org.muster.engine.rows.operators.KeyTable;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import org.muster.core.plan.Expression;
-import org.muster.core.plan.Type;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.core.plan.Measure;
+import org.jspecify.annotations.Nullable;
 import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.memory.expressions.Scalar;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.operators.Combiner;
-import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.operators.Totals;
-
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Vector;
 /**
- * Runs a {@link Grouping} over a pipeline. Each row is given the number of its group, and is then
- * added into arrays.
+ * Runs a {@link Grouping} over a pipeline, in bounded memory. Each row is given the number of its
+ * group, and is then added into arrays.
+ *
+ * <p>If the keys have a {@linkplain GroupKeys#leader leader}, the groups are made one range of its
+ * codes at a time, in arrays that are used again and stay in the processor's cache. Otherwise there
+ * is one range, from 0 to 1. A range with too many groups is read several times, each time for the
+ * keys that have some bits in their hash.
  */
 final class Aggregation {
-  /** With fewer rows than this share of a dictionary, hashing is quicker than an array by code. */
-  private static final int MOST_CODES_PER_ROW = 8;
+  private static final int CODES_IN_RANGE = 1 << 15;
+  private static final int ROWS_IN_RANGE = 1 << 15;
+  private static final long MOST_BYTES = 48 << 20;
 
-  private final Pipeline input;
-  private final List<Type> resultTypes;
-  private final Combiner combiner;
+  /** Arrays that one range has made larger than this would only slow down the next. */
+  private static final long MOST_REUSED_BYTES = 8 << 20;
+
+  private static final int BITS_OF_A_SPLIT = 2;
+  private static final int MOST_PARTITION_BITS = 8;
+
+  /** The keys whose hashes end in so many bits of a number. */
+  private record Partition(int bits, int number) {}
+
   private final Resources resources;
-
-  private final Pipeline keys;
+  private final Pages pages;
+  private final GroupKeys keys;
+  private final List<Field> keyFields;
   private final Scalar arguments;
+  private final Combiner combiner;
   private final List<Vector> unreadKeys;
+
+  /** Of the parts of the keys, and then of the measures. */
+  private final List<Type> types = new ArrayList<>();
+
+  private final Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
+  private final List<Expression> outputs = new ArrayList<>();
+
+  /** Whether the memory for a range depends on its rows, and not only on its codes. */
+  private final boolean growsWithRows;
+
   private final int[] groups = new int[Page.MOST_ROWS];
+  private final GroupNumbers.Dense dense = new GroupNumbers.Dense();
+  private GroupNumbers.Hashed hashed;
   private Totals totals;
-  private GroupNumbers numbers;
   private long reservedBytes;
 
   Aggregation(Pipeline pipeline, Grouping grouping, Resources resources) {
-    input = pipeline.project(grouping.columns());
-    resultTypes = grouping.resultTypes();
     this.resources = resources;
-    List<Expression> columns = input.outputs();
-    keys = new Pipeline(input.source(), List.of(), columns.subList(0, grouping.keyCount()));
-    Interpreter interpreter = new Interpreter(input.source().types(), resources);
+    Pipeline input = pipeline.project(grouping.columns());
+    List<Type> sourceTypes = input.source().types();
+    pages = Pages.of(input, resources);
+    Interpreter interpreter =
+        pages
+            .coded()
+            .map(CodedRows::interpreter)
+            .orElseGet(() -> new Interpreter(sourceTypes, resources));
+    List<Expression> keyColumns = input.outputs().subList(0, grouping.keyCount());
+    keys = new GroupKeys(input.source(), keyColumns, pages, interpreter);
+    for (GroupKeys.Part part : keys.parts()) {
+      part.dictionary().ifPresent(dictionary -> dictionaries.put(types.size(), dictionary));
+      types.add(part.type());
+    }
+    keyFields = Field.of(heldTypes());
+    keyColumns.forEach(key -> outputs.add(keys.restored(key)));
+    for (Type measure : Iterables.skip(grouping.resultTypes(), keyColumns.size())) {
+      outputs.add(Expressions.column(types.size()));
+      types.add(measure);
+    }
+
     // The only measures of addresses here are counts, for which their codes will do.
     List<Expression> read =
-        columns.subList(grouping.keyCount(), columns.size()).stream()
+        input.outputs().stream()
+            .skip(keyColumns.size())
             .map(each -> input.source() instanceof CodedSource coded ? coded.coded(each) : each)
             .toList();
     arguments = interpreter.compile(read);
-    List<Type> types = new ArrayList<>(keys.types());
-    types.addAll(Expressions.typesOf(read, input.source().types()));
-    combiner = Combiner.forTotals(grouping.aggregate(), types).orElseThrow();
-    unreadKeys = Rows.empty(Field.of(keys.types())).vectors();
-    numbers = GroupNumbers.of(keys, interpreter, Optional.empty());
-    totals = combiner.totals(1);
+    List<Type> readTypes = new ArrayList<>(Expressions.typesOf(keyColumns, sourceTypes));
+    unreadKeys = Rows.empty(Field.of(readTypes)).vectors();
+    readTypes.addAll(Expressions.typesOf(read, sourceTypes));
+    combiner = Combiner.forTotals(grouping.aggregate(), readTypes).orElseThrow();
+    growsWithRows =
+        keyFields.size() > 1
+            || grouping.aggregate().getMeasuresList().stream().anyMatch(Measure::getDistinct);
+    startAfresh();
   }
 
-  Pipeline.Source run() {
-    Pages pages = Pages.of(input, resources);
-    Rows groups = runOver(pages);
-    resources.releaseHeap(reservedBytes - groups.bytes());
-    Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
-    for (int key = 0; key < keys.outputs().size(); key++) {
-      if (readsCodes(pages) && resultTypes.get(key).getKind() == Type.Kind.INET) {
-        dictionaries.put(
-            key, pages.coded().orElseThrow().dictionaryOf(keys.outputs().get(key).getColumn()));
-      }
-    }
-    return Pipeline.Encoded.of(
-        resultTypes,
-        new Pipeline.Held(
-            CodedSource.asHeld(resultTypes, dictionaries.keySet()), HeldRows.of(groups)),
-        dictionaries);
+  /** Only the first groups are made now, and the rest as they are read. */
+  Pipeline result() {
+    Grouped grouped = new Grouped(this, resources);
+    grouped.keep(Page.MOST_ROWS);
+    Pipeline.Source source =
+        dictionaries.isEmpty()
+            ? grouped.heldIfWhole()
+            : Pipeline.Encoded.of(types, grouped, dictionaries);
+    return new Pipeline(source, List.of(), outputs);
   }
 
-  private Rows runOver(Pages pages) {
-    long rows =
-        switch (input.source()) {
-          case Pipeline.Encoded encoded when encoded.codes() instanceof Pipeline.Held held ->
-              held.count();
-          case Pipeline.Held held -> held.count();
-          default -> pages instanceof StoredPages stored ? stored.mostRows() : 0;
-        };
-    begin(pages, rows);
-    pages
-        .read()
-        .forEachRemaining(
-            page -> {
-              numbers.number(page, groups);
-              add(page);
-            });
-    return result();
+  List<Type> heldTypes() {
+    return CodedSource.asHeld(types, dictionaries.keySet());
   }
 
-  /** Chooses how to number the groups of about so many rows. */
-  private void begin(Pages pages, long rows) {
-    if (readsCodes(pages)) {
-      CodedRows coded = pages.coded().orElseThrow();
-      long codes =
-          coded
-              .source()
-              .onlyAddressOf(keys.outputs())
-              .map(column -> coded.dictionaryOf(column).size())
-              .orElse(0);
-      numbers = GroupNumbers.of(keys, coded, Optional.empty(), rows * MOST_CODES_PER_ROW >= codes);
-    }
-    numbers.table().ifPresent(table -> table.expect(rows));
-    totals.expect(rows);
+  boolean hasRanges() {
+    return keys.leader().isPresent();
+  }
+
+  long mostGroups() {
+    return Math.max(1, pages.mostRows());
+  }
+
+  /** Where the last range ends. */
+  int end() {
+    return hasRanges() ? leadingCodes().size() : 1;
+  }
+
+  /** As {@link Pages#endOfRange}. */
+  int endOfRange(int from, int mostCodes, long mostRows) {
+    return hasRanges() ? roundUp(pages.endOfRange(from, mostCodes, mostRows)) : 1;
+  }
+
+  /** The end of a range of the size that suits this grouping. */
+  int endOfRange(int from) {
+    boolean isDense = keyFields.size() == 1 && keys.mayVisit(end());
+    return endOfRange(
+        from,
+        isDense ? CODES_IN_RANGE : end(),
+        growsWithRows || !isDense ? ROWS_IN_RANGE : Integer.MAX_VALUE);
   }
 
   /**
-   * Whether the addresses among the keys can all be read as codes, as one that is computed cannot.
+   * The groups whose first part is from one code to just before another. Each run is sorted by that
+   * part, and is the room that is given, filled anew.
    */
-  private boolean readsCodes(Pages pages) {
-    return pages.coded().isPresent()
-        && IntStream.range(0, keys.outputs().size())
-            .allMatch(
-                key ->
-                    resultTypes.get(key).getKind() != Type.Kind.INET
-                        || keys.outputs().get(key).hasColumn());
+  Iterator<Rows> read(int fromCode, int toCode, Rows room) {
+    return new AbstractIterator<>() {
+      private final Deque<Partition> partitions = new ArrayDeque<>();
+      private final int end = roundUp(toCode);
+      private int from;
+      private int to = roundUp(fromCode);
+
+      @Override
+      protected @Nullable Rows computeNext() {
+        while (to < end || !partitions.isEmpty()) {
+          if (partitions.isEmpty()) {
+            from = to;
+            to = Math.min(end, endOfRange(from));
+            partitions.push(new Partition(0, 0));
+          }
+          Partition next = partitions.pop();
+          if (!group(from, to, next, room)) {
+            for (int part = 0; part < 1 << BITS_OF_A_SPLIT; part++) {
+              partitions.push(
+                  new Partition(next.bits + BITS_OF_A_SPLIT, next.number | part << next.bits));
+            }
+          } else if (room.size() > 0) {
+            return room;
+          }
+        }
+        return endOfData();
+      }
+    };
   }
 
-  private long bytes() {
-    return totals.bytes() + numbers.table().map(KeyTable::bytes).orElse(0L);
+  private AddressDictionary leadingCodes() {
+    return keys.parts().getFirst().dictionary().orElseThrow();
   }
 
-  private void makeRoom() {
-    int groupCount = numbers.count();
-    reserveInAll(
-        totals.bytesWithRoomFor(groupCount) + numbers.table().map(KeyTable::bytes).orElse(0L));
-    totals.makeRoom(groupCount);
+  private int roundUp(int code) {
+    return keys.leader().map(leader -> leader.roundUp(leadingCodes(), code)).orElse(code);
   }
 
-  /** Only the groups that have rows need room here, which may be few of a dictionary's codes. */
-  private Rows result() {
-    makeRoom();
-    reserveInAll(bytes() + (long) totals.countWithRows() * combiner.bytesPerResult());
-    return numbers.result(totals);
+  private void startAfresh() {
+    hashed = new GroupNumbers.Hashed(new KeyTable(keyFields), new KeySort());
+    totals = combiner.totals(0);
   }
 
-  private void reserveInAll(long bytes) {
-    if (bytes > reservedBytes) {
-      resources.requireHeap(bytes - reservedBytes, 1);
-      reservedBytes = bytes;
+  /** Says whether the groups were few enough. However it ends, nothing is left of its rows. */
+  private boolean group(int from, int to, Partition partition, Rows result) {
+    boolean isReusable = false;
+    try {
+      keys.turnTo(from, to);
+      GroupNumbers numbers = numbersFor(from, to);
+      totals.makeRoom(numbers.count());
+      for (Iterator<Page> input = hasRanges() ? pages.read(from, to) : pages.read();
+          input.hasNext(); ) {
+        add(within(partition, input.next()), numbers);
+        if (!hasRoom(numbers, partition)) {
+          return false;
+        }
+      }
+      result.clear();
+      List<Vector> fields = result.vectors();
+      numbers.drain(
+          totals,
+          fields.subList(0, keyFields.size()),
+          fields.subList(keyFields.size(), fields.size()));
+      isReusable = reservedBytes <= MOST_REUSED_BYTES;
+      return true;
+    } finally {
+      resources.releaseHeap(reservedBytes);
+      reservedBytes = 0;
+      if (!isReusable) {
+        startAfresh();
+      }
     }
   }
 
-  private void add(Page page) {
-    makeRoom();
-    List<Vector> fields = new ArrayList<>(unreadKeys);
-    fields.addAll(arguments.evaluate(page));
-    totals.add(groups, page.size(), new Rows(fields));
+  private GroupNumbers numbersFor(int from, int to) {
+    List<Bounds> bounds = new ArrayList<>();
+    keys.parts().forEach(part -> part.bounds().ifPresent(bounds::add));
+    if (hasRanges()) {
+      bounds.set(0, new Bounds(from, to - 1L, false));
+    }
+    return bounds.size() == keys.parts().size()
+            && GroupNumbers.Dense.countOf(bounds).filter(keys::mayVisit).isPresent()
+        ? dense.within(bounds)
+        : hashed;
+  }
+
+  private Page within(Partition partition, Page page) {
+    if (partition.bits == 0) {
+      return page;
+    }
+    long[] hashes =
+        new KeyHashes(Rows.numbers(0, keyFields.size())).of(new Rows(keys.evaluate(page)));
+    int[] places = new int[page.size()];
+    int count = 0;
+    for (int row = 0, mask = (1 << partition.bits) - 1; row < places.length; row++) {
+      places[count] = row;
+      count += ((int) hashes[row] & mask) == partition.number ? 1 : 0;
+    }
+    return page.narrowTo(places, count);
+  }
+
+  private void add(Page page, GroupNumbers numbers) {
+    if (page.size() > 0) {
+      numbers.number(keys.evaluate(page), page.size(), groups);
+      totals.makeRoom(numbers.count());
+      List<Vector> fields = new ArrayList<>(unreadKeys);
+      fields.addAll(arguments.evaluate(page));
+      totals.add(groups, page.size(), new Rows(fields));
+    }
+  }
+
+  /** Throws {@link Fallback} if it has none, and a smaller partition would not help. */
+  private boolean hasRoom(GroupNumbers numbers, Partition partition) {
+    long bytes = totals.bytes() + numbers.bytes() + (long) Long.BYTES * types.size() * numbers.count();
+    if (bytes <= reservedBytes) {
+      return true;
+    }
+    boolean maySplit =
+        numbers instanceof GroupNumbers.Hashed
+            && numbers.count() > Page.MOST_ROWS
+            && partition.bits < MOST_PARTITION_BITS;
+    if ((bytes <= MOST_BYTES || !maySplit) && resources.reserveHeap(bytes - reservedBytes, 1)) {
+      reservedBytes = bytes;
+      return true;
+    }
+    Fallback.unless(maySplit, Fallback.Reason.HEAP_FULL);
+    return false;
   }
 }

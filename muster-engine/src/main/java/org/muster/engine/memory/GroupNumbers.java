@@ -1,164 +1,154 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.Bounds;
 import java.util.Arrays;
+import org.muster.engine.rows.Bits;
+import org.muster.engine.kernels.KeySort;
+import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.kernels.KeyWords;
 import java.util.List;
 import java.util.Optional;
-import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.memory.expressions.Interpreter;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.memory.expressions.Scalar;
-import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.Vector;
-import org.muster.engine.rows.operators.KeyTable;
 import org.muster.engine.rows.operators.Totals;
-
+import org.muster.engine.rows.Vector;
 /** Gives each row of an aggregate the number of its group, and later each group its keys. */
 sealed interface GroupNumbers {
-  /** Writes the group of each row of a page. */
-  void number(Page page, int[] groups);
+  /** Writes the group of each of so many rows. */
+  void number(List<Vector> keys, int rows, int[] groups);
 
   /** More than the greatest number so far. */
   int count();
 
-  /** A row for each group that has any. A key that was read as a code is still one. */
-  Rows result(Totals totals);
+  long bytes();
 
-  /** The table that gave the numbers, which a later query needs if it is to go on with them. */
-  default Optional<KeyTable> table() {
-    return Optional.empty();
-  }
+  /** Moves all the groups to empty vectors, by their first key unless that is text. */
+  void drain(Totals totals, List<Vector> keys, List<Vector> measures);
 
-  /** For rows whose addresses are not codes. */
-  static GroupNumbers of(Pipeline keys, Interpreter interpreter, Optional<KeyTable> earlier) {
-    return keys.outputs().isEmpty()
-        ? new OneGroup()
-        : new Hashed(
-            interpreter.compile(keys.outputs()),
-            earlier.orElseGet(() -> new KeyTable(Field.of(keys.types()))));
-  }
+  /** Every key that is possible has its own number, whose digits are the key's fields. */
+  final class Dense implements GroupNumbers {
+    /** The totals of more groups would not stay in the processor's cache. */
+    private static final int MOST_GROUPS = 1 << 18;
 
-  /**
-   * For rows whose addresses are codes, which stand for them.
-   *
-   * @param earlier the table of an earlier query with the same keys, to go on with
-   * @param mayUseCodes whether a code may be the group's number, which costs time for every code
-   */
-  static GroupNumbers of(
-      Pipeline keys, CodedRows rows, Optional<KeyTable> earlier, boolean mayUseCodes) {
-    List<Expression> outputs = keys.outputs();
-    if (outputs.isEmpty()) {
-      return new OneGroup();
+    private List<Bounds> bounds = List.of();
+    private int count;
+    private int[] present = {};
+
+    /** The number of keys that are possible, unless they are too many. */
+    static Optional<Integer> countOf(List<Bounds> bounds) {
+      long count = 1;
+      for (int key = 0; key < bounds.size(); key++) {
+        Bounds field = bounds.get(key);
+        if (Long.compareUnsigned(field.greatest() - field.least(), MOST_GROUPS) > 0) {
+          return Optional.empty();
+        }
+        count *= key == 0 ? digitsOf(field) : 1 << bitsOf(field);
+        if (count > MOST_GROUPS) {
+          return Optional.empty();
+        }
+      }
+      return Optional.of((int) count);
     }
-    CodedSource source = rows.source();
-    List<Expression> coded = outputs.stream().map(source::coded).toList();
-    Scalar fields = rows.interpreter().compile(coded);
-    if (mayUseCodes && outputs.size() == 1 && !coded.equals(outputs)) {
-      return new ByCode(fields, rows.dictionaryOf(outputs.getFirst().getColumn()));
+
+    /** NULL is the digit after the greatest value's. */
+    private static int digitsOf(Bounds field) {
+      return (int) (field.greatest() - field.least()) + (field.hasNulls() ? 2 : 1);
     }
-    Hashed hashed =
-        new Hashed(
-            fields,
-            earlier.orElseGet(
-                () -> new KeyTable(Field.of(Expressions.typesOf(coded, source.types())))));
-    return source
-        .onlyAddressOf(coded)
-        .<GroupNumbers>map(column -> new OncePerAddress(rows.memo(column, hashed::number), hashed))
-        .orElse(hashed);
-  }
 
-  /** Without keys, every row is of group 0, which exists even if it has no rows. */
-  record OneGroup() implements GroupNumbers {
-    @Override
-    public void number(Page page, int[] groups) {}
+    private static int bitsOf(Bounds field) {
+      return Bits.length(digitsOf(field) - 1L);
+    }
 
-    @Override
-    public int count() {
-      return 1;
+    /** Only while there are no groups. */
+    Dense within(List<Bounds> others) {
+      bounds = others;
+      count = countOf(others).orElseThrow();
+      return this;
     }
 
     @Override
-    public Rows result(Totals totals) {
-      return totals.result(List.of(), new int[] {0});
-    }
-  }
-
-  /** The only key is an address, and its code is the group's number. The result is sorted. */
-  record ByCode(Scalar codes, AddressDictionary dictionary) implements GroupNumbers {
-    @Override
-    public void number(Page page, int[] groups) {
-      long[] values = codes.evaluate(page).getFirst().values();
-      for (int row = 0, size = page.size(); row < size; row++) {
-        groups[row] = (int) values[row];
+    public void number(List<Vector> keys, int rows, int[] groups) {
+      for (int key = 0; key < keys.size(); key++) {
+        Bounds field = bounds.get(key);
+        long[] values = keys.get(key).values();
+        boolean[] nulls = keys.get(key).nulls();
+        int radix = key == 0 ? 0 : 1 << bitsOf(field);
+        if (nulls != null) {
+          KeyWords.nextDigit(
+              values, nulls, rows, field.least(), digitsOf(field) - 1, radix, groups);
+        } else if (key == 0) {
+          KeyWords.firstDigit(values, rows, field.least(), groups);
+        } else {
+          KeyWords.nextDigit(values, rows, field.least(), radix, groups);
+        }
       }
     }
 
     @Override
     public int count() {
-      return dictionary.size();
+      return count;
     }
 
     @Override
-    public Rows result(Totals totals) {
-      int[] present = totals.withRows(Rows.numbers(0, dictionary.size()));
-      Vector keys = new Vector(Field.INTEGER);
-      keys.append(present, present.length);
-      return totals.result(List.of(keys), present);
+    public long bytes() {
+      return (long) Integer.BYTES * count;
+    }
+
+    @Override
+    public void drain(Totals totals, List<Vector> keys, List<Vector> measures) {
+      present = present.length < count ? new int[count] : present;
+      // Without keys there is one group, even if it has no rows.
+      int size = keys.isEmpty() ? 1 : totals.withRows(count, present);
+      for (int key = keys.size() - 1, shift = 0; key >= 0; key--) {
+        Bounds field = bounds.get(key);
+        Vector target = keys.get(key);
+        target.grow(size);
+        long[] values = target.values();
+        KeyWords.takeDigit(present, size, field.least(), shift, (1 << bitsOf(field)) - 1, values);
+        for (int row = 0; field.hasNulls() && row < size; row++) {
+          if (values[row] == field.greatest() + 1) {
+            target.setNull(row);
+          }
+        }
+        shift += bitsOf(field);
+      }
+      totals.drain(present, size, measures);
     }
   }
 
   /** The keys are looked up in a hash table. */
-  record Hashed(Scalar keys, KeyTable numbers) implements GroupNumbers {
+  record Hashed(KeyTable table, KeySort sort) implements GroupNumbers {
     @Override
-    public void number(Page page, int[] groups) {
-      List<Vector> fields = keys.evaluate(page);
-      // Rows come nearly in the order of their times, so a whole page is often in one time bucket.
-      if (fields.stream().allMatch(field -> field.isPlain() && field.isConstant())) {
-        numbers.add(new Rows(fields).pick(new int[] {0}, 1).vectors(), groups);
-        Arrays.fill(groups, 1, page.size(), groups[0]);
+    public void number(List<Vector> keys, int rows, int[] groups) {
+      boolean isOneKey = true;
+      for (Vector field : keys) {
+        isOneKey = isOneKey && field.isPlain() && field.isConstant();
+      }
+      // A whole page is often in one bucket of time.
+      if (isOneKey) {
+        table.add(new Rows(keys).pick(new int[] {0}, 1).vectors(), groups);
+        Arrays.fill(groups, 1, rows, groups[0]);
       } else {
-        numbers.add(fields, groups);
+        table.add(keys, groups);
       }
     }
 
     @Override
     public int count() {
-      return Math.max(1, numbers.count());
+      return table.count();
     }
 
     @Override
-    public Rows result(Totals totals) {
-      int[] present = totals.withRows(Rows.numbers(0, numbers.count()));
-      return totals.result(numbers.keys(present), present);
+    public long bytes() {
+      return table.bytes() + (long) KeySort.BYTES_PER_KEY * table.count();
     }
 
     @Override
-    public Optional<KeyTable> table() {
-      return Optional.of(numbers);
-    }
-  }
-
-  /** The keys are functions of one address, such as its subnet. */
-  record OncePerAddress(AddressMemo memo, Hashed hashed) implements GroupNumbers {
-    @Override
-    public void number(Page page, int[] groups) {
-      memo.apply(page, groups);
-    }
-
-    @Override
-    public int count() {
-      return hashed.count();
-    }
-
-    @Override
-    public Rows result(Totals totals) {
-      return hashed.result(totals);
-    }
-
-    @Override
-    public Optional<KeyTable> table() {
-      return hashed.table();
+    public void drain(Totals totals, List<Vector> keys, List<Vector> measures) {
+      int[] order = table.order(sort);
+      table.copyKeys(order, table.count(), keys);
+      totals.drain(order, table.count(), measures);
+      table.clear();
     }
   }
 }
+

@@ -54,23 +54,6 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
     return aggregate.getKeysCount();
   }
 
-  /** The same measures, by only some of the keys. */
-  Grouping byOnly(List<Integer> keys) {
-    int dropped = keyCount() - keys.size();
-    Aggregate.Builder fewer = aggregate.toBuilder().clearKeys();
-    IntStream.range(0, keys.size()).forEach(fewer::addKeys);
-    for (Measure.Builder measure : fewer.getMeasuresBuilderList()) {
-      if (measure.getArgumentsCount() > 0) {
-        measure.setArguments(0, measure.getArguments(0) - dropped);
-      }
-    }
-    return new Grouping(withOnly(keys, columns), fewer.build(), withOnly(keys, resultTypes));
-  }
-
-  private <T> List<T> withOnly(List<Integer> keys, List<T> all) {
-    return Stream.concat(keys.stream().map(all::get), all.stream().skip(keyCount())).toList();
-  }
-
   private static Expression argumentOf(Measure measure, List<Type> types) {
     Expression argument =
         measure.getArgumentsCount() == 0

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import java.util.Optional;
+import org.muster.engine.rows.ordering.SqlOrder;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
@@ -58,7 +60,8 @@ public final class InMemoryEngine {
         && Math.min(sort.getLimit(), sort.getOffset()) >= 0
         && Math.max(sort.getLimit(), sort.getOffset()) <= MOST_LEADING
         && sort.getKeysCount() > 0
-        && canRankBy(sort.getKeys(0), types);
+        && sort.getKeysList().stream().allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size())
+ && SqlOrder.suits(types.get(sort.getKeys(0).getColumn()));
   }
 
   static boolean canRankBy(SortKey key, List<Type> types) {
@@ -109,7 +112,7 @@ public final class InMemoryEngine {
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
-          case Pipeline.Encoded _ -> pipeline.countOfEncoded();
+          case Pipeline.Encoded encoded when encoded.codes().isCounted() -> pipeline.countOfEncoded();
           case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
           default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
@@ -119,24 +122,13 @@ public final class InMemoryEngine {
     return gather(pages, pipeline.types(), expected, resources);
   }
 
-  /**
-   * A constant key, such as the site's name, is left out of the grouping and added to its result.
-   */
+  /** See {@link AscendingRuns#of}. Reading them may throw {@link Fallback}. */
+  public Optional<Iterator<Rows>> ascending(Pipeline pipeline, List<Integer> order) {
+    return AscendingRuns.of(pipeline, order, resources);
+  }
+
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
-    List<Expression> keys =
-        input.project(grouping.columns().subList(0, grouping.keyCount())).outputs();
-    List<Integer> varying =
-        IntStream.range(0, keys.size()).filter(key -> !keys.get(key).hasLiteral()).boxed().toList();
-    // Without any key there would be a row even if the input had none.
-    if (varying.isEmpty() || varying.size() == keys.size()) {
-      return Pipeline.of(new Aggregation(input, grouping, resources).run());
-    }
-    List<Expression> outputs = new ArrayList<>();
-    for (int column = 0, next = 0; column < grouping.resultTypes().size(); column++) {
-      boolean isConstant = column < keys.size() && !varying.contains(column);
-      outputs.add(isConstant ? keys.get(column) : Expressions.column(next++));
-    }
-    return aggregate(input, grouping.byOnly(varying)).project(outputs);
+    return new Aggregation(input, grouping, resources).result();
   }
 
   public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
@@ -252,42 +244,9 @@ public final class InMemoryEngine {
     return Pipeline.of(new Pipeline.Held(types, all));
   }
 
-  /**
-   * The rows that could be within the sort's limit, to judge by its first key. One scan of that key
-   * finds the last value that is, and a filter then keeps its ties and every NULL as well.
-   */
-  public Pipeline leading(Pipeline rows, Sort sort) {
-    Pipeline input = toReadTwice(rows);
-    SortKey key = sort.getKeys(0);
-    Expression column = Expressions.column(key.getColumn());
-    Pipeline keys = input.project(List.of(column));
-    Pages pages = Pages.of(keys, resources);
-    Scalar values = outputsOf(keys);
-    int count = (int) Math.max(1, sort.getOffset() + sort.getLimit());
-    // Inverting the bits reverses the order. The queue holds the greatest, with their least first.
-    long inversion = key.getDescending() ? 0 : -1;
-    LongPriorityQueue best = new LongHeapPriorityQueue();
-    pages
-        .read(key.getDescending())
-        .forEachRemaining(page -> offer(values.evaluate(page).getFirst(), inversion, best, count));
-    if (best.size() < count) {
-      return input;
-    }
-    Type type = keys.types().getFirst();
-    Expression last =
-        Expressions.literal(
-            type.getKind(), Literal.newBuilder().setInteger(best.firstLong() ^ inversion));
-    Fallback.unless(Constants.isPlain(last.getLiteral(), type), Fallback.Reason.UNUSUAL_VALUE);
-    Expression within =
-        Expressions.condition(
-            key.getDescending() ? Call.Operator.GREATER_OR_EQUAL : Call.Operator.LESS_OR_EQUAL,
-            column,
-            last);
-    boolean neverNull =
-        input.readsLogs() && keys.outputs().getFirst().hasColumn() && !type.getNullable();
-    Expression isNull = Expressions.condition(Call.Operator.IS_NULL, column);
-    return input.filter(
-        List.of(neverNull ? within : Expressions.condition(Call.Operator.OR, within, isNull)));
+  /** See {@link TopRows#run}. */
+  public Pipeline.Held leading(Pipeline rows, Sort sort) {
+    return new TopRows(rows, sort, resources).run();
   }
 
   public Pipeline leading(Pipeline input, GroupLeaders leaders) {
@@ -296,22 +255,7 @@ public final class InMemoryEngine {
 
   /** Unpacking received rows again would cost more than holding them does. */
   private Pipeline toReadTwice(Pipeline input) {
-    return input.source() instanceof Pipeline.Streamed ? Pipeline.of(hold(input)) : input;
-  }
-
-  private static void offer(Vector vector, long inversion, LongPriorityQueue best, int count) {
-    long[] values = vector.narrowValues();
-    long bar = best.size() < count ? Long.MIN_VALUE : best.firstLong();
-    for (int row = 0, size = vector.size(); row < size; row++) {
-      long value = values[row] ^ inversion;
-      if (value > bar && !vector.isNull(row)) {
-        best.enqueue(value);
-        if (best.size() > count) {
-          best.dequeueLong();
-        }
-        bar = best.size() < count ? Long.MIN_VALUE : best.firstLong();
-      }
-    }
+    return input.source() instanceof Pipeline.Streamed ? Pipeline.of(hold(input)) : input.keepingGroups();
   }
 
   /** A projection of all the rows. The columns that it only passes on are not copied. */

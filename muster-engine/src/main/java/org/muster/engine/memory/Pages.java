@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.Bounds;
 import java.util.Iterator;
 import java.util.Optional;
 import org.muster.engine.memory.expressions.Page;
@@ -10,7 +11,7 @@ sealed interface Pages permits RunPages, StoredPages {
   static Pages of(Pipeline pipeline, Resources resources) {
     return switch (pipeline.source()) {
       case Pipeline.Computed computed ->
-          new RunPages(computed.types(), computed::runs, pipeline.conditions(), resources);
+          new RunPages(computed.types(), computed::runs, computed::count, pipeline.conditions(), resources);
       case Pipeline.Streamed streamed ->
           new RunPages(streamed.types(), streamed.rows(), pipeline.conditions(), resources);
       case Pipeline.Encoded encoded -> new RunPages(encoded, pipeline.conditions(), resources);
@@ -20,6 +21,23 @@ sealed interface Pages permits RunPages, StoredPages {
 
   /** Present if the source is a {@link CodedSource}. */
   Optional<CodedRows> coded();
+
+  /** An upper bound on the number of rows. */
+  long mostRows();
+
+  /** The column of addresses by whose codes the rows can be read in ranges. */
+  Optional<Integer> sortedBy();
+
+  /** The rows that have a code from one to just before another in that column. */
+  Iterator<Page> read(int fromCode, int toCode);
+
+  /** Where a range must end to stay about within both limits. It has at least one code. */
+  int endOfRange(int fromCode, int mostCodes, long mostRows);
+
+  /** For a column of whole numbers, if they are known without reading it. */
+  default Optional<Bounds> boundsOf(int column) {
+    return Optional.empty();
+  }
 
   /** No page is empty, and each is overwritten by the next. */
   Iterator<Page> read();

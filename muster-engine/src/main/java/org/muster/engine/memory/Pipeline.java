@@ -101,11 +101,21 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     }
   }
 
-  /** Rows that an operator has given, and whose number is known. */
-  sealed interface Computed extends Source permits Held, Pairs {
+  /** Rows that an operator gives. */
+  sealed interface Computed extends Source permits Held, Pairs, Grouped {
+ /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 
+    default boolean isCounted() {
+      return true;
+    }
+
     Iterator<RunPages.Run> runs();
+
+    /** A new reader, if the rows can be read by ranges of a column's codes. */
+    default Optional<RunPages.Ranges> ranges() {
+      return Optional.empty();
+    }
   }
 
   /** Rows that are unpacked each time they are read, as those from an exchange are. */
@@ -161,9 +171,17 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     return source instanceof Stored;
   }
 
-  /** The number of rows if an operator gave them with codes for addresses and all pass, or zero. */
+  /** The most rows if an operator gave them with codes for addresses and all pass, or zero. */
   public long countOfEncoded() {
     return source instanceof Encoded encoded && conditions.isEmpty() ? encoded.codes.count() : 0;
+  }
+
+  /** For rows that will be read again. If they are groups, as many are kept as there is room for. */
+  public Pipeline keepingGroups() {
+    if (source instanceof Encoded encoded && encoded.codes instanceof Grouped grouped) {
+      grouped.keep(Long.MAX_VALUE);
+    }
+    return this;
   }
 
   /** Whether the in-memory engine can compute these expressions of the outputs. */

@@ -1,5 +1,9 @@
 package org.muster.engine.memory;
 
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
@@ -17,8 +21,25 @@ import org.muster.engine.rows.Rows;
 
 /** The pages of rows that come in runs. Each condition sees what those before it have passed. */
 final class RunPages implements Pages {
-  /** Any number of rows. */
-  record Run(Page.Block block, int size) {
+  /** Reads runs as {@link Pages} reads the rows of a range. */
+  interface Ranges {
+    int column();
+
+    int endOfRange(int fromCode, int mostCodes, long mostRows);
+
+    Iterator<Run> runs(int fromCode, int toCode);
+  }
+
+  /** Any number of a block's rows, from one to just before another. */
+  record Run(Page.Block block, int first, int end) {
+    Run(Page.Block block, int size) {
+      this(block, 0, size);
+    }
+
+    Run between(int otherFirst, int otherEnd) {
+      return new Run(block, otherFirst, otherEnd);
+    }
+
     static Run of(Rows rows) {
       return new Run(
           (field, target, picks, count) -> {
@@ -36,12 +57,17 @@ final class RunPages implements Pages {
   private final Iterable<Run> runs;
   private final List<Scalar> conditions;
   private final Optional<CodedRows> coded;
+  private final Optional<Ranges> ranges;
+  private final LongSupplier mostRows;
+  private final Supplier<Function<Run, Iterator<Page>>> pagerOfRanges = Suppliers.memoize(this::pager);
 
   RunPages(List<Type> types, RowSource source, List<Expression> conditions, Resources resources) {
-    this(types, () -> Iterators.transform(source.read(), Run::of), conditions, resources);
+    this(types, () -> Iterators.transform(source.read(), Run::of), source::count, conditions, resources);
   }
 
-  RunPages(List<Type> types, Iterable<Run> runs, List<Expression> conditions, Resources resources) {
+  RunPages(List<Type> types, Iterable<Run> runs, LongSupplier mostRows, List<Expression> conditions, Resources resources) {
+ this.mostRows = mostRows;
+ ranges = Optional.empty();
     this.types = types;
     this.runs = runs;
     Interpreter interpreter = new Interpreter(types, resources);
@@ -54,12 +80,11 @@ final class RunPages implements Pages {
         new CodedRows(
             source, column -> Objects.requireNonNull(source.dictionaries().get(column)), resources);
     types = source.types();
-    runs =
-        () ->
-            Iterators.transform(
-                source.codes().runs(), run -> new Run(rows.blockOf(run.block), run.size));
+    runs = source.codes()::runs;
     this.conditions = conditions.stream().map(rows::compileCondition).toList();
     coded = Optional.of(rows);
+ ranges = source.codes().ranges();
+ mostRows = source.codes()::count;
   }
 
   @Override
@@ -68,21 +93,46 @@ final class RunPages implements Pages {
   }
 
   @Override
+  public long mostRows() {
+    return mostRows.getAsLong();
+  }
+
+  @Override
+  public Optional<Integer> sortedBy() {
+    return ranges.map(Ranges::column);
+  }
+
+  @Override
+  public int endOfRange(int fromCode, int mostCodes, long most) {
+    return ranges.orElseThrow().endOfRange(fromCode, mostCodes, most);
+  }
+
+  @Override
+  public Iterator<Page> read(int fromCode, int toCode) {
+    return Iterators.concat(
+        Iterators.transform(ranges.orElseThrow().runs(fromCode, toCode), pagerOfRanges.get()::apply));
+  }
+
+  @Override
   public Iterator<Page> read() {
+    return Iterators.concat(Iterators.transform(runs.iterator(), pager()::apply));
+  }
+
+  private Function<Run, Iterator<Page>> pager() {
     Page page = new Page(types);
     int[] rows = new int[Page.MOST_ROWS];
-    return Iterators.concat(Iterators.transform(runs.iterator(), run -> read(run, page, rows)));
+    return run -> read(run, page, rows);
   }
 
   private Iterator<Page> read(Run run, Page page, int[] rows) {
-    Page.Block block = run.block();
+    Page.Block block = coded.isPresent() ? coded.get().blockOf(run.block) : run.block;
     return new AbstractIterator<>() {
-      private int next;
+      private int next = run.first;
 
       @Override
       protected @Nullable Page computeNext() {
-        while (next < run.size()) {
-          int count = Math.min(rows.length, run.size() - next);
+        while (next < run.end) {
+          int count = Math.min(rows.length, run.end - next);
           for (int i = 0; i < count; i++) {
             rows[i] = next + i;
           }

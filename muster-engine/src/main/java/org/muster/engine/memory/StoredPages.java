@@ -71,8 +71,8 @@ final class StoredPages implements Pages {
     return Optional.of(stored);
   }
 
-  /** The column of addresses by whose codes {@link #read(int, int)} chooses rows. */
-  Optional<Integer> sortedBy() {
+  @Override
+ public Optional<Integer> sortedBy() {
     return sortedBy;
   }
 
@@ -84,8 +84,14 @@ final class StoredPages implements Pages {
         .reduce(Bounds.OF_NOTHING, Bounds::or);
   }
 
+  @Override
+  public Optional<Bounds> boundsOf(int column) {
+    return Optional.of(bounds(column)).filter(bounds -> !bounds.isEmpty());
+  }
+
   /** A bound on the number of rows, for which none is read. */
-  long mostRows() {
+  @Override
+  public long mostRows() {
     return mostRows(0, Integer.MAX_VALUE);
   }
 
@@ -101,7 +107,8 @@ final class StoredPages implements Pages {
   /**
    * Where a range of sources may end, so as to have at most so many codes and rows, or one code.
    */
-  int endOfRange(int fromCode, int mostCodes, long mostRows) {
+  @Override
+  public int endOfRange(int fromCode, int mostCodes, long mostRows) {
     int codes = Math.min(mostCodes, stored.dictionaryOf(sortedBy.orElseThrow()).size() - fromCode);
     while (codes > 1) {
       long rows = mostRows(fromCode, fromCode + codes);
@@ -150,6 +157,7 @@ final class StoredPages implements Pages {
    * The rows whose sources have the codes from one to just before another. It ends the reading of
    * the range before, and costs least if that had lower codes.
    */
+  @Override
   public Iterator<Page> read(int fromCode, int toCode) {
     if (ofRanges == null) {
       ofRanges = new Reading(scans);

@@ -1,5 +1,7 @@
 package org.muster.engine.physical;
 
+import java.util.Iterator;
+import org.muster.engine.rows.Rows;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -204,6 +206,7 @@ public final class PlanExecutor {
   /** An input can be read again, which costs less than DuckDB's copy of a shared relation does. */
   private void share(Step step) {
     StepResult rows = resultOf(step);
+    rows.pipeline().ifPresent(each -> shortcut(() -> Optional.of(each.keepingGroups())));
     int number = shared.size();
     // This keeps the place of a relation that DuckDB may never need.
     sharedInDuckDb.add(Relation.newBuilder().setValues(Values.getDefaultInstance()).build());
@@ -221,9 +224,12 @@ public final class PlanExecutor {
 
   private void deliver(List<Step> steps, List<Target> targets) {
     List<Target> rest = new ArrayList<>();
-    for (Target target : targets) {
-      rest.add(
-          new Target(resultOf(steps.get(rest.size())).forDuckDb(), target.types(), target.sink()));
+    for (int output = 0; output < targets.size(); output++) {
+      Target target = targets.get(output);
+      StepResult result = resultOf(steps.get(output));
+      if (result.pipeline().filter(rows -> stream(rows, target)).isEmpty()) {
+        rest.add(new Target(result.forDuckDb(), target.types(), target.sink()));
+      }
     }
     // Rows that only led to others can be collected while the outputs are packed.
     results.clear();
@@ -231,6 +237,19 @@ public final class PlanExecutor {
     if (!rest.isEmpty()) {
       execute(sharedInDuckDb, rest);
     }
+  }
+
+  /** Gives a target its rows without holding them, if they come in its order. Says if it did. */
+  private boolean stream(Pipeline rows, Target target) {
+    return target.sink() instanceof SortingSink sink
+        && Inputs.withoutNullability(rows.types()).equals(Inputs.withoutNullability(target.types()))
+        && shortcut(
+                () -> {
+                  Optional<Iterator<Rows>> runs = engine.ascending(rows, sink.order());
+                  runs.ifPresent(sink::acceptAscending);
+                  return runs;
+                })
+            .isPresent();
   }
 
   private void execute(List<Relation> sharedRelations, List<Target> targets) {

@@ -2,8 +2,19 @@ package org.muster.engine.rows;
 
 /** The part of the heap that one piece of work may fill with rows. */
 public interface Heap {
+  long FEW_BYTES = 64 << 10;
+  long LEFT_BYTES = 16 << 20;
+
   /** Whether this many more rows may be held until the work ends. */
   boolean reserveHeap(long rows, int bytesPerRow);
+
+  /** The same for bytes that only save time, which must leave room for what is needed. */
+  default boolean reserveSpareHeap(long bytes) {
+    long left = bytes < FEW_BYTES ? 0 : LEFT_BYTES;
+    boolean granted = reserveHeap(bytes + left, 1);
+    releaseHeap(granted ? left : 0);
+    return granted;
+  }
 
   /** Gives back what was reserved and is no longer used. */
   void releaseHeap(long bytes);

@@ -41,7 +41,7 @@ record TopN(Sort sort, boolean needsOrder) implements Operator {
     InMemoryEngine engine = executor.engine();
     Optional<Pipeline.Held> leading =
         all.pipeline()
-            .flatMap(rows -> executor.attempt(() -> engine.hold(engine.leading(rows, sort))));
+            .flatMap(rows -> executor.attempt(() -> engine.leading(rows, sort)));
     List<StepResult> unsorted =
         List.of(leading.map(held -> executor.ofRows(held.types(), held.rows())).orElse(all));
     if (leading.isEmpty() || needsOrder) {

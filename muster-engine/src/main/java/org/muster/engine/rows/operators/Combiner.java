@@ -78,22 +78,6 @@ public final class Combiner {
         : bytesPerResult() + Long.BYTES * (3 + steps.size() + fields.size()) + bytesOfSets;
   }
 
-  /**
-   * Whether rows that were added can be taken out again, as they cannot from an extreme or a set.
-   */
-  public boolean isReversible() {
-    return steps.stream()
-        .allMatch(
-            step ->
-                step.distinct().isEmpty()
-                    && (step.kind() == Totals.Kind.COUNT || step.kind() == Totals.Kind.SUM));
-  }
-
-  /** Equal for combiners that keep the same totals of the same input. */
-  public List<? extends Record> measures() {
-    return steps;
-  }
-
   public Totals totals(int groups) {
     return new Totals(steps, groups);
   }

@@ -1,6 +1,8 @@
 package org.muster.engine.rows.operators;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.muster.engine.kernels.KeyWords;
 import java.util.stream.Stream;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
@@ -25,25 +27,26 @@ final class FirstOccurrences {
     groupNumbers.clear();
     groupNumbers.append(groups, count);
     int next = seen.count();
-    seen.add(Stream.concat(Stream.of(groupNumbers), values.stream()).toList(), numbers);
+    List<Vector> key = new ArrayList<>(values);
+ key.addFirst(groupNumbers);
+ seen.add(key, numbers);
     Vector first = values.getFirst();
     long[] source = first.values();
     shown.clear();
     shown.grow(count);
     long[] target = shown.values();
     boolean[] hidden = shown.allNulls();
-    for (int row = 0; row < count; row++) {
-      boolean isNew = numbers[row] == next;
-      next += isNew ? 1 : 0;
-      hidden[row] = !isNew || first.isNull(row);
-      target[row] = isNew ? source[row] : 0;
+    KeyWords.hideRepeats(numbers, count, next, source, target, hidden);
+    boolean[] nulls = first.nulls();
+    for (int row = 0; nulls != null && row < count; row++) {
+      hidden[row] |= nulls[row];
     }
     return shown;
   }
 
-  void expect(long rows) {
-    seen.expect(rows);
-  }
+  void clear() {
+ seen.clear();
+ }
 
   long bytes() {
     return seen.bytes();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.rows.Bits;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
@@ -26,25 +27,33 @@ final class KeyLayout {
 
   private final List<Place> values = new ArrayList<>();
   private final List<Place> nulls = new ArrayList<>();
+
+  /** For each field, the least and the greatest value that this layout was made for. */
+  private final List<long[]> ranges = new ArrayList<>();
+
   private final int[] usedBits;
   private int words = 1;
 
-  /** A layout for the first so many of the known keys, and for some rows of new ones. */
-  KeyLayout(List<Lane> known, int count, List<Lane> added, int from, int to) {
+  /**
+   * A layout for the first so many of the known keys, for some rows of new ones, and for what an
+   * earlier layout was made for.
+   */
+  KeyLayout(
+      @Nullable KeyLayout earlier, List<Lane> known, int count, List<Lane> added, int from, int to) {
     usedBits = new int[2 * added.size()];
     for (int field = 0; field < added.size(); field++) {
-      long[] ends = {Long.MAX_VALUE, Long.MIN_VALUE};
+      long[] ends =
+          earlier == null ? new long[] {Long.MAX_VALUE, Long.MIN_VALUE} : earlier.ranges.get(field);
       include(known.get(field).values, 0, count, ends);
       include(added.get(field).values, from, to, ends);
-      int needed = Bits.length(ends[1] - ends[0]);
-      values.add(
-          needed == 0
-              ? allot(0, ends[0])
-              : needed + SPARE_BITS >= Long.SIZE
-                  ? allot(Long.SIZE, 0)
-                  : allot(needed + SPARE_BITS, ends[0] - (1L << needed)));
-      nulls.add(allot(known.get(field).nulls == null && added.get(field).nulls == null ? 0 : 1, 0));
+      ranges.add(ends);
+      boolean hasNulls =
+          added.get(field).nulls != null || (earlier != null && earlier.nulls.get(field).mask != 0);
+      nulls.add(allot(hasNulls ? 1 : 0, 0));
+      values.add(allotRange(ends[0], ends[1]));
     }
+    values.replaceAll(this::fromTheTop);
+    nulls.replaceAll(this::fromTheTop);
   }
 
   private static void include(long[] values, int from, int to, long[] ends) {
@@ -58,6 +67,20 @@ final class KeyLayout {
     ends[1] = greatest;
   }
 
+  private Place allotRange(long least, long greatest) {
+    int needed = Bits.length(greatest - least);
+    if (needed == 0) {
+      return allot(0, least);
+    }
+    if (needed + SPARE_BITS >= Long.SIZE) {
+      return allot(Long.SIZE, Long.MIN_VALUE);
+    }
+    // Codes, ports and counts need no room below zero.
+    return least >= 0 && Bits.length(greatest) <= needed + 1
+        ? allot(needed + 1, 0)
+        : allot(needed + SPARE_BITS, least - (1L << needed));
+  }
+
   private Place allot(int bits, long base) {
     int word = 0;
     while (usedBits[word] + bits > Long.SIZE) {
@@ -65,7 +88,12 @@ final class KeyLayout {
     }
     words = Math.max(words, word + 1);
     usedBits[word] += bits;
-    return new Place(word, usedBits[word] - bits, bits == 0 ? 0 : -1L >>> (Long.SIZE - bits), base);
+    return new Place(word, -usedBits[word], bits == 0 ? 0 : -1L >>> (Long.SIZE - bits), base);
+  }
+
+  /** Earlier fields take a word's higher bits, so words are in the order of their keys. */
+  private Place fromTheTop(Place place) {
+    return new Place(place.word, usedBits[place.word] + place.shift, place.mask, place.base);
   }
 
   int words() {
@@ -77,43 +105,30 @@ final class KeyLayout {
    * words of a row that does not fit mean nothing.
    */
   boolean pack(List<Lane> lanes, int from, int to, long[][] packed) {
-    for (long[] word : packed) {
-      Arrays.fill(word, 0, to - from, 0);
-    }
     long outside = 0;
+    boolean[] begun = new boolean[words];
     for (int field = 0; field < lanes.size(); field++) {
       Place place = values.get(field);
-      outside |= pack(lanes.get(field).values, from, to, place, packed[place.word]) & ~place.mask;
+      long[] source = lanes.get(field).values;
+      long kept = begun[place.word] ? -1 : 0;
+      outside |=
+          KeyWords.pack(source, from, to, place.base, place.shift, kept, packed[place.word])
+              & ~place.mask;
+      begun[place.word] = true;
+    }
+    for (int word = 0; word < words; word++) {
+      if (!begun[word]) {
+        Arrays.fill(packed[word], 0, to - from, 0);
+      }
+    }
+    for (int field = 0; field < lanes.size(); field++) {
       boolean[] marks = lanes.get(field).nulls;
       if (marks != null) {
         Place mark = nulls.get(field);
-        outside |= pack(marks, from, to, mark.shift, packed[mark.word]) & ~mark.mask;
+        outside |= KeyWords.packMarks(marks, from, to, mark.shift, packed[mark.word]) & ~mark.mask;
       }
     }
     return outside == 0;
-  }
-
-  /** Gives all the bits that any row's excess has. */
-  private static long pack(long[] source, int from, int to, Place place, long[] target) {
-    long base = place.base;
-    long factor = 1L << place.shift;
-    long all = 0;
-    for (int row = from; row < to; row++) {
-      long excess = source[row] - base;
-      all |= excess;
-      target[row - from] |= excess * factor;
-    }
-    return all;
-  }
-
-  private static long pack(boolean[] marks, int from, int to, int shift, long[] target) {
-    long all = 0;
-    for (int row = from; row < to; row++) {
-      long mark = marks[row] ? 1 : 0;
-      all |= mark;
-      target[row - from] |= mark << shift;
-    }
-    return all;
   }
 
   /** Writes -1 as the number of each of these rows that does not fit. */
@@ -132,27 +147,19 @@ final class KeyLayout {
     }
   }
 
-  /** One field of the packed keys that are picked. */
-  Vector unpack(int field, Field type, long[][] packed, int[] picks) {
-    Vector vector = new Vector(type);
-    vector.grow(picks.length);
-    long[] target = vector.values();
+  /** Fills an empty vector with one field of the first so many packed keys that are picked. */
+  void unpack(int field, long[][] packed, int[] picks, int count, Vector target) {
+    target.grow(count);
     Place place = values.get(field);
-    long[] source = packed[place.word];
-    int shift = place.shift;
-    long mask = place.mask;
-    long base = place.base;
-    for (int row = 0; row < picks.length; row++) {
-      target[row] = base + (source[picks[row]] >>> shift & mask);
-    }
+    KeyWords.unpack(
+        packed[place.word], picks, count, place.base, place.shift, place.mask, target.values());
     Place mark = nulls.get(field);
     long[] marks = packed[mark.word];
     long bit = mark.mask << mark.shift;
-    for (int row = 0; bit != 0 && row < picks.length; row++) {
+    for (int row = 0; bit != 0 && row < count; row++) {
       if ((marks[picks[row]] & bit) != 0) {
-        vector.setNull(row);
+        target.setNull(row);
       }
     }
-    return vector;
   }
 }

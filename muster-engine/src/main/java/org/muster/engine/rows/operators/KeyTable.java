@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.core.runtime.SplitMix;
+import org.muster.engine.kernels.KeySort;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -29,6 +30,9 @@ public final class KeyTable {
 
   /** Until it has this many slots, a table is kept emptier, since it fits in the cache anyway. */
   private static final int FEW_SLOTS = 1 << 17;
+
+  /** The quick compiler fills an array one element at a time, but copies with vectors. */
+  private static final int[] NO_SLOTS = new int[4096];
 
   /** Whoever sends packets chooses the keys, so they must not know which ones collide. */
   private final long seed = ThreadLocalRandom.current().nextLong();
@@ -176,23 +180,42 @@ public final class KeyTable {
 
   /** A copy of the keys with these numbers. */
   public List<Vector> keys(int[] numbers) {
-    List<Vector> fields = unpack(numbers);
+    List<Vector> fields = Rows.empty(dictionaries.fields()).vectors();
+    copyKeys(numbers, numbers.length, fields);
+    return fields;
+  }
+
+  /** Fills empty vectors with the keys that have the first so many of these numbers. */
+  public void copyKeys(int[] numbers, int size, List<Vector> fields) {
+    unpack(numbers, size, fields);
     for (int field = 0; field < fields.size(); field++) {
       if (fields.get(field).field() == Field.VARCHAR) {
         fields.get(field).translateTexts(dictionaries.vector(field).dictionary(), 0);
       }
     }
-    return fields;
   }
 
-  /** As {@link #keys}, but a text is still its place in this table's dictionary. */
-  private List<Vector> unpack(int[] numbers) {
-    List<Vector> fields = new ArrayList<>();
-    for (Field field : dictionaries.fields()) {
-      fields.add(
-          layout == null ? new Vector(field) : layout.unpack(fields.size(), field, keys, numbers));
+  /**
+   * The keys' numbers, by their first field unless that is text. They are nearly always in the
+   * order of the further fields too, with NULLs last: whenever all are numbers and fit in a word.
+   */
+  public int[] order(KeySort sort) {
+    return sort.order(count == 0 ? hashes : keys[0], count);
+  }
+
+  /** Forgets all keys, and keeps its room. */
+  public void clear() {
+    for (int from = 0; count > 0 && from < slots.length; from += NO_SLOTS.length) {
+      System.arraycopy(NO_SLOTS, 0, slots, from, Math.min(NO_SLOTS.length, slots.length - from));
     }
-    return fields;
+    count = 0;
+  }
+
+  /** As {@link #copyKeys}, but a text is still its place in this table's dictionary. */
+  private void unpack(int[] numbers, int size, List<Vector> fields) {
+    for (int field = 0; layout != null && field < fields.size(); field++) {
+      layout.unpack(field, keys, numbers, size, fields.get(field));
+    }
   }
 
   private List<Lane> lanesOf(List<Vector> fields, boolean adding) {
@@ -221,11 +244,11 @@ public final class KeyTable {
 
   /** Changes to a layout that these rows fit as well as the known keys do, and packs them in it. */
   private void layOutAnew(List<Lane> lanes, int from, int to) {
+    List<Vector> fields = Rows.empty(dictionaries.fields()).vectors();
+    unpack(Rows.numbers(0, count), count, fields);
     List<Lane> known =
-        unpack(Rows.numbers(0, count)).stream()
-            .map(field -> new Lane(field.values(), field.nulls()))
-            .toList();
-    layout = new KeyLayout(known, count, lanes, from, to);
+        fields.stream().map(field -> new Lane(field.values(), field.nulls())).toList();
+    layout = new KeyLayout(layout, known, count, lanes, from, to);
     keys = new long[layout.words()][Math.max(1, capacity())];
     layout.pack(known, 0, count, keys);
     enterAll(slots.length);

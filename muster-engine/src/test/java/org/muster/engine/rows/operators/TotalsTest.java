@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -18,12 +19,12 @@ class TotalsTest {
     int[] groups = new int[PAGE_ROWS];
     for (long rows = PAGE_ROWS; rows <= 1L << 32; rows += PAGE_ROWS) {
       totals.add(groups, PAGE_ROWS, page);
-      assertThat(totals.countWithRows()).isOne();
+      assertThat(withRows(totals)).containsExactly(0);
     }
     totals.add(groups, 3, page);
 
-    assertThat(totals.withRows(new int[] {0, 1})).containsExactly(0);
-    assertThat(totals.result(List.of(), new int[] {0}).vector(0).value(0))
+    assertThat(withRows(totals)).containsExactly(0);
+    assertThat(totals.finish(List.of()).vector(0).value(0))
         .isEqualTo((1L << 32) + 3);
   }
 
@@ -41,8 +42,13 @@ class TotalsTest {
       totals.add(groups, PAGE_ROWS, new Rows(List.of(values)));
     }
 
-    assertThat(totals.withRows(new int[] {0, 1})).containsExactly(0);
-    assertThat(totals.result(List.of(), new int[] {0}).vector(0).value(0)).isEqualTo(pages);
+    assertThat(withRows(totals)).containsExactly(0);
+    assertThat(totals.finish(List.of()).vector(0).value(0)).isEqualTo(pages);
+  }
+
+  private static int[] withRows(Totals totals) {
+    int[] groups = new int[2];
+    return Arrays.copyOf(groups, totals.withRows(2, groups));
   }
 
   private static Totals countsOf(int field) {

@@ -1,0 +1,134 @@
+package org.muster.engine.kernels;
+
+import java.util.Arrays;
+
+/**
+ * Orders distinct unsigned keys. A radix sort from the leading digit deals them into about as many
+ * buckets as there are keys, and one insertion sort then finishes all the small buckets. So it
+ * takes a pass or two however wide the keys are. Its room is used again.
+ */
+public final class KeySort {
+  public static final int BYTES_PER_KEY = 30;
+
+  private static final int MOST_DIGIT_BITS = 15;
+  private static final int FEW = 12;
+
+  private final int[][] countsByDepth = new int[Long.SIZE][0];
+  private long[] keys = {};
+  private int[] places = {};
+  private long[] spareKeys = {};
+  private int[] sparePlaces = {};
+
+  /** The places of the first so many keys, from the least key's. The next call overwrites them. */
+  public int[] order(long[] unsorted, int count) {
+    if (keys.length < count) {
+      int room = count + count / 4;
+      keys = new long[room];
+      places = new int[room];
+      spareKeys = new long[room];
+      sparePlaces = new int[room];
+    }
+    long differences = enter(unsorted, count, keys, places);
+    if (count > FEW) {
+      deal(0, count, differences, 0);
+    }
+    insertAll(keys, places, count);
+    return places;
+  }
+
+  /** Flips the signs, so that signed comparisons will do. Gives the bits that differ. */
+  private static long enter(long[] unsorted, int count, long[] keys, int[] places) {
+    long some = 0;
+    long all = -1;
+    for (int i = 0; i < count; i++) {
+      long key = unsorted[i];
+      keys[i] = key ^ Long.MIN_VALUE;
+      places[i] = i;
+      some |= key;
+      all &= key;
+    }
+    return some ^ all;
+  }
+
+  private void deal(int from, int to, long differences, int depth) {
+    int endBit = Long.SIZE - Long.numberOfLeadingZeros(differences);
+    int wanted = Integer.SIZE - Integer.numberOfLeadingZeros(to - from);
+    int bits = Math.min(endBit, Math.min(MOST_DIGIT_BITS, wanted));
+    int buckets = 1 << bits;
+    if (countsByDepth[depth].length < buckets) {
+      countsByDepth[depth] = new int[buckets];
+    }
+    int[] ends = countsByDepth[depth];
+    Arrays.fill(ends, 0, buckets, 0);
+    count(keys, from, to, endBit - bits, buckets - 1, ends);
+    boolean anyIsLarge = toStarts(ends, buckets, from);
+    scatter(from, to, endBit - bits, buckets - 1, ends);
+    System.arraycopy(spareKeys, from, keys, from, to - from);
+    System.arraycopy(sparePlaces, from, places, from, to - from);
+    if (anyIsLarge && bits < endBit) {
+      for (int bucket = 0, start = from; bucket < buckets; start = ends[bucket++]) {
+        if (ends[bucket] - start > FEW) {
+          deal(start, ends[bucket], differences(keys, start, ends[bucket]), depth + 1);
+        }
+      }
+    }
+  }
+
+  private static long differences(long[] keys, int from, int to) {
+    long first = keys[from];
+    long differences = 0;
+    for (int i = from; i < to; i++) {
+      differences |= keys[i] ^ first;
+    }
+    return differences;
+  }
+
+  private static void count(long[] keys, int from, int to, int shift, int mask, int[] counts) {
+    for (int i = from; i < to; i++) {
+      counts[(int) ((keys[i] ^ Long.MIN_VALUE) >>> shift) & mask]++;
+    }
+  }
+
+  /** Says whether any bucket has more than a few keys. */
+  private static boolean toStarts(int[] counts, int buckets, int first) {
+    int start = first;
+    int room = 0;
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      int count = counts[bucket];
+      counts[bucket] = start;
+      start += count;
+      room |= FEW - count;
+    }
+    return room < 0;
+  }
+
+  private void scatter(int from, int to, int shift, int mask, int[] next) {
+    long[] source = keys;
+    int[] sourcePlaces = places;
+    long[] target = spareKeys;
+    int[] targetPlaces = sparePlaces;
+    for (int i = from; i < to; i++) {
+      long key = source[i];
+      int at = next[(int) ((key ^ Long.MIN_VALUE) >>> shift) & mask]++;
+      target[at] = key;
+      targetPlaces[at] = sourcePlaces[i];
+    }
+  }
+
+  private static void insertAll(long[] keys, int[] places, int count) {
+    for (int i = 1; i < count; i++) {
+      long key = keys[i];
+      if (keys[i - 1] > key) {
+        int place = places[i];
+        int at = i;
+        do {
+          keys[at] = keys[at - 1];
+          places[at] = places[at - 1];
+          at--;
+        } while (at > 0 && keys[at - 1] > key);
+        keys[at] = key;
+        places[at] = place;
+      }
+    }
+  }
+}

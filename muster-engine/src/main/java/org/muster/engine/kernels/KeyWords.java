@@ -1,0 +1,113 @@
+package org.muster.engine.kernels;
+
+/**
+ * Loops that pack the fields of keys into one number, and take them out again. A field is kept as
+ * its excess over a base. A NULL's value is zero.
+ */
+public final class KeyWords {
+  private KeyWords() {}
+
+  /**
+   * Puts a field of some rows into the words at the start of an array, of which only the bits that
+   * are {@code kept} stay. Gives all the bits that any row's excess has.
+   */
+  public static long pack(
+      long[] values, int from, int to, long base, int shift, long kept, long[] words) {
+    long factor = 1L << shift;
+    long all = 0;
+    for (int row = from; row < to; row++) {
+      long excess = values[row] - base;
+      all |= excess;
+      words[row - from] = (words[row - from] & kept) | (excess * factor);
+    }
+    return all;
+  }
+
+  /** Sets one bit for each marked row. Gives 1 if there is any, or else 0. */
+  public static long packMarks(boolean[] marks, int from, int to, int shift, long[] words) {
+    long factor = 1L << shift;
+    int all = 0;
+    for (int row = from; row < to; row++) {
+      int mark = marks[row] ? 1 : 0;
+      all |= mark;
+      words[row - from] |= mark * factor;
+    }
+    return all;
+  }
+
+  public static void unpack(
+      long[] words, int[] picks, int count, long base, int shift, long mask, long[] values) {
+    for (int row = 0; row < count; row++) {
+      values[row] = base + (words[picks[row]] >>> shift & mask);
+    }
+  }
+
+  /** Begins each row's place in an array that has one for every possible key. */
+  public static void firstDigit(long[] values, int rows, long base, int[] slots) {
+    for (int row = 0; row < rows; row++) {
+      slots[row] = (int) (values[row] - base);
+    }
+  }
+
+  /** Adds a digit to each row's place. With a radix of zero, it is the first. */
+  public static void nextDigit(long[] values, int rows, long base, int radix, int[] slots) {
+    for (int row = 0; row < rows; row++) {
+      slots[row] = slots[row] * radix + (int) (values[row] - base);
+    }
+  }
+
+  public static void nextDigit(
+      long[] values, boolean[] nulls, int rows, long base, int ofNull, int radix, int[] slots) {
+    for (int row = 0; row < rows; row++) {
+      int excess = (int) (values[row] - base);
+      int digit = nulls[row] ? ofNull : excess;
+      slots[row] = slots[row] * radix + digit;
+    }
+  }
+
+  /** Copies values, with NULL for each row whose key had its number before. New ones ascend. */
+  public static void hideRepeats(
+      int[] numbers, int rows, int firstNew, long[] values, long[] shown, boolean[] nulls) {
+    int next = firstNew;
+    for (int row = 0; row < rows; row++) {
+      int isNew = numbers[row] == next ? 1 : 0;
+      next += isNew;
+      nulls[row] = isNew == 0;
+      shown[row] = values[row] * isNew;
+    }
+  }
+
+  /** Writes 1 and 0 for each row whose condition is false, and otherwise 0 and its value. */
+  public static void keepIf(long[] truths, long[] values, int rows, long[] dropped, long[] kept) {
+    for (int row = 0; row < rows; row++) {
+      long truth = truths[row];
+      dropped[row] = truth ^ 1;
+      kept[row] = values[row] & -truth;
+    }
+  }
+
+  /** For each of some values, writes where the run begins that agrees with it in a mask's bits. */
+  public static void firstsOfRuns(int[] values, int from, int to, int mask, int[] firsts) {
+    int first = from;
+    int before = 0;
+    for (int place = from; place < to; place++) {
+      int masked = values[place] & mask;
+      first = masked == before ? first : place;
+      firsts[place - from] = first;
+      before = masked;
+    }
+  }
+
+  public static void lookUp(long[] codes, int rows, int firstCode, int[] table, long[] values) {
+    for (int row = 0; row < rows; row++) {
+      values[row] = table[(int) codes[row] - firstCode];
+    }
+  }
+
+  public static void takeDigit(
+      int[] slots, int count, long base, int shift, int mask, long[] values) {
+    for (int row = 0; row < count; row++) {
+      values[row] = base + (slots[row] >>> shift & mask);
+    }
+  }
+}

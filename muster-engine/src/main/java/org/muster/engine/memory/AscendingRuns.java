@@ -1,0 +1,93 @@
+package org.muster.engine.memory;
+
+import com.google.common.collect.AbstractIterator;
+import java.util.Collections;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.memory.expressions.Scalar;
+/**
+ * A pipeline's rows, one range of an address at a time, so that each run comes wholly after the one
+ * before. A run is overwritten by the next.
+ */
+final class AscendingRuns extends AbstractIterator<Rows> {
+  private static final int CODES_IN_RANGE = 1 << 15;
+  private static final int ROWS_IN_RANGE = 1 << 17;
+
+  private final Pages pages;
+  private final Subnets leader;
+  private final AddressDictionary dictionary;
+  private final Scalar outputs;
+  private final Rows run;
+  private final Heap heap;
+  private Iterator<Page> range = Collections.emptyIterator();
+  private int nextCode;
+  private long reservedBytes;
+
+  private AscendingRuns(Pipeline pipeline, Pages pages, Subnets leader, Heap heap) {
+    this.pages = pages;
+    this.leader = leader;
+    this.heap = heap;
+    CodedRows coded = pages.coded().orElseThrow();
+    dictionary = coded.dictionaryOf(leader.column());
+    outputs = coded.interpreter().compile(pipeline.outputs());
+    run = Rows.empty(Field.of(pipeline.types()));
+  }
+
+  /**
+   * Present if the first of these outputs that is no constant is the address by which the rows can
+   * be read, or its subnet.
+   */
+  static Optional<Iterator<Rows>> of(Pipeline pipeline, List<Integer> order, Resources resources) {
+    if (!(pipeline.source() instanceof CodedSource source)) {
+      return Optional.empty();
+    }
+    return order.stream()
+        .map(pipeline.outputs()::get)
+        .filter(output -> !output.hasLiteral())
+        .findFirst()
+        .flatMap(first -> Subnets.of(first, source))
+        .flatMap(
+            leader ->
+                Optional.of(Pages.of(pipeline, resources))
+                    .filter(pages -> pages.sortedBy().equals(Optional.of(leader.column())))
+                    .map(pages -> new AscendingRuns(pipeline, pages, leader, resources)));
+  }
+
+  @Override
+  protected @Nullable Rows computeNext() {
+    run.clear();
+    while (run.size() == 0 && (range.hasNext() || nextCode < dictionary.size())) {
+      if (!range.hasNext()) {
+        int from = nextCode;
+        int mostCodes = pages.mostRows() <= CODES_IN_RANGE ? dictionary.size() : CODES_IN_RANGE;
+        nextCode = leader.roundUp(dictionary, pages.endOfRange(from, mostCodes, ROWS_IN_RANGE));
+        range = pages.read(from, nextCode);
+      }
+      while (hasRoom() && range.hasNext()) {
+        run.append(new Rows(outputs.evaluate(range.next())));
+      }
+    }
+    if (run.size() > 0) {
+      return run;
+    }
+    heap.releaseHeap(reservedBytes);
+    return endOfData();
+  }
+
+  /** A range without room goes in several runs, which only packs less well. */
+  private boolean hasRoom() {
+    long more = run.size() == 0 ? 0 : run.bytes() - RowSink.RUN_BYTES - reservedBytes;
+    if (more > 0 && !heap.reserveHeap(more, 1)) {
+      return false;
+    }
+    reservedBytes += Math.max(0, more);
+    return true;
+  }
+}

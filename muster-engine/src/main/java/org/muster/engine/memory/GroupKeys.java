@@ -1,0 +1,249 @@
+package org.muster.engine.memory;
+
+import org.muster.engine.rows.Bounds;
+import java.util.ArrayList;
+import org.muster.core.plan.Call;
+import java.util.Comparator;
+import org.muster.core.plan.Expression;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.rows.Field;
+import java.util.HashMap;
+import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.engine.kernels.KeyWords;
+import java.util.List;
+import com.google.common.collect.Lists;
+import org.muster.core.plan.Literal;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Vector;
+/**
+ * Turns the keys of a grouping into <em>parts</em> that tell the same groups apart, but are cheaper
+ * to compute and compare, and gives the expressions that restore the keys from the parts.
+ *
+ * <p>An address becomes its code, and a subnet the code of its first address. A key that follows
+ * from others, as a constant does, needs no part. If the input can be read by ranges of an address
+ * that is among the keys, the first part is of that address.
+ */
+final class GroupKeys {
+  /** With fewer rows than this share of a dictionary, no time may be spent on every code. */
+  private static final int MOST_CODES_PER_ROW = 32;
+
+  /**
+   * @param type as the result has it, which for a code is an address
+   * @param dictionary present if the values are codes
+   */
+  record Part(
+      Type type, Scalar values, Optional<AddressDictionary> dictionary, Optional<Bounds> bounds) {}
+
+  private static final Type ADDRESS = Type.newBuilder().setKind(Type.Kind.INET).build();
+  private static final Bounds TRUTHS = new Bounds(0, 1, true);
+
+  private final Pipeline.Source source;
+  private final Pages pages;
+  private final Interpreter interpreter;
+  private final List<Part> parts = new ArrayList<>();
+  private final Map<Expression, Expression> restored = new HashMap<>();
+  private final Optional<Subnets> leader;
+  private int fromCode;
+  private int toCode;
+
+  GroupKeys(Pipeline.Source source, List<Expression> keys, Pages pages, Interpreter interpreter) {
+    this.source = source;
+    this.pages = pages;
+    this.interpreter = interpreter;
+    List<Expression> columnsFirst =
+        keys.stream().sorted(Comparator.comparing(key -> !key.hasColumn())).toList();
+    Optional<Expression> first =
+        columnsFirst.stream()
+            .filter(key -> pages.sortedBy().isPresent())
+            .filter(key -> subnetsOf(key).map(Subnets::column).equals(pages.sortedBy()))
+            .findFirst();
+    leader = first.flatMap(this::subnetsOf);
+    first.ifPresent(this::add);
+    columnsFirst.stream().filter(key -> !key.hasLiteral()).forEachOrdered(this::add);
+    keys.forEach(this::add);
+  }
+
+  List<Part> parts() {
+    return parts;
+  }
+
+  /** What the first part is, if the groups can be made one range of codes at a time. */
+  Optional<Subnets> leader() {
+    return leader;
+  }
+
+  /** A key, from columns that are the parts. */
+  Expression restored(Expression key) {
+    return Objects.requireNonNull(restored.get(key));
+  }
+
+  /** Says which of the leader's codes the next pages have. */
+  void turnTo(int from, int to) {
+    fromCode = from;
+    toCode = to;
+  }
+
+  /** The fields of all the parts. */
+  List<Vector> evaluate(Page page) {
+    List<Vector> fields = new ArrayList<>();
+    for (Part part : parts) {
+      fields.addAll(part.values.evaluate(page));
+    }
+    return fields;
+  }
+
+  /** Whether it pays to spend a little time on each of so many values. */
+  boolean mayVisit(long values) {
+    return values / MOST_CODES_PER_ROW <= pages.mostRows();
+  }
+
+  private Optional<Subnets> subnetsOf(Expression key) {
+    return pages
+        .coded()
+        .flatMap(coded -> Subnets.of(key, coded.source()))
+        .filter(subnets -> key.hasColumn() || mayVisit(dictionaryOf(subnets.column()).size()));
+  }
+
+  private void add(Expression key) {
+    if (!restored.containsKey(key)) {
+      restored.put(key, derived(key).or(() -> coded(key)).orElseGet(() -> plain(key)));
+    }
+  }
+
+  /** Without any part there would be a group even if the input had no rows. */
+  private Optional<Expression> derived(Expression key) {
+    if (parts.isEmpty()
+        || !Expressions.columnsOf(key).stream()
+            .allMatch(column -> restored.containsKey(Expressions.column(column)))) {
+      return Optional.empty();
+    }
+    Pipeline groups = Pipeline.outline(Lists.transform(parts, Part::type));
+    return Optional.of(Expressions.substitute(key, column -> restored(Expressions.column(column))))
+        .filter(ofParts -> groups.supports(List.of(ofParts)));
+  }
+
+  private Optional<Expression> coded(Expression key) {
+    List<Expression> arguments = key.getCall().getArgumentsList();
+    if (key.getCall().getOperator() == Call.Operator.CASE
+        && arguments.size() == 3
+        && arguments.get(1).hasColumn()
+        && subnetsOf(arguments.get(1)).isPresent()
+        && arguments.get(2).hasLiteral()
+        && arguments.get(2).getLiteral().equals(Literal.getDefaultInstance())) {
+      return Optional.of(addressOrNull(key));
+    }
+    return subnetsOf(key)
+        .map(
+            subnets ->
+                key.hasColumn()
+                    ? addCodes(subnets.column(), codesOf(subnets.column()))
+                    : withArgument(key, 0, addCodes(subnets.column(), new FirstCodes(subnets))));
+  }
+
+  /** A code is never NULL, so this takes two parts: whether it is, and else the code. */
+  private Expression addressOrNull(Expression key) {
+    int column = key.getCall().getArguments(1).getColumn();
+    Scalar condition = pages.coded().orElseThrow().compileCondition(key.getCall().getArguments(0));
+    Scalar codes = codesOf(column);
+    Rows both = Rows.empty(List.of(Field.BOOLEAN, Field.INTEGER));
+    Scalar marks =
+        page -> {
+          both.clear();
+          both.vectors().forEach(vector -> vector.grow(page.size()));
+          KeyWords.keepIf(
+              condition.evaluate(page).getFirst().values(),
+              codes.evaluate(page).getFirst().values(),
+              page.size(),
+              both.vector(0).values(),
+              both.vector(1).values());
+          return List.of(both.vector(0));
+        };
+    Expression isNull =
+        addPart(
+            new Part(Expressions.truth().getType(), marks, Optional.empty(), Optional.of(TRUTHS)));
+    // Parts are evaluated in their order.
+    Expression address = addCodes(column, _ -> List.of(both.vector(1)));
+    return withArgument(
+        withArgument(key, 0, Expressions.condition(Call.Operator.NOT, isNull)), 1, address);
+  }
+
+  private static Expression withArgument(Expression call, int place, Expression argument) {
+    return call.toBuilder()
+        .setCall(call.getCall().toBuilder().setArguments(place, argument))
+        .build();
+  }
+
+  private Expression plain(Expression key) {
+    Type type = Expressions.typesOf(List.of(key), source.types()).getFirst();
+    Optional<Bounds> bounds =
+        switch (type.getKind()) {
+          case BOOLEAN -> Optional.of(TRUTHS);
+          case INTEGER, BIGINT ->
+              key.hasColumn() ? pages.boundsOf(key.getColumn()) : Optional.empty();
+          default -> Optional.empty();
+        };
+    return addPart(new Part(type, interpreter.compile(key), Optional.empty(), bounds));
+  }
+
+  private Expression addCodes(int column, Scalar codes) {
+    AddressDictionary dictionary = dictionaryOf(column);
+    Bounds bounds = new Bounds(0, dictionary.size() - 1L, false);
+    return addPart(new Part(ADDRESS, codes, Optional.of(dictionary), Optional.of(bounds)));
+  }
+
+  private Expression addPart(Part part) {
+    parts.add(part);
+    return Expressions.column(parts.size() - 1);
+  }
+
+  private Scalar codesOf(int column) {
+    return interpreter.compile(((CodedSource) source).coded(Expressions.column(column)));
+  }
+
+  private AddressDictionary dictionaryOf(int column) {
+    return pages.coded().orElseThrow().dictionaryOf(column);
+  }
+
+  /** Looks each row's code up in a table, which is of the range at hand if there is one. */
+  private final class FirstCodes implements Scalar {
+    private final Subnets subnets;
+    private final AddressDictionary dictionary;
+    private final Scalar codes;
+    private final boolean leads;
+    private final Vector result = new Vector(Field.INTEGER);
+    private int[] table = {};
+    private int tableFrom;
+    private int tableTo;
+
+    FirstCodes(Subnets subnets) {
+      this.subnets = subnets;
+      dictionary = dictionaryOf(subnets.column());
+      codes = codesOf(subnets.column());
+      leads = parts.isEmpty() && leader.isPresent();
+    }
+
+    @Override
+    public List<Vector> evaluate(Page page) {
+      int from = leads ? fromCode : 0;
+      int to = leads ? toCode : dictionary.size();
+      if (from != tableFrom || to != tableTo) {
+        table = table.length < to - from ? new int[(to - from) * 9 / 8] : table;
+        dictionary.firstsOfSubnets(from, to, subnets.ipv4Bits(), subnets.ipv6Bits(), table);
+        tableFrom = from;
+        tableTo = to;
+      }
+      result.clear();
+      result.grow(page.size());
+      KeyWords.lookUp(
+          codes.evaluate(page).getFirst().values(), page.size(), from, table, result.values());
+      return List.of(result);
+    }
+  }
+}
+

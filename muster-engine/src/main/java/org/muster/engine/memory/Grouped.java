@@ -1,0 +1,136 @@
+package org.muster.engine.memory;
+
+import java.util.ArrayList;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeldRows;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
+import java.util.List;
+import java.util.Optional;
+import org.muster.engine.rows.Rows;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Vector;
+/**
+ * The result of an {@link Aggregation}. The groups of its first ranges are kept, and the others are
+ * made each time that they are read. So a flood's groups need never be on the heap together.
+ */
+final class Grouped implements Pipeline.Computed {
+  /** Making groups again costs less than collecting so much garbage that has grown old. */
+  private static final long MOST_KEPT_BYTES = 32 << 20;
+
+  private final Aggregation aggregation;
+  private final Heap heap;
+  private final List<Type> types;
+  private final HeldRows kept = new HeldRows();
+  private int keptUntil;
+  private long keptBytes;
+  private boolean isFull;
+
+  Grouped(Aggregation aggregation, Heap heap) {
+    this.aggregation = aggregation;
+    this.heap = heap;
+    types = aggregation.heldTypes();
+  }
+
+  /** Keeps further ranges while there is room, until it has more than so many groups. */
+  void keep(long groups) {
+    Rows room = Rows.empty(Field.of(types));
+    while (!isCounted() && !isFull && kept.count() <= groups) {
+      int to = aggregation.endOfRange(keptUntil);
+      List<Rows> copies = new ArrayList<>();
+      long bytes = 0;
+      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, room); runs.hasNext(); ) {
+        Rows copy = Rows.empty(room.fields());
+        copy.append(runs.next());
+        if (keptBytes + bytes > MOST_KEPT_BYTES || !heap.reserveSpareHeap(copy.bytes())) {
+          heap.releaseHeap(bytes);
+          isFull = true;
+          return;
+        }
+        bytes += copy.bytes();
+        copies.add(copy);
+      }
+      copies.forEach(kept::accept);
+      keptBytes += bytes;
+      keptUntil = to;
+    }
+  }
+
+  Pipeline.Computed heldIfWhole() {
+    return isCounted() ? new Pipeline.Held(types, kept) : this;
+  }
+
+  @Override
+  public List<Type> types() {
+    return types;
+  }
+
+  @Override
+  public boolean isCounted() {
+    return keptUntil == aggregation.end();
+  }
+
+  @Override
+  public long count() {
+    return isCounted() ? kept.count() : aggregation.mostGroups();
+  }
+
+  @Override
+  public Iterator<RunPages.Run> runs() {
+    return new Reader().runs(0, aggregation.end());
+  }
+
+  @Override
+  public Optional<RunPages.Ranges> ranges() {
+    return aggregation.hasRanges() ? Optional.of(new Reader()) : Optional.empty();
+  }
+
+  private final class Reader implements RunPages.Ranges {
+    private final Rows room = Rows.empty(Field.of(types));
+
+    @Override
+    public int column() {
+      return 0;
+    }
+
+    @Override
+    public int endOfRange(int from, int mostCodes, long mostRows) {
+      return count() <= mostRows
+          ? (int) Math.min(aggregation.end(), (long) from + mostCodes)
+          : aggregation.endOfRange(from, mostCodes, mostRows);
+    }
+
+    @Override
+    public Iterator<RunPages.Run> runs(int from, int to) {
+      List<RunPages.Run> ready = new ArrayList<>();
+      for (Iterator<Rows> runs = kept.read(); from < keptUntil && runs.hasNext(); ) {
+        Rows run = runs.next();
+        int first = countBefore(run, from);
+        int end = countBefore(run, to);
+        if (first < end) {
+          ready.add(RunPages.Run.of(run).between(first, end));
+        }
+      }
+      return Iterators.concat(
+          ready.iterator(),
+          Iterators.transform(
+              aggregation.read(Math.max(from, keptUntil), to, room), RunPages.Run::of));
+    }
+
+    private int countBefore(Rows run, int code) {
+      int low = code == aggregation.end() ? run.size() : 0;
+      int high = code == 0 ? 0 : run.size();
+      Vector codes = run.vector(0);
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (codes.value(middle) < code) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.muster.engine.memory;
+
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import java.util.List;
+import java.util.Optional;
+/**
+ * The subnets of some lengths that a column's addresses are in. The addresses of one subnet have
+ * neighbouring codes, so the first of those can stand for it.
+ */
+record Subnets(int column, int ipv4Bits, int ipv6Bits) {
+  /** Present if the expression is a column of addresses, or their subnets. */
+  static Optional<Subnets> of(Expression expression, CodedSource source) {
+    if (expression.hasColumn()) {
+      return Optional.of(new Subnets(expression.getColumn(), 32, 128))
+          .filter(_ -> source.isAddress(expression.getColumn()));
+    }
+    List<Expression> arguments = expression.getCall().getArgumentsList();
+    // Only a call whose lengths are constants has a kernel, and so comes here.
+    return expression.getCall().getOperator() == Call.Operator.SUBNET
+            && arguments.getFirst().hasColumn()
+            && source.isAddress(arguments.getFirst().getColumn())
+            && arguments.stream().skip(1).allMatch(length -> length.getLiteral().hasInteger())
+        ? Optional.of(
+            new Subnets(
+                arguments.getFirst().getColumn(),
+                (int) arguments.get(1).getLiteral().getInteger(),
+                (int) arguments.get(2).getLiteral().getInteger()))
+        : Optional.empty();
+  }
+
+  /** The least code from this one on that is the first of its subnet, or else the end. */
+  int roundUp(AddressDictionary dictionary, int code) {
+    return code == 0 || code >= dictionary.size()
+        ? code
+        : dictionary.endOfSubnet(code - 1, ipv4Bits, ipv6Bits);
+  }
+}

@@ -1,0 +1,193 @@
+package org.muster.engine.memory;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import java.util.function.IntFunction;
+import org.muster.engine.memory.expressions.Interpreter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.kernels.Rankings;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.memory.expressions.Scalar;
+import java.util.Set;
+import org.muster.core.plan.Sort;
+import org.muster.core.plan.SortKey;
+import org.muster.engine.rows.ordering.SqlOrder;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Vector;
+/**
+ * Finds the first rows of a sort in one pass. It holds the rows that may be among them, and now and
+ * then sorts those and drops the surplus. The last that it kept is then the <em>bar</em>, and a row
+ * that comes after the bar is dropped before its other columns are read.
+ */
+final class TopRows {
+  private static final int LEAST_SURPLUS = 64;
+
+  private static final Set<Field> SIGNED =
+      EnumSet.of(Field.INTEGER, Field.BIGINT, Field.HUGEINT, Field.TIMESTAMP, Field.DATE);
+
+  private final Pipeline input;
+  private final Resources resources;
+  private final List<Type> types;
+  private final List<SortKey> keys;
+  private final int[][] fieldsOfKeys;
+  private final List<Scalar> keyValues;
+  private final Scalar outputs;
+  private final int wanted;
+
+  /** Whether rows that tie are equal, so that it does not matter which of them are kept. */
+  private final boolean isTotal;
+
+  private final int[] reaching = new int[Page.MOST_ROWS];
+  private final int[] unbeaten = new int[Page.MOST_ROWS];
+  private int[] verdicts = new int[Page.MOST_ROWS];
+  private Rows held;
+  private @Nullable Rows bar;
+  private int sizeToTrim;
+  private long reservedBytes;
+
+  TopRows(Pipeline input, Sort sort, Resources resources) {
+    this.input = input;
+    this.resources = resources;
+    types = input.types();
+    keys =
+        sort.getKeysList().stream()
+            .takeWhile(key -> SqlOrder.suits(types.get(key.getColumn())))
+            .toList();
+    fieldsOfKeys =
+        keys.stream()
+            .map(key -> Field.positions(types, List.of(key.getColumn())))
+            .toArray(int[][]::new);
+    isTotal = keys.stream().map(SortKey::getColumn).distinct().count() == types.size();
+    Interpreter interpreter = new Interpreter(input.source().types(), resources);
+    keyValues =
+        keys.stream().map(key -> interpreter.compile(input.outputs().get(key.getColumn()))).toList();
+    outputs = interpreter.compile(input.outputs());
+    wanted = (int) Math.max(1, sort.getOffset() + sort.getLimit());
+    held = Rows.empty(Field.of(types));
+    sizeToTrim = wanted;
+  }
+
+  /** The rows that are within the sort's limit, in its order, and any that tie with the last. */
+  Pipeline.Held run() {
+    Pages pages = Pages.of(input, resources);
+    pages.read(keys.getFirst().getDescending()).forEachRemaining(this::offer);
+    trim();
+    resources.releaseHeap(reservedBytes - held.bytes());
+    return new Pipeline.Held(types, HeldRows.of(held));
+  }
+
+  private void offer(Page page) {
+    dropByFirstKey(page);
+    if (bar != null && page.size() > 0) {
+      int size = page.size();
+      compare(key -> keyValues.get(key).evaluate(page), size, bar);
+      int count = 0;
+      for (int row = 0, worst = isTotal ? -1 : 0; row < size; row++) {
+        unbeaten[count] = row;
+        count += verdicts[row] <= worst ? 1 : 0;
+      }
+      page.narrowTo(unbeaten, count);
+    }
+    if (page.size() > 0) {
+      held.append(new Rows(outputs.evaluate(page)));
+      // Sorting takes as much again.
+      long more = Math.max(0, 2 * held.bytes() - reservedBytes);
+      resources.requireHeap(more, 1);
+      reservedBytes += more;
+    }
+    if (held.size() >= sizeToTrim) {
+      trim();
+    }
+  }
+
+  /** The quick way for most rows. Until there is a bar, the page's own values give one. */
+  private void dropByFirstKey(Page page) {
+    Vector first = keyValues.getFirst().evaluate(page).getFirst();
+    if (!first.isPlain() || !SIGNED.contains(first.field())) {
+      return;
+    }
+    long inversion = keys.getFirst().getDescending() ? 0 : -1;
+    long least;
+    if (bar != null && bar.vector(fieldsOfKeys[0][0]).isPlain()) {
+      least = bar.vector(fieldsOfKeys[0][0]).value(0);
+    } else if (bar == null && page.size() > wanted) {
+      long[] sorted = Arrays.copyOf(first.values(), page.size());
+      Arrays.sort(sorted);
+      least = sorted[inversion == 0 ? sorted.length - wanted : wanted - 1];
+    } else {
+      return;
+    }
+    int count =
+        Rankings.selectAtLeast(first.values(), page.size(), inversion, least ^ inversion, reaching);
+    if (count < page.size()) {
+      page.narrowTo(reaching, count);
+    }
+  }
+
+  private void trim() {
+    int[] order = SqlOrder.of(held, types, keys);
+    int count = Math.min(wanted, held.size());
+    if (count == wanted) {
+      Rows last = held.pick(new int[] {order[count - 1]}, 1);
+      last.vectors().forEach(Vector::dropUnusedMarks);
+      bar = last;
+      if (!isTotal) {
+        compare(
+            key -> Arrays.stream(fieldsOfKeys[key]).mapToObj(held::vector).toList(),
+            held.size(),
+            last);
+        while (count < held.size() && verdicts[order[count]] == 0) {
+          count++;
+        }
+      }
+    }
+    held = held.pick(order, count);
+    sizeToTrim = count + Math.max(count, LEAST_SURPLUS);
+  }
+
+  /** Gives each row a verdict, which is negative if it comes before the other row. */
+  private void compare(IntFunction<List<Vector>> valuesOfKey, int size, Rows other) {
+    verdicts = verdicts.length < size ? new int[size] : verdicts;
+    Arrays.fill(verdicts, 0, size, 0);
+    boolean anyTie = true;
+    for (int key = 0; anyTie && key < keys.size(); key++) {
+      List<Vector> fields = valuesOfKey.apply(key);
+      for (int part = 0; anyTie && part < fields.size(); part++) {
+        anyTie = breakTies(fields.get(part), other.vector(fieldsOfKeys[key][part]), keys.get(key));
+      }
+    }
+  }
+
+  /** Says whether any tie is left. */
+  private boolean breakTies(Vector field, Vector other, SortKey key) {
+    boolean otherIsNull = other.isNull(0);
+    boolean isText = field.field() == Field.VARCHAR && !otherIsNull;
+    long[] values =
+        isText
+            ? field.placesIn(text -> SqlOrder.OF_TEXTS.compare(text, other.text(0)))
+            : field.values();
+    long otherValue = isText ? 0 : SqlOrder.comparable(field.field(), other.value(0));
+    int direction = key.getDescending() ? -1 : 1;
+    int ofNull = key.getNullsFirst() ? -1 : 1;
+    boolean anyTie = false;
+    for (int row = 0, size = field.size(); row < size; row++) {
+      if (verdicts[row] != 0) {
+        continue;
+      }
+      if (otherIsNull || field.isNull(row)) {
+        verdicts[row] = ofNull * Boolean.compare(field.isNull(row), otherIsNull);
+      } else if (field.carry(row) != other.carry(0)) {
+        verdicts[row] = direction * Long.compare(field.carry(row), other.carry(0));
+      } else {
+        verdicts[row] =
+            direction * Long.compare(SqlOrder.comparable(field.field(), values[row]), otherValue);
+      }
+      anyTie |= verdicts[row] == 0;
+    }
+    return anyTie;
+  }
+}

@@ -1,0 +1,65 @@
+package org.muster.engine.run;
+
+import org.muster.core.query.Batch;
+import org.muster.core.plan.Exchange;
+import org.muster.engine.rows.Fallback;
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import java.util.List;
+import org.muster.engine.rows.packing.OutputBudget;
+import org.muster.engine.rows.packing.Packer;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.physical.SortingSink;
+import java.util.stream.Stream;
+import org.muster.engine.rows.screening.UnpackedSize;
+import org.muster.engine.duckdb.Workspace;
+/** Packs what a site sends on one exchange, within the limit on its size. */
+final class SiteOutput implements SortingSink {
+  private final int number;
+  private final Exchange exchange;
+  private final OutputBudget budget;
+  private final UnpackedSize size = new UnpackedSize();
+  private final WholeRun whole;
+  private Packer packer;
+
+  SiteOutput(int number, Exchange exchange, OutputBudget budget, Workspace workspace) {
+    this.number = number;
+    this.exchange = exchange;
+    this.budget = budget;
+    packer = new Packer(number, exchange, false, budget);
+    whole = new WholeRun(run -> packer.accept(run), workspace);
+  }
+
+  @Override
+  public List<Integer> order() {
+    return Stream.concat(
+            exchange.getKeysList().stream(), IntStream.range(0, exchange.getTypesCount()).boxed())
+        .toList();
+  }
+
+  @Override
+  public void accept(Rows run) {
+    size.accept(run);
+    whole.accept(run);
+  }
+
+  @Override
+  public void acceptAscending(Iterator<Rows> runs) {
+    UnpackedSize ofAll = new UnpackedSize();
+    try {
+      runs.forEachRemaining(
+          run -> {
+            ofAll.accept(run);
+            packer.accept(run);
+          });
+    } catch (Fallback fallback) {
+      packer = new Packer(number, exchange, false, budget);
+      throw fallback;
+    }
+  }
+
+  Batch finish() {
+    whole.flush();
+    return packer.finish();
+  }
+}

@@ -1,0 +1,93 @@
+package org.muster.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.testkit.synthetic.LogDesign;
+
+/**
+ * A flooded site, whose operators have too little room to hold its groups, must send DuckDB's bytes
+ * without falling back.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class GroupingTest {
+  private static final String FLOWS = "flows WHERE ts >= now() - INTERVAL '700 seconds'";
+
+  /** With NULLs, negative numbers, constants, and sums of more than 64 bits. */
+  private static final List<String> MEASURES =
+      List.of(
+          "count(*), sum(bytes), min(ts), max(duration_ms), count(tcp_flags), sum(3)",
+          "sum(500 - bytes), sum(bytes) FILTER (WHERE proto = 17), count(*) FILTER (WHERE reply),"
+              + " min(-tcp_flags), sum(CASE WHEN bytes % 97 = 0 THEN 4611686018427387904 ELSE 1 END)");
+
+  @AutoClose TwinSites twins;
+
+  @BeforeAll
+  void start(@TempDir Path directory) throws IOException {
+    LogDesign design =
+        new LogDesign(1, 0.2, 4_000_000_000_000L, 13, new LogDesign.TwoWay(1, 150_000));
+    twins = new TwinSites(directory, design, LogDesign.FIRST_FLOODED_SITE, 100 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "src_ip",
+        "src_ip, dst_port",
+        "src_ip, dst_ip, direction",
+        "src_ip, ts, bytes, src_port",
+        "date_trunc('minute', ts), src_ip",
+        "tcp_flags, src_ip",
+        "subnet(src_ip, 24)",
+        "subnet(src_ip, 3, 0), proto",
+        "subnet(src_ip, 16, 72), src_ip",
+        "subnet(dst_ip, 20)",
+        "src_ip, CASE WHEN tcp_flags > 2 THEN dst_ip END",
+        "CASE WHEN proto = 17 THEN src_ip END",
+        "dst_port",
+        "proto, tcp_flags, reply",
+        "direction, proto - 7",
+        "bytes",
+        "src_port, dst_port",
+        "date_trunc('second', ts)"
+      })
+  void groupsAreThoseOfDuckDb(String keys) throws IOException {
+    twins.ingestFor(3_000);
+    for (String measures : MEASURES) {
+      check("SELECT %1$s, %2$s FROM %3$s GROUP BY %1$s".formatted(keys, measures, FLOWS));
+    }
+    check(
+        "SELECT site, %1$s, count(DISTINCT src_ip), sum(DISTINCT tcp_flags) FROM %2$s GROUP BY site, %1$s HAVING count(*) > 2"
+            .formatted(keys, FLOWS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT src_ip, count(DISTINCT dst_ip), count(DISTINCT dst_port) FROM %s GROUP BY 1",
+        "SELECT n, count(*) FROM (SELECT site, src_ip, count(*) AS n FROM %s GROUP BY 1, 2) s GROUP BY 1",
+        "SELECT subnet(src_ip, 12), max(n) FROM (SELECT site, src_ip, dst_port, count(*) AS n FROM %s GROUP BY 1, 2, 3) s GROUP BY 1",
+        "SELECT site, src_ip, count(*) FROM %s GROUP BY 1, 2 ORDER BY 3 LIMIT 9",
+        "SELECT site, src_ip, dst_port, sum(bytes) FROM %s GROUP BY 1, 2, 3 ORDER BY 4 DESC LIMIT 5000",
+        "SELECT site, subnet(src_ip, 24), min(tcp_flags) FROM %s GROUP BY 1, 2 ORDER BY 3 DESC, 2 DESC LIMIT 70",
+        "SELECT * FROM %s ORDER BY proto, direction DESC NULLS LAST, dst_ip DESC LIMIT 30",
+        "SELECT * FROM %s ORDER BY tcp_flags NULLS FIRST, bytes LIMIT 30",
+        "SELECT * FROM %s ORDER BY duration_ms DESC NULLS LAST LIMIT 1",
+        "SELECT * FROM %s ORDER BY ts DESC LIMIT 100"
+      })
+  void groupsOfGroupsAndLeadersAreThoseOfDuckDb(String sql) {
+    check(sql.formatted(FLOWS));
+  }
+
+  private void check(String sql) {
+    assertThat(twins.fallbacksOf(sql)).as(sql).isEmpty();
+  }
+}
