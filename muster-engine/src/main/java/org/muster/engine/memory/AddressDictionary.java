@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.ordering.RowOrder;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -228,8 +229,8 @@ final class AddressDictionary {
    * next.
    */
   Encoded encode(Rows addresses) {
-    Groups groups = Groups.of(addresses, Rows.numbers(0, FIELDS.size()));
-    Rows distinct = groups.keys();
+    Groups groups = new RowOrder().group(addresses, Rows.numbers(0, FIELDS.size()));
+    Rows distinct = groups.keysOf(addresses);
     int[] serialOfGroup = new int[distinct.size()];
     // For each new address: its group, and how many known addresses come before it.
     IntList newGroups = new IntArrayList();

@@ -32,9 +32,7 @@ final class SiteOutput implements SortingSink {
 
   @Override
   public List<Integer> order() {
-    return Stream.concat(
-            exchange.getKeysList().stream(), IntStream.range(0, exchange.getTypesCount()).boxed())
-        .toList();
+    return RowOrder.columnsOf(exchange);
   }
 
   @Override

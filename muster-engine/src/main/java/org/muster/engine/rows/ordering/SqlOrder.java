@@ -41,7 +41,7 @@ public final class SqlOrder {
         lanes.add(lane(numbersOf(vector), rows.size(), inversion));
       }
     }
-    return RowOrder.by(new Rows(lanes), Rows.numbers(0, lanes.size()), new RadixSort()).rows();
+    return new RowOrder().sort(new Rows(lanes), Rows.numbers(0, lanes.size()));
   }
 
   /** A signed number that compares as this value of a field does. It must not be text. */
