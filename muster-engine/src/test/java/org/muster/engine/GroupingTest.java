@@ -32,8 +32,9 @@ class GroupingTest {
 
   @BeforeAll
   void start(@TempDir Path directory) throws IOException {
+    // The twin without memory sorts only so many rows as fit in one run.
     LogDesign design =
-        new LogDesign(1, 0.2, 4_000_000_000_000L, 13, new LogDesign.TwoWay(1, 150_000));
+        new LogDesign(1, 0.2, 4_000_000_000_000L, 13, new LogDesign.TwoWay(1, 120_000));
     twins = new TwinSites(directory, design, LogDesign.FIRST_FLOODED_SITE, 100 << 20);
   }
 

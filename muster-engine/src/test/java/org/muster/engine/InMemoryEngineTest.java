@@ -144,7 +144,7 @@ class InMemoryEngineTest {
                 recent("SELECT proto, sum(bytes / (proto - 6)) FROM flows WHERE %s GROUP BY 1")))
         .containsExactly(Fallback.Reason.UNUSUAL_VALUE);
     assertThat(twins.fallbacksOf(recent("SELECT * FROM flows WHERE %s ORDER BY proto LIMIT 3")))
-        .containsExactly(Fallback.Reason.TIES);
+        .isEmpty();
     assertThat(twins.inDuckDb.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK))
         .isPositive();
   }

@@ -1,5 +1,6 @@
 package org.muster.engine.physical;
 
+import org.muster.engine.rows.Field;
 import java.util.Iterator;
 import org.muster.engine.rows.Rows;
 import java.sql.SQLException;
@@ -242,7 +243,7 @@ public final class PlanExecutor {
   /** Gives a target its rows without holding them, if they come in its order. Says if it did. */
   private boolean stream(Pipeline rows, Target target) {
     return target.sink() instanceof SortingSink sink
-        && Inputs.withoutNullability(rows.types()).equals(Inputs.withoutNullability(target.types()))
+        && Field.withoutNullability(rows.types()).equals(Field.withoutNullability(target.types()))
         && shortcut(
                 () -> {
                   Optional<Iterator<Rows>> runs = engine.ascending(rows, sink.order());

@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.core.query.Batch;
 import org.muster.core.plan.Exchange;
 import org.muster.engine.rows.Fallback;
@@ -61,3 +62,4 @@ final class SiteOutput implements SortingSink {
     return packer.finish();
   }
 }
+
