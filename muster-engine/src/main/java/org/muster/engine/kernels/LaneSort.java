@@ -94,7 +94,7 @@ public final class LaneSort {
     int[] rows = order;
     byte[] same = ties;
     for (int place = 0; place < size; place++) {
-      marks[rows[place]] = 1 - same[place];
+      marks[rows[place]] = 1L - same[place];
     }
   }
 
@@ -244,7 +244,14 @@ public final class LaneSort {
   }
 
   private static void distribute(
-      long[] source, long[] target, int from, int to, int shift, int mask, int[] places, int first) {
+      long[] source,
+      long[] target,
+      int from,
+      int to,
+      int shift,
+      int mask,
+      int[] places,
+      int first) {
     for (int i = from; i < to; i++) {
       long entry = source[i];
       target[places[first + ((int) (entry >>> (Integer.SIZE + shift)) & mask)]++] = entry;
