@@ -65,7 +65,9 @@ final class TwinSites implements AutoCloseable {
             ? actual.hasFailure() == expected.hasFailure()
                 && rowCounts(actual).equals(rowCounts(expected))
             : actual.equals(expected);
-    assertThat(same).as("the engines agree on %s (%s and %s rows)", sql, rowCounts(expected), rowCounts(actual)).isTrue();
+    assertThat(same)
+        .as("the engines agree on %s (%s and %s rows)", sql, rowCounts(expected), rowCounts(actual))
+        .isTrue();
     return expected;
   }
 

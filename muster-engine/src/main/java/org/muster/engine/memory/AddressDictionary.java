@@ -100,7 +100,9 @@ final class AddressDictionary {
     KeyWords.firstsOfRuns(ipv4, from, Math.min(to, ipv4.length), mask, firsts);
     long highMask = ~hostBits(ipv6Bits);
     long lowMask = ~hostBits(ipv6Bits - Long.SIZE);
-    for (int wide = Math.max(0, from - ipv4.length), first = wide; wide < to - ipv4.length; wide++) {
+    for (int wide = Math.max(0, from - ipv4.length), first = wide;
+        wide < to - ipv4.length;
+        wide++) {
       long difference =
           ((highs[wide] ^ highs[first]) & highMask) | ((lows[wide] ^ lows[first]) & lowMask);
       first = difference == 0 ? first : wide;

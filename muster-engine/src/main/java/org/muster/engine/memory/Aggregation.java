@@ -1,32 +1,33 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Bounds;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.muster.engine.rows.operators.Combiner;
 import java.util.Deque;
-import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.rows.Fallback;
-import org.muster.engine.rows.Field;
 import java.util.HashMap;
-import org.muster.engine.memory.expressions.Interpreter;
-import com.google.common.collect.Iterables;
 import java.util.Iterator;
-import org.muster.engine.rows.ordering.KeyHashes;
-import org.muster.engine.kernels.KeySort;
-import org.muster.engine.rows.operators.KeyTable;
 import java.util.List;
 import java.util.Map;
-import org.muster.core.plan.Measure;
 import org.jspecify.annotations.Nullable;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.rows.Rows;
-import org.muster.engine.memory.expressions.Scalar;
-import org.muster.engine.rows.operators.Totals;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Measure;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.KeySort;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Bounds;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.Combiner;
+import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.rows.operators.Totals;
+import org.muster.engine.rows.ordering.KeyHashes;
+
 /**
  * Runs a {@link Grouping} over a pipeline, in bounded memory. Each row is given the number of its
  * group, and is then added into arrays.
@@ -272,7 +273,8 @@ final class Aggregation {
 
   /** Throws {@link Fallback} if it has none, and a smaller partition would not help. */
   private boolean hasRoom(GroupNumbers numbers, Partition partition) {
-    long bytes = totals.bytes() + numbers.bytes() + (long) Long.BYTES * types.size() * numbers.count();
+    long bytes =
+        totals.bytes() + numbers.bytes() + (long) Long.BYTES * types.size() * numbers.count();
     if (bytes <= reservedBytes) {
       return true;
     }

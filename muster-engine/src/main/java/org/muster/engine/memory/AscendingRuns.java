@@ -2,16 +2,17 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
 import java.util.Collections;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Heap;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.memory.expressions.Scalar;
+
 /**
  * A pipeline's rows, one range of an address at a time, so that each run comes wholly after the one
  * before. A run is overwritten by the next.

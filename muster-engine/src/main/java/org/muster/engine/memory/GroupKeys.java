@@ -1,26 +1,27 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Bounds;
-import java.util.ArrayList;
-import org.muster.core.plan.Call;
-import java.util.Comparator;
-import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.rows.Field;
-import java.util.HashMap;
-import org.muster.engine.memory.expressions.Interpreter;
-import org.muster.engine.kernels.KeyWords;
-import java.util.List;
 import com.google.common.collect.Lists;
-import org.muster.core.plan.Literal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.rows.Rows;
-import org.muster.engine.memory.expressions.Scalar;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.KeyWords;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Bounds;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+
 /**
  * Turns the keys of a grouping into <em>parts</em> that tell the same groups apart, but are cheaper
  * to compute and compare, and gives the expressions that restore the keys from the parts.
@@ -246,4 +247,3 @@ final class GroupKeys {
     }
   }
 }
-

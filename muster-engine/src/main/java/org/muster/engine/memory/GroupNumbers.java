@@ -1,16 +1,17 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Bounds;
 import java.util.Arrays;
-import org.muster.engine.rows.Bits;
-import org.muster.engine.kernels.KeySort;
-import org.muster.engine.rows.operators.KeyTable;
-import org.muster.engine.kernels.KeyWords;
 import java.util.List;
 import java.util.Optional;
+import org.muster.engine.kernels.KeySort;
+import org.muster.engine.kernels.KeyWords;
+import org.muster.engine.rows.Bits;
+import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.operators.Totals;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.rows.operators.Totals;
+
 /** Gives each row of an aggregate the number of its group, and later each group its keys. */
 sealed interface GroupNumbers {
   /** Writes the group of each of so many rows. */
@@ -151,4 +152,3 @@ sealed interface GroupNumbers {
     }
   }
 }
-

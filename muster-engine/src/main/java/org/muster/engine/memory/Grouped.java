@@ -1,16 +1,17 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.HeldRows;
-import java.util.Iterator;
-import com.google.common.collect.Iterators;
-import java.util.List;
-import java.util.Optional;
 import org.muster.engine.rows.Rows;
-import org.muster.core.plan.Type;
 import org.muster.engine.rows.Vector;
+
 /**
  * The result of an {@link Aggregation}. The groups of its first ranges are kept, and the others are
  * made each time that they are read. So a flood's groups need never be on the heap together.

@@ -3,8 +3,6 @@ package org.muster.engine.memory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;

@@ -1,26 +1,20 @@
 package org.muster.engine.memory;
 
-import java.util.Optional;
-import org.muster.engine.rows.ordering.SqlOrder;
 import com.google.common.collect.Iterators;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
-import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
@@ -32,6 +26,7 @@ import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
+import org.muster.engine.rows.ordering.SqlOrder;
 
 /**
  * The operators of the in-memory engine, for one step of one query. Each gives the rows that DuckDB
@@ -60,8 +55,9 @@ public final class InMemoryEngine {
         && Math.min(sort.getLimit(), sort.getOffset()) >= 0
         && Math.max(sort.getLimit(), sort.getOffset()) <= MOST_LEADING
         && sort.getKeysCount() > 0
-        && sort.getKeysList().stream().allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size())
- && SqlOrder.suits(types.get(sort.getKeys(0).getColumn()));
+        && sort.getKeysList().stream()
+            .allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size())
+        && SqlOrder.suits(types.get(sort.getKeys(0).getColumn()));
   }
 
   static boolean canRankBy(SortKey key, List<Type> types) {
@@ -112,7 +108,8 @@ public final class InMemoryEngine {
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
-          case Pipeline.Encoded encoded when encoded.codes().isCounted() -> pipeline.countOfEncoded();
+          case Pipeline.Encoded encoded when encoded.codes().isCounted() ->
+              pipeline.countOfEncoded();
           case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
           default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
@@ -255,7 +252,9 @@ public final class InMemoryEngine {
 
   /** Unpacking received rows again would cost more than holding them does. */
   private Pipeline toReadTwice(Pipeline input) {
-    return input.source() instanceof Pipeline.Streamed ? Pipeline.of(hold(input)) : input.keepingGroups();
+    return input.source() instanceof Pipeline.Streamed
+        ? Pipeline.of(hold(input))
+        : input.keepingGroups();
   }
 
   /** A projection of all the rows. The columns that it only passes on are not copied. */

@@ -1,9 +1,9 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Bounds;
 import java.util.Iterator;
 import java.util.Optional;
 import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Bounds;
 
 /** The rows of a pipeline's source that meet its conditions. They can be read more than once. */
 sealed interface Pages permits RunPages, StoredPages {
@@ -11,7 +11,8 @@ sealed interface Pages permits RunPages, StoredPages {
   static Pages of(Pipeline pipeline, Resources resources) {
     return switch (pipeline.source()) {
       case Pipeline.Computed computed ->
-          new RunPages(computed.types(), computed::runs, computed::count, pipeline.conditions(), resources);
+          new RunPages(
+              computed.types(), computed::runs, computed::count, pipeline.conditions(), resources);
       case Pipeline.Streamed streamed ->
           new RunPages(streamed.types(), streamed.rows(), pipeline.conditions(), resources);
       case Pipeline.Encoded encoded -> new RunPages(encoded, pipeline.conditions(), resources);

@@ -103,7 +103,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   /** Rows that an operator gives. */
   sealed interface Computed extends Source permits Held, Pairs, Grouped {
- /** Only an upper bound, unless it {@link #isCounted}. */
+    /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 
     default boolean isCounted() {
@@ -176,7 +176,9 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     return source instanceof Encoded encoded && conditions.isEmpty() ? encoded.codes.count() : 0;
   }
 
-  /** For rows that will be read again. If they are groups, as many are kept as there is room for. */
+  /**
+   * For rows that will be read again. If they are groups, as many are kept as there is room for.
+   */
   public Pipeline keepingGroups() {
     if (source instanceof Encoded encoded && encoded.codes instanceof Grouped grouped) {
       grouped.keep(Long.MAX_VALUE);

@@ -1,8 +1,5 @@
 package org.muster.engine.memory;
 
-import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -10,6 +7,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
@@ -59,15 +59,26 @@ final class RunPages implements Pages {
   private final Optional<CodedRows> coded;
   private final Optional<Ranges> ranges;
   private final LongSupplier mostRows;
-  private final Supplier<Function<Run, Iterator<Page>>> pagerOfRanges = Suppliers.memoize(this::pager);
+  private final Supplier<Function<Run, Iterator<Page>>> pagerOfRanges =
+      Suppliers.memoize(this::pager);
 
   RunPages(List<Type> types, RowSource source, List<Expression> conditions, Resources resources) {
-    this(types, () -> Iterators.transform(source.read(), Run::of), source::count, conditions, resources);
+    this(
+        types,
+        () -> Iterators.transform(source.read(), Run::of),
+        source::count,
+        conditions,
+        resources);
   }
 
-  RunPages(List<Type> types, Iterable<Run> runs, LongSupplier mostRows, List<Expression> conditions, Resources resources) {
- this.mostRows = mostRows;
- ranges = Optional.empty();
+  RunPages(
+      List<Type> types,
+      Iterable<Run> runs,
+      LongSupplier mostRows,
+      List<Expression> conditions,
+      Resources resources) {
+    this.mostRows = mostRows;
+    ranges = Optional.empty();
     this.types = types;
     this.runs = runs;
     Interpreter interpreter = new Interpreter(types, resources);
@@ -83,8 +94,8 @@ final class RunPages implements Pages {
     runs = source.codes()::runs;
     this.conditions = conditions.stream().map(rows::compileCondition).toList();
     coded = Optional.of(rows);
- ranges = source.codes().ranges();
- mostRows = source.codes()::count;
+    ranges = source.codes().ranges();
+    mostRows = source.codes()::count;
   }
 
   @Override
@@ -110,7 +121,8 @@ final class RunPages implements Pages {
   @Override
   public Iterator<Page> read(int fromCode, int toCode) {
     return Iterators.concat(
-        Iterators.transform(ranges.orElseThrow().runs(fromCode, toCode), pagerOfRanges.get()::apply));
+        Iterators.transform(
+            ranges.orElseThrow().runs(fromCode, toCode), pagerOfRanges.get()::apply));
   }
 
   @Override

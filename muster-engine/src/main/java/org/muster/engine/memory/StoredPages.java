@@ -72,7 +72,7 @@ final class StoredPages implements Pages {
   }
 
   @Override
- public Optional<Integer> sortedBy() {
+  public Optional<Integer> sortedBy() {
     return sortedBy;
   }
 

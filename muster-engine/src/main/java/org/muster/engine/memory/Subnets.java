@@ -1,9 +1,10 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Call;
-import org.muster.core.plan.Expression;
 import java.util.List;
 import java.util.Optional;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+
 /**
  * The subnets of some lengths that a column's addresses are in. The addresses of one subnet have
  * neighbouring codes, so the first of those can stand for it.

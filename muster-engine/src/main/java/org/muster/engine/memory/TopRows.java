@@ -2,22 +2,23 @@ package org.muster.engine.memory;
 
 import java.util.Arrays;
 import java.util.EnumSet;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.HeldRows;
-import java.util.function.IntFunction;
-import org.muster.engine.memory.expressions.Interpreter;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.kernels.Rankings;
-import org.muster.engine.rows.Rows;
-import org.muster.engine.memory.expressions.Scalar;
 import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
-import org.muster.engine.rows.ordering.SqlOrder;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.Rankings;
+import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.SqlOrder;
+
 /**
  * Finds the first rows of a sort in one pass. It holds the rows that may be among them, and now and
  * then sorts those and drops the surplus. The last that it kept is then the <em>bar</em>, and a row
@@ -64,7 +65,9 @@ final class TopRows {
     isTotal = keys.stream().map(SortKey::getColumn).distinct().count() == types.size();
     Interpreter interpreter = new Interpreter(input.source().types(), resources);
     keyValues =
-        keys.stream().map(key -> interpreter.compile(input.outputs().get(key.getColumn()))).toList();
+        keys.stream()
+            .map(key -> interpreter.compile(input.outputs().get(key.getColumn())))
+            .toList();
     outputs = interpreter.compile(input.outputs());
     wanted = (int) Math.max(1, sort.getOffset() + sort.getLimit());
     held = Rows.empty(Field.of(types));

@@ -1,11 +1,9 @@
 package org.muster.engine.physical;
 
-import org.muster.engine.rows.Field;
-import java.util.Iterator;
-import org.muster.engine.rows.Rows;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,10 +18,12 @@ import org.muster.engine.duckdb.UncheckedSqlException;
 import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.Pipeline;
 import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.RowSource;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.operators.NetworkSet;
 
 /**

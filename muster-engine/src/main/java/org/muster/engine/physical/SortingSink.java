@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
+
 /** A sink that sorts all its rows, and so must hold them unless they come in ascending runs. */
 public interface SortingSink extends RowSink {
   /** The columns that it sorts by. */

@@ -40,8 +40,7 @@ record TopN(Sort sort, boolean needsOrder) implements Operator {
     StepResult all = executor.resultOf(step.input());
     InMemoryEngine engine = executor.engine();
     Optional<Pipeline.Held> leading =
-        all.pipeline()
-            .flatMap(rows -> executor.attempt(() -> engine.leading(rows, sort)));
+        all.pipeline().flatMap(rows -> executor.attempt(() -> engine.leading(rows, sort)));
     List<StepResult> unsorted =
         List.of(leading.map(held -> executor.ofRows(held.types(), held.rows())).orElse(all));
     if (leading.isEmpty() || needsOrder) {

@@ -1,19 +1,18 @@
 package org.muster.engine.run;
 
-import org.muster.engine.rows.ordering.RowOrder;
-import org.muster.core.query.Batch;
-import org.muster.core.plan.Exchange;
-import org.muster.engine.rows.Fallback;
-import java.util.stream.IntStream;
 import java.util.Iterator;
 import java.util.List;
+import org.muster.core.plan.Exchange;
+import org.muster.core.query.Batch;
+import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.physical.SortingSink;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.ordering.RowOrder;
 import org.muster.engine.rows.packing.OutputBudget;
 import org.muster.engine.rows.packing.Packer;
-import org.muster.engine.rows.Rows;
-import org.muster.engine.physical.SortingSink;
-import java.util.stream.Stream;
 import org.muster.engine.rows.screening.UnpackedSize;
-import org.muster.engine.duckdb.Workspace;
+
 /** Packs what a site sends on one exchange, within the limit on its size. */
 final class SiteOutput implements SortingSink {
   private final int number;
@@ -62,4 +61,3 @@ final class SiteOutput implements SortingSink {
     return packer.finish();
   }
 }
-

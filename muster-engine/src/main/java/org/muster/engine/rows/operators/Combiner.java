@@ -53,7 +53,6 @@ public final class Combiner {
     return Long.BYTES * (1 + keys.length + steps.size());
   }
 
-
   public Totals totals(int groups) {
     return new Totals(steps, groups);
   }

@@ -2,8 +2,8 @@ package org.muster.engine.rows.operators;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.muster.engine.kernels.KeyWords;
 import java.util.stream.Stream;
+import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
 
@@ -28,8 +28,8 @@ final class FirstOccurrences {
     groupNumbers.append(groups, count);
     int next = seen.count();
     List<Vector> key = new ArrayList<>(values);
- key.addFirst(groupNumbers);
- seen.add(key, numbers);
+    key.addFirst(groupNumbers);
+    seen.add(key, numbers);
     Vector first = values.getFirst();
     long[] source = first.values();
     shown.clear();
@@ -45,8 +45,8 @@ final class FirstOccurrences {
   }
 
   void clear() {
- seen.clear();
- }
+    seen.clear();
+  }
 
   long bytes() {
     return seen.bytes();

@@ -6,7 +6,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.rows.Bits;
-import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
 
 /**
@@ -39,7 +38,12 @@ final class KeyLayout {
    * earlier layout was made for.
    */
   KeyLayout(
-      @Nullable KeyLayout earlier, List<Lane> known, int count, List<Lane> added, int from, int to) {
+      @Nullable KeyLayout earlier,
+      List<Lane> known,
+      int count,
+      List<Lane> added,
+      int from,
+      int to) {
     usedBits = new int[2 * added.size()];
     for (int field = 0; field < added.size(); field++) {
       long[] ends =

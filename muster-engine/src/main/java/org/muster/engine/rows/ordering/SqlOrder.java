@@ -4,12 +4,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import org.muster.engine.rows.Field;
 import java.util.List;
-import org.muster.engine.rows.Rows;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+
 /** The order that ORDER BY gives rows, by numbers that compare as their values do. */
 public final class SqlOrder {
   /** As their bytes in UTF-8 compare, which Java's own order of surrogates does not. */

@@ -1,8 +1,8 @@
 package org.muster.engine.rows.operators;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.engine.rows.Field;
@@ -24,8 +24,7 @@ class TotalsTest {
     totals.add(groups, 3, page);
 
     assertThat(withRows(totals)).containsExactly(0);
-    assertThat(totals.finish(List.of()).vector(0).value(0))
-        .isEqualTo((1L << 32) + 3);
+    assertThat(totals.finish(List.of()).vector(0).value(0)).isEqualTo((1L << 32) + 3);
   }
 
   @Test
