@@ -181,14 +181,17 @@ final class TopRows {
       if (verdicts[row] != 0) {
         continue;
       }
+      int order;
+      int sign = direction;
       if (otherIsNull || field.isNull(row)) {
-        verdicts[row] = ofNull * Boolean.compare(field.isNull(row), otherIsNull);
+        order = Boolean.compare(field.isNull(row), otherIsNull);
+        sign = ofNull;
       } else if (field.carry(row) != other.carry(0)) {
-        verdicts[row] = direction * Long.compare(field.carry(row), other.carry(0));
+        order = Long.compare(field.carry(row), other.carry(0));
       } else {
-        verdicts[row] =
-            direction * Long.compare(SqlOrder.comparable(field.field(), values[row]), otherValue);
+        order = Long.compare(SqlOrder.comparable(field.field(), values[row]), otherValue);
       }
+      verdicts[row] = sign * Integer.signum(order);
       anyTie |= verdicts[row] == 0;
     }
     return anyTie;

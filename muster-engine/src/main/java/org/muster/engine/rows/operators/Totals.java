@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import org.muster.core.query.Problem;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -222,7 +223,7 @@ public final class Totals {
       carries = carries == null ? new long[rowCounts.length] : carries;
       carries[group] += carry;
       if (carry >= MOST_CARRY || carry <= -MOST_CARRY || Math.abs(carries[group]) >= MOST_CARRY) {
-        throw new QueryException("a sum is out of range");
+        throw new QueryException(Problem.OUT_OF_RANGE, "a sum is out of range");
       }
     }
 
@@ -236,7 +237,7 @@ public final class Totals {
       }
       for (int i = 0; carries != null && i < count; i++) {
         if (carries[groups[i]] != 0 && step.result == Field.BIGINT) {
-          throw new QueryException("bigint out of range");
+          throw new QueryException(Problem.OUT_OF_RANGE, "bigint out of range");
         }
         target.setCarry(first + i, carries[groups[i]]);
       }
