@@ -1,10 +1,10 @@
 package org.muster.engine.rows.operators;
 
-import org.muster.core.query.Problem;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Problem;
 import org.muster.engine.kernels.Accumulators;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
