@@ -125,6 +125,11 @@ public final class InMemoryEngine {
   }
 
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
+    Optional<WeightedGrouping> weighted = WeightedGrouping.of(input, grouping, resources);
+    if (weighted.isPresent()) {
+      return WeightedGrouping.restored(
+          aggregate(weighted.get().input(), weighted.get().grouping()), grouping);
+    }
     return new Aggregation(input, grouping, resources).result();
   }
 
