@@ -91,14 +91,16 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
         // The JVM says that it has read them, which must not go among the peer's own output.
         "-XX:+DisplayVMOutputToStderr",
         // The quick compiler's profiling code is slow, so the interpreter profiles instead, from a
-        // hundredth of tier 3's thresholds on. A method reaches tier 4's thresholds first, and if it
+        // hundredth of tier 3's thresholds on. A method reaches tier 4's thresholds first, and if
+        // it
         // is excluded there it gets the quick compiler's plain code.
         "-XX:Tier0ProfilingStartPercentage=1",
         "-XX:Tier3InvocationThreshold=1500",
         "-XX:Tier3MinInvocationThreshold=1500",
         "-XX:Tier3CompileThreshold=100000",
         "-XX:Tier3BackEdgeThreshold=200000",
-        // These are low, since code that runs once for each question would else be interpreted for minutes.
+        // These are low, since code that runs once for each question would else be interpreted for
+        // minutes.
         "-XX:Tier0InvokeNotifyFreqLog=4",
         "-XX:Tier4InvocationThreshold=15",
         "-XX:Tier4MinInvocationThreshold=2",

@@ -24,7 +24,10 @@ class PeerJvmTest {
   void theCpuDecidesTheCompilersAndTheMemoryDecidesTheHeap() {
     assertThat(options("0.33", "2G"))
         .contains(
-            "-Xms1024m", "-Xmx1024m", "-XX:ActiveProcessorCount=2", "-XX:CompilerDirectivesFile=" + folder.resolve("lib/compilers.json"));
+            "-Xms1024m",
+            "-Xmx1024m",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:CompilerDirectivesFile=" + folder.resolve("lib/compilers.json"));
     assertThat(options("3.5", "").toString())
         .contains("ActiveProcessorCount=4")
         .doesNotContain("CompilerDirectives");
