@@ -42,3 +42,12 @@ install_test_packages() {
   echo "  sudo apt-get update && sudo apt-get install --no-install-recommends ${missing[*]}" >&2
   return 1
 }
+
+# Debian's SQLAlchemy is too old to know psycopg 3, so these come from conda-forge.
+install_python_clients() {
+  local folder=$HOME/.cache/muster/python-clients clients=(asyncpg pandas psycopg psycopg2 'sqlalchemy>=2.1')
+  [ ! -x "$folder/bin/python" ] || return 0
+  command -v micromamba >/dev/null && micromamba create -y -p "$folder" -c conda-forge "${clients[@]}" >/dev/null && return 0
+  echo "One test needs Python with ${clients[*]}. Install micromamba, or make a virtual environment with them in $folder" >&2
+  return 1
+}

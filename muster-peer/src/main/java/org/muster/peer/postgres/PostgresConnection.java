@@ -116,6 +116,8 @@ final class PostgresConnection {
       if (code == CANCEL_REQUEST) {
         cancelOther.accept(
             ((long) opening.int32() << 32) | Integer.toUnsignedLong(opening.int32()));
+        // Under TLS, libpq takes an end without the closing alert for a failure.
+        channel.shutdownOutput();
         return;
       } else if (code == TLS_REQUEST && !encrypted && services.tls().isPresent()) {
         encrypt(services.tls().get());

@@ -1,5 +1,7 @@
 package org.muster.peer.postgres;
 
+import java.util.stream.IntStream;
+import org.muster.peer.postgres.wire.Formats;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.HashMap;
@@ -19,8 +21,15 @@ final class PreparedStatements {
   /**
    * A prepared statement. A parameter's type is 0 if the client left it open. The SQL is kept as
    * text, because its tokens take more memory.
+   *
+   * @param describedTypes the types, with those that the client was told for the open ones
    */
-  record Prepared(String sql, List<Integer> types, Description description) {}
+  record Prepared(String sql, List<Integer> types, List<Integer> describedTypes, Description description) {
+    /** A binary value can only be read as what it was described as. Text says what it means. */
+    List<Integer> typesIn(Formats formats) {
+      return IntStream.range(0, types.size()).mapToObj(index -> (formats.isBinary(index) ? describedTypes : types).get(index)).toList();
+    }
+  }
 
   /**
    * The columns that the client was last told a statement has. Drivers keep that, and read later
@@ -60,7 +69,7 @@ final class PreparedStatements {
     for (Map.Entry<String, Prepared> statement : statements.entrySet()) {
       Prepared prepared = statement.getValue();
       characters +=
-          statement.getKey().length() + prepared.sql().length() + 8L * prepared.types().size();
+          statement.getKey().length() + prepared.sql().length() + 16L * prepared.types().size();
     }
     return characters;
   }

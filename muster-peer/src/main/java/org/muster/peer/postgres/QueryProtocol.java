@@ -1,5 +1,9 @@
 package org.muster.peer.postgres;
 
+import java.util.Optional;
+import org.muster.peer.postgres.statement.Cursors;
+import java.util.Collections;
+import org.muster.peer.postgres.statement.CopyOut;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -39,6 +43,7 @@ final class QueryProtocol {
   private final ClientMemory.Account memory;
   private final PreparedStatements statements = new PreparedStatements();
   private final Map<String, Portal> portals = new HashMap<>();
+private final Cursors cursors = new Cursors();
 
   /**
    * True after an error in the extended protocol, when all messages are ignored until the next
@@ -54,7 +59,7 @@ final class QueryProtocol {
 
   /** Holds so many bytes beside the connection's statements and portals, until the next call. */
   void makeRoom(long bytes) throws SqlError {
-    long held = 2 * statements.characters();
+    long held = 2 * statements.characters() + cursors.bytes();
     for (Map.Entry<String, Portal> portal : portals.entrySet()) {
       held += 2L * portal.getKey().length() + portal.getValue().bytes();
     }
@@ -109,6 +114,7 @@ final class QueryProtocol {
     }
     if (!interpreter.inTransaction()) {
       portals.clear();
+cursors.endTransaction();
     }
     output.ready(interpreter.inTransaction());
   }
@@ -123,8 +129,7 @@ final class QueryProtocol {
       makeRoom(bytes);
       Portal portal = new Portal(statement, List.of(), Formats.TEXT, bytes, new Description());
       try {
-        if (!portal.result().fields().isEmpty()) {
-          output.fields(portal.result().fields(), Formats.TEXT);
+        if (!portal.fields().isEmpty()) { output.fields(portal.fields(), Formats.TEXT);
         }
       } catch (SqlError error) {
         throw error.after(sql.codePointCount(0, sql.indexOf(statement.toString())));
@@ -147,7 +152,7 @@ final class QueryProtocol {
     for (int count = statement.parameterCount(); types.size() < count; ) {
       types.add(0);
     }
-    statements.put(name, new Prepared(statement.toString(), types, new Description()));
+    statements.put(name, new Prepared(statement.toString(), types, new ArrayList<>(types), new Description()));
     output.signal(Signal.PARSED);
   }
 
@@ -162,7 +167,7 @@ final class QueryProtocol {
     }
     makeRoom(
         BYTES_PER_CHARACTER * prepared.sql().length() + BYTES_PER_PARAMETER_BYTE * message.size());
-    Parameters parameters = new Parameters(prepared.types());
+    Parameters parameters = new Parameters(prepared.typesIn(formats));
     for (int index = 0; index < prepared.types().size(); index++) {
       parameters.add(message.value(), formats.isBinary(index));
     }
@@ -180,7 +185,10 @@ final class QueryProtocol {
   }
 
   private void describe(char kind, String name) throws IOException, SqlError {
-    if (kind == 'P') {
+    if (kind == 'P' && cursors.fieldsOf(name).isPresent()) {
+      sendFields(cursors.fieldsOf(name).orElseThrow(), Formats.TEXT);
+      return;
+    } else if (kind == 'P') {
       // Execute follows at once, so the question is asked now rather than planned twice.
       portal(name).describe();
       return;
@@ -192,12 +200,20 @@ final class QueryProtocol {
         interpreter.byDeadline(
             () -> Parameters.withNulls(new SqlText(prepared.sql()), prepared.types(), interpreter));
     makeRoom(statement.bytes());
-    List<ResultColumn> fields = statement.isEmpty() ? List.of() : interpreter.describe(statement);
+    List<ResultColumn> fields = fieldsOf(statement);
+    List<Integer> types = interpreter.byDeadline(() -> interpreter.describeParameters(new SqlText(prepared.sql()), prepared.types()));
     memory.awaitClient();
-    output.parameterTypes(
-        prepared.types().stream().map(type -> type == 0 ? ValueType.TEXT.oid() : type).toList());
+    Collections.copy(prepared.describedTypes(), types);
+    output.parameterTypes(types);
     prepared.description().set(fields);
     sendFields(fields, Formats.TEXT);
+  }
+
+  private List<ResultColumn> fieldsOf(SqlText statement) throws SqlError {
+    if (statement.isEmpty() || CopyOut.covers(statement)) {
+      return List.of();
+    }
+    return Cursors.covers(statement) ? cursors.describe(statement) : interpreter.describe(statement);
   }
 
   private void sendFields(List<ResultColumn> fields, Formats formats) throws IOException {
@@ -240,7 +256,8 @@ final class QueryProtocol {
     private final Description description;
     private boolean isDescribed;
     private @Nullable Result result;
-    private long bytesOfResult;
+    private @Nullable CopyOut copy;
+private long bytesOfResult;
     private int sent;
 
     /**
@@ -267,13 +284,13 @@ final class QueryProtocol {
 
     Result result() throws IOException, SqlError {
       if (result == null) {
-        memory.awaitPeer();
-        Result computed = interpreter.run(statement, lists);
-        memory.awaitClient();
-        long bytes = computed.bytes();
-        makeRoom(bytesOfRequest + bytes);
-        result = computed;
-        bytesOfResult = bytes;
+        if (Cursors.covers(statement)) {
+          result = cursors.run(statement, this::run);
+        } else {
+          copy = CopyOut.covers(statement) ? new CopyOut(statement) : null;
+          result = run(copy == null ? statement : copy.query());
+          bytesOfResult = result.bytes();
+        }
         statements.removeIf(statement::deallocates);
         if (result.notice().isPresent()) {
           output.notice(result.notice().get());
@@ -285,8 +302,36 @@ final class QueryProtocol {
       return result;
     }
 
-    void describe() throws IOException, SqlError {
+    private Result run(SqlText query) throws SqlError {
+      memory.awaitPeer();
+      Result computed = interpreter.run(query, lists);
+      memory.awaitClient();
+      makeRoom(bytesOfRequest + computed.bytes());
+      return computed;
+    }
+
+    /** The columns that the client is told of. A COPY has none. */
+    List<ResultColumn> fields() throws IOException, SqlError {
       List<ResultColumn> fields = statement.isEmpty() ? List.of() : result().fields();
+      return copy == null ? fields : List.of();
+    }
+
+    private void copyAll(CopyOut format, Result whole) throws IOException {
+      output.beginCopy(whole.fields().size());
+      Optional<String> header = format.header(whole.fields());
+      if (header.isPresent()) {
+        output.copyLine(header.get());
+      }
+      for (List<@Nullable String> row : whole.rows()) {
+        memory.awaitClient();
+        output.copyLine(format.line(row));
+      }
+      output.signal(Signal.COPY_DONE);
+      output.complete("COPY " + whole.rows().size());
+    }
+
+    void describe() throws IOException, SqlError {
+      List<ResultColumn> fields = fields();
       isDescribed = true;
       description.set(fields);
       sendFields(fields, formats);
@@ -299,7 +344,10 @@ final class QueryProtocol {
         return;
       }
       Result whole = result();
-      if (!isDescribed) {
+      if (copy != null) {
+copyAll(copy, whole);
+return;
+} else if (!isDescribed) {
         description.check(whole.fields());
       }
       int count = Math.min(whole.rows().size() - sent, limit > 0 ? limit : Integer.MAX_VALUE);

@@ -773,6 +773,69 @@ class PostgresServerTest {
   }
 
   @Test
+  void everyKindOfJdbcMetadataIsAnswered() throws SQLException {
+    try (var connection = connect("secret", "")) {
+      DatabaseMetaData catalogue = connection.getMetaData();
+      assertThat(catalogue.getSQLKeywords().split(",", -1)).contains("ilike").doesNotContain("select");
+      assertThat(column(catalogue.getCatalogs(), "TABLE_CAT")).containsExactly("muster");
+      assertThat(column(catalogue.getTypeInfo(), "TYPE_NAME")).contains("inet", "int8");
+      assertThat(column(catalogue.getTablePrivileges(null, "public", "flows"), "PRIVILEGE")).contains("SELECT");
+      for (ResultSet none : List.of(
+              catalogue.getIndexInfo(null, "public", "flows", false, true),
+              catalogue.getImportedKeys(null, "public", "flows"),
+              catalogue.getExportedKeys(null, "public", "flows"),
+              catalogue.getBestRowIdentifier(null, "public", "flows", 0, true),
+              catalogue.getFunctions(null, "public", "%"),
+              catalogue.getProcedures(null, "public", "%"),
+              catalogue.getProcedureColumns(null, "public", "%", "%"),
+              catalogue.getUDTs(null, "public", "%", null))) {
+        assertThat(none.next()).isFalse();
+      }
+    }
+  }
+
+  /** These have the forms with which DBeaver and its like fill their trees. */
+  @ParameterizedTest
+  @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock =
+          """
+          SELECT reset_val FROM pg_settings WHERE name = 'search_path' => public
+          SELECT count(*), min(enumlabel) FROM pg_catalog.pg_enum => 0|
+          SELECT count(*) FROM pg_index i JOIN pg_class c ON c.oid = i.indrelid => 0
+          SELECT max(attname) FROM pg_attribute WHERE attrelid = 'public.sites'::pg_catalog.regclass => site
+          SELECT a.atttypid::regtype, CAST(attrelid AS regclass) FROM pg_attribute a WHERE attname = 'network' => cidr|blocklist
+          SELECT to_regtype('hstore'), to_regtype('integer'), 'int8'::regtype::text => |23|bigint
+          SELECT array_agg(relname ORDER BY relname) FROM pg_class WHERE relname = ANY ('{flows,sites}') => {flows,sites}
+          SELECT c.reltype, pg_get_partkeydef(c.oid), pg_get_expr(c.relpartbound, c.oid), d.description FROM pg_class c LEFT JOIN pg_description d ON d.objoid = c.oid AND d.classoid = 'pg_class'::regclass WHERE relname = 'flows' => 0|||
+          SELECT pg_get_expr(f.adbin, f.adrelid, true), d.objid, a.attnum FROM pg_attribute a LEFT JOIN pg_attrdef f ON f.adrelid = a.attrelid LEFT JOIN pg_depend d ON d.refobjid = a.attrelid WHERE attname = 'region' => ||3
+          SELECT r.rolname, d.description FROM pg_roles r LEFT JOIN pg_shdescription d ON d.objoid = r.oid => muster|
+          """)
+  void theCatalogueHasPostgresqlsShape(String sql, String row) throws IOException {
+    assertThat(psql("target_session_attrs=primary").run(sql)).endsWith("\n" + row + "\n(1 row)\n");
+  }
+
+  @Test
+  void setConfigSetsTheTermsOfTheNextQuestion() throws IOException {
+    assertThat(psql("").run("SELECT set_config('muster.min_coverage', '0.25', false)", "SHOW muster.min_coverage"))
+        .isEqualTo("set_config\n0.25\n(1 row)\nmuster.min_coverage\n0.25\n(1 row)\n");
+  }
+
+  @Test
+  void copyWritesAnAnswerAsCsvOrTextWithItsCoverage() throws IOException {
+    assertThat(psql("").run("\\copy (SELECT * FROM flows) TO STDOUT CSV HEADER"))
+        .contains("covers 2 of 3 sites", "yes,port,count,", "\nt,443,", ",\"\",1999-", "\n,,,10000,,,,,,\n");
+    assertThat(psql("").run("COPY flows TO STDOUT (DELIMITER ':')")).contains(":2001\\:db8\\:\\:1:", "\n\\N:\\N:\\N:10000:");
+    assertThat(psql("").run("COPY flows FROM STDIN")).startsWith("ERROR:  0A000");
+  }
+
+  @Test
+  void aCursorStepsThroughOneAnswerAndEndsWithItsTransaction() throws IOException {
+    assertThat(psql("").run("BEGIN", "DECLARE c CURSOR FOR SELECT * FROM flows", "FETCH 2 FROM c", "FETCH ALL c", "FETCH c",
+            "MOVE BACKWARD 2 IN c", "FETCH PRIOR FROM c", "COMMIT", "FETCH c"))
+        .containsSubsequence("covers 2 of 3", "t|443", "f|-1", "(2 rows)", "|10000|", "(1 row)", "(0 rows)", "MOVE 2", "t|443", "(1 row)", "ERROR:  34000");
+    assertThat(pact.asked).hasSize(1);
+  }
+
+  @Test
   void rowsCanBeFetchedInStepsFromOneAnswer() throws SQLException {
     try (var connection = connect("secret", "");
         Statement statement = connection.createStatement()) {

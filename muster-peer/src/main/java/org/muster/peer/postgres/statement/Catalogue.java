@@ -1,5 +1,10 @@
 package org.muster.peer.postgres.statement;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.muster.sql.syntax.Lexeme;
 import static org.muster.peer.postgres.statement.SqlText.quote;
 
 import com.google.common.collect.ImmutableSet;
@@ -12,10 +17,12 @@ import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.functions.Functions;
 
 /**
- * Recognises the queries with which clients explore the schema, and translates them for the {@link
+ * Recognises the queries with which clients explore the schema, and has them answered by the {@link
  * CatalogueDatabase}.
  */
 final class Catalogue {
+  private static final String UNLOCK = "pg_advisory_unlock_all";
+
   private static final ImmutableSet<String> NAMES =
       ImmutableSet.of(
           "information_schema",
@@ -29,8 +36,7 @@ final class Catalogue {
           "session_user");
 
   /**
-   * Catalogue tables for features that Muster lacks. Clients read them for every table, often with
-   * exotic SQL.
+   * Catalogue tables for features that Muster lacks. Clients read them for every table, often with SQL that DuckDB cannot read.
    */
   private static final ImmutableSet<String> ALWAYS_EMPTY =
       ImmutableSet.of(
@@ -40,8 +46,7 @@ final class Catalogue {
           "pg_inherits",
           "pg_index",
           "pg_constraint",
-          "pg_proc",
-          "pg_roles");
+          "pg_proc", "pg_enum", "pg_extension", "pg_trigger");
 
   private final Settings settings;
   private final String user;
@@ -102,11 +107,33 @@ final class Catalogue {
   }
 
   Result query(SqlText statement) throws SqlError {
-    if (isSurelyEmpty(statement)) {
+    if (statement.size() == 4 && statement.has(0, "select", UNLOCK, "(", ")")) {
+      // A pool sends this after each use of a connection, so it must not wait for the child process.
+      return Result.select(List.of(new ResultColumn(UNLOCK, ValueType.TEXT)), List.of(Arrays.asList("")));
+    }
+    Map<String, String> shown = new TreeMap<>(settings.all());
+    shown.putAll(Settings.FIXED);
+    String sql = CatalogueDialect.translate(statement, settings);
+    try {
+      return CatalogueProcess.query(CatalogueContents.script(database, user, shown, statement), sql);
+    } catch (SqlError beyondDuckDb) {
+      if (!isSurelyEmpty(statement)) {
+        throw beyondDuckDb;
+      }
       return Result.select(List.of(new ResultColumn("none", ValueType.TEXT)), List.of());
     }
-    return CatalogueProcess.query(
-        CatalogueContents.script(database, user), translate(statement).toString());
+  }
+
+  /** The types of the parameters that the statement casts, by their numbers. */
+  static Map<Integer, ValueType> parameterTypes(SqlText statement) {
+    Map<Integer, ValueType> types = new HashMap<>();
+    for (int index = 0; index < statement.size(); index++) {
+      if (statement.kind(index) == Lexeme.Kind.PARAMETER && statement.has(index + 1, ":", ":")) {
+        String name = statement.value(index + 3) + (statement.has(index + 4, "[") ? "[]" : "");
+        types.putIfAbsent(Integer.valueOf(statement.value(index)), ValueType.named(name));
+      }
+    }
+    return types;
   }
 
   private static boolean isSurelyEmpty(SqlText statement) {
@@ -122,58 +149,6 @@ final class Catalogue {
   private static boolean isOuterJoined(SqlText statement, int table) {
     int start = statement.has(table - 1, ".") ? table - 2 : table;
     return statement.has(start - 2, "left", "join") || statement.has(start - 2, "outer", "join");
-  }
-
-  private SqlText translate(SqlText statement) throws SqlError {
-    SqlText.Edit edit = statement.edit();
-    for (int index = 0; index < statement.size(); ) {
-      index += translateAt(statement, index, edit);
-    }
-    return edit.result();
-  }
-
-  /**
-   * Translates the construct at this index, and returns the number of tokens that it has dealt
-   * with.
-   */
-  private int translateAt(SqlText statement, int index, SqlText.Edit edit) throws SqlError {
-    int length = 1;
-    String replacement = null;
-    if (statement.has(index, "operator", "(", "pg_catalog", ".", "~", ")")) {
-      length = 6;
-      replacement = "~";
-    } else if (statement.has(index, "collate", "pg_catalog", ".", "default")) {
-      length = 4;
-      replacement = "";
-    } else if (statement.has(index, "pg_catalog", ".")) {
-      length = 2;
-      replacement = "";
-    } else if (statement.has(index, "information_schema", ".")) {
-      replacement = "standard";
-    } else if (statement.has(index, "current_setting", "(") && statement.has(index + 3, ")")) {
-      length = 4;
-      replacement = quote(settings.show(statement.value(index + 2)));
-    } else if (statement.has(index, "(", "select", "case", "when", "trim", "(", "s", "[")) {
-      // Grafana's way of listing the search path, with set-returning functions in FROM.
-      length = bracketed(statement, index);
-      replacement = "('public')";
-    } else if (statement.has(index, "(", "c", ".", "reloptions", "|", "|")) {
-      // The storage options in psql's \d+.
-      length = bracketed(statement, index);
-      replacement = "([''], '')";
-    }
-    if (replacement != null) {
-      edit.replace(index, index + length, replacement);
-    }
-    return length;
-  }
-
-  /** The number of tokens from an opening bracket to its partner. */
-  private static int bracketed(SqlText statement, int opening) {
-    int end = opening + 1;
-    int depth = statement.token(opening).depth();
-    while (end < statement.size() && statement.token(end++).depth() > depth) {}
-    return end - opening;
   }
 
   private static IntStream names(SqlText statement) {

@@ -1,5 +1,10 @@
 package org.muster.peer.postgres.statement;
 
+import static java.util.stream.Collectors.joining;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.muster.peer.postgres.statement.SqlText.quote;
 
@@ -14,18 +19,38 @@ import org.muster.peer.postgres.wire.ValueType;
 
 /** The tables and macros that a catalogue query sees: the schema and the session. */
 final class CatalogueContents {
-  private static final String SCRIPT = readScript();
+  private static final String SCRIPT = read("catalogue.sql");
+
+  /** By their letters in catalogue-tables.txt. PostgreSQL mostly writes "none" as 0, not as NULL. */
+  private static final ImmutableMap<String, String> COLUMN_TYPES =
+      ImmutableMap.of("", "TEXT", "b", "BOOLEAN DEFAULT false", "i", "INTEGER DEFAULT 0", "n", "INTEGER",
+          "l", "BIGINT", "d", "DOUBLE", "I", "INTEGER[]", "T", "TEXT[]");
+
+  /** The statement that makes each table, by the table's name. */
+  private static final ImmutableMap<String, String> TABLES = readTables();
 
   private CatalogueContents() {}
 
-  /** The statements that fill an empty database. */
-  static String script(String database, String user) {
+  /** The statements that fill an empty database for this query. Most tables are not needed. */
+  static String script(String database, String user, Map<String, String> settings, SqlText query) {
+    StringJoiner tables = new StringJoiner("\n");
+    TABLES.forEach(
+        (name, creation) -> {
+          if (SCRIPT.contains("INTO " + name + " ") || query.find(name.substring(name.indexOf('.') + 1)) >= 0) {
+            tables.add(creation);
+          }
+        });
+    StringJoiner values = new StringJoiner(", ");
+    settings.forEach((name, value) -> values.add(row(name, value)));
     return """
+        CREATE SCHEMA standard;
         CREATE TABLE session AS SELECT %s AS database_name, %s AS user_name;
-        CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length);
+        CREATE TABLE settings AS FROM (VALUES %s) t (name, setting);
+        CREATE TABLE types AS FROM (VALUES %s) t (oid, short_name, sql_name, length, category);
         CREATE TABLE fields AS FROM (VALUES %s) t (relation, table_name, number, name, type, nullable);
         """
-            .formatted(quote(database), quote(user), types(), fields())
+            .formatted(quote(database), quote(user), values, types(), fields())
+        + tables
         + SCRIPT
         + "SET lock_configuration = true";
   }
@@ -35,13 +60,30 @@ final class CatalogueContents {
   }
 
   static boolean hasTable(String name) {
-    return SCRIPT.contains("TABLE " + name + " ");
+    return TABLES.containsKey(name);
   }
 
-  private static String readScript() {
+  private static ImmutableMap<String, String> readTables() {
+    ImmutableMap.Builder<String, String> tables = ImmutableMap.builder();
+    for (String paragraph : Splitter.on("\n\n").split(read("catalogue-tables.txt"))) {
+      if (!paragraph.startsWith("#")) {
+        List<String> words = Splitter.onPattern("\\s+").omitEmptyStrings().splitToList(paragraph);
+        String columns = words.stream().skip(1).map(CatalogueContents::column).collect(joining(", "));
+        tables.put(words.getFirst(), "CREATE TABLE %s (%s);".formatted(words.getFirst(), columns));
+      }
+    }
+    return tables.buildOrThrow();
+  }
+
+  private static String column(String word) {
+    List<String> parts = Splitter.on(':').splitToList(word + ":");
+    return '"' + parts.get(0) + "\" " + COLUMN_TYPES.get(parts.get(1));
+  }
+
+  private static String read(String resource) {
     try {
       return Resources.toString(
-          Resources.getResource(CatalogueContents.class, "catalogue.sql"), UTF_8);
+          Resources.getResource(CatalogueContents.class, resource), UTF_8);
     } catch (IOException brokenJar) {
       throw new UncheckedIOException(brokenJar);
     }
@@ -50,9 +92,21 @@ final class CatalogueContents {
   private static String types() {
     StringJoiner rows = new StringJoiner(", ");
     for (ValueType type : ValueType.values()) {
-      rows.add(row(type.oid(), type.shortName(), type.sqlName(), type.length()));
+      rows.add(row(type.oid(), type.shortName(), type.sqlName(), type.length(), category(type)));
     }
     return rows.toString();
+  }
+
+  private static String category(ValueType type) {
+    return switch (type) {
+      case BOOLEAN -> "B";
+      case SMALLINT, INTEGER, BIGINT, OID, REAL, DOUBLE, NUMERIC -> "N";
+      case TEXT, VARCHAR, NAME -> "S";
+      case DATE, TIMESTAMP, INSTANT -> "D";
+      case INTERVAL -> "T";
+      case INET, CIDR -> "I";
+      default -> "A";
+    };
   }
 
   private static String fields() {

@@ -1,5 +1,8 @@
 package org.muster.peer.postgres.statement;
 
+import java.util.Optional;
+import org.muster.peer.postgres.wire.ArrayLiterals;
+import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableSet;
@@ -55,7 +58,7 @@ final class CatalogueDatabase {
           "array_length",
           "array_to_string",
           "list_value",
-          "contains",
+          "contains", "unnest", "generate_series", "generate_subscripts", "array_position", "string_to_array", "json_object", "bool_and", "bool_or", "rank", "dense_rank", "concat", "split_part", "position", "strpos", "starts_with", "left", "right", "ltrim", "rtrim", "abs",
           "regexp_full_match");
 
   /** The script makes the tables that the query reads. */
@@ -157,7 +160,10 @@ final class CatalogueDatabase {
             case "HUGEINT" -> ValueType.NUMERIC;
             case "DOUBLE" -> ValueType.DOUBLE;
             case "TIMESTAMP" -> ValueType.INSTANT;
-            default -> ValueType.TEXT;
+            case "VARCHAR[]" -> ValueType.TEXT_ARRAY;
+case "INTEGER[]" -> ValueType.INTEGER_ARRAY;
+case "BIGINT[]" -> ValueType.BIGINT_ARRAY;
+default -> ValueType.TEXT;
           };
       // PostgreSQL names a column after its function, without the arguments.
       fields.add(
@@ -173,6 +179,9 @@ final class CatalogueDatabase {
       return null;
     } else if (type == ValueType.BOOLEAN) {
       return results.getBoolean(column) ? "t" : "f";
+    } else if (type.element().isPresent()) {
+      Object[] elements = (Object[]) results.getArray(column).getArray();
+      return ArrayLiterals.write(Arrays.stream(elements).map(element -> Optional.ofNullable(element).map(Object::toString)).toList());
     } else if (type == ValueType.INSTANT) {
       LocalDateTime time = results.getObject(column, LocalDateTime.class);
       return AnswerRows.timestamp(time.toInstant(ZoneOffset.UTC).toString());

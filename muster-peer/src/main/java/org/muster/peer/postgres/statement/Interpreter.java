@@ -1,5 +1,8 @@
 package org.muster.peer.postgres.statement;
 
+import java.util.Objects;
+import java.util.HashMap;
+import org.muster.peer.postgres.wire.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,8 @@ public final class Interpreter {
     SqlText statement = Catalogue.expandShorthand(given);
     if (SessionCommands.covers(statement)) {
       return session.run(statement);
+    } else if (SessionCommands.setsConfiguration(statement)) {
+      return catalogue.query(session.setConfiguration(statement, true));
     }
     session.noteQuery();
     if (statement.find(ANSWER, "(") >= 0) {
@@ -48,6 +53,8 @@ public final class Interpreter {
     SqlText statement = Catalogue.expandShorthand(given);
     if (SessionCommands.covers(statement)) {
       return session.describe(statement);
+    } else if (SessionCommands.setsConfiguration(statement)) {
+      return catalogue.query(session.setConfiguration(statement, false)).fields();
     } else if (statement.find(ANSWER, "(") >= 0) {
       return storedAnswer(statement).fields();
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
@@ -66,12 +73,40 @@ public final class Interpreter {
     return pact.byDeadline(work);
   }
 
+  /** Returns the parameters' types, where each that the client left open is that of its first use. */
+  public List<Integer> describeParameters(SqlText statement, List<Integer> declared) throws SqlError {
+    List<String> literals = new ArrayList<>();
+    Map<Integer, Optional<String>> open = new HashMap<>();
+    for (int oid : declared) {
+      int number = literals.size() + 1;
+      literals.add(oid == 0 ? "$" + number : ParameterLiterals.of(oid, null));
+      if (oid == 0) {
+        open.put(number, Optional.empty());
+      }
+    }
+    Map<Integer, ValueType> found = new HashMap<>();
+    if (Catalogue.covers(statement)) {
+      found.putAll(Catalogue.parameterTypes(statement));
+    } else if (!open.isEmpty()) {
+      parameterTypes(statement.bind(literals), List.of(), open).forEach((number, type) -> found.put(number, onTheWire(type)));
+    }
+    List<Integer> types = new ArrayList<>(declared);
+    for (int number : open.keySet()) {
+      types.set(number - 1, found.getOrDefault(number, ValueType.TEXT).oid());
+    }
+    return types;
+  }
+
+  private static ValueType onTheWire(SqlType type) {
+    return Objects.requireNonNullElse(type.element(), type).equals(SqlType.LOCAL_TIMESTAMP) ? ValueType.named(type.toString()) : ValueType.ofColumn(type.toString());
+  }
+
   /** The types that a question gives its parameters. Other statements give them none. */
   Map<Integer, SqlType> parameterTypes(
       SqlText given, List<AttachedList> lists, Map<Integer, Optional<String>> values)
       throws SqlError {
-    SqlText statement = Catalogue.expandShorthand(given);
-    if (SessionCommands.covers(statement) || statement.find(ANSWER, "(") >= 0) {
+    SqlText statement = Catalogue.expandShorthand(Cursors.queryOf(given));
+if (SessionCommands.covers(statement) || SessionCommands.setsConfiguration(statement) || statement.find(ANSWER, "(") >= 0) {
       return Map.of();
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
       List<AttachedList> all = new ArrayList<>(lists);

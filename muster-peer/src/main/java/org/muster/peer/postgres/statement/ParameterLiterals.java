@@ -38,7 +38,8 @@ final class ParameterLiterals {
 
   static Optional<String> castTarget(ValueType type) {
     return switch (type) {
-      case TEXT, VARCHAR -> Optional.empty();
+      case TEXT, VARCHAR, NAME -> Optional.empty();
+case OID -> Optional.of("bigint");
       case SMALLINT -> Optional.of("integer");
       case REAL -> Optional.of("double precision");
       case TIMESTAMP -> Optional.of("timestamp");

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.statement;
 
+import java.util.Objects;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,8 +33,7 @@ final class SessionCommands {
           "abort",
           "savepoint",
           "release",
-          "discard",
-          "deallocate");
+          "discard", "unlisten", "deallocate");
 
   private final Settings settings;
   private final Transaction transaction;
@@ -147,7 +147,17 @@ final class SessionCommands {
     if (Settings.isTerm(name)) {
       checkSeparated(statement, sign + 1);
     }
-    if (statement.kind(sign + 1) == Lexeme.Kind.WORD && value.equals("default")) {
+    boolean isDefault = statement.kind(sign + 1) == Lexeme.Kind.WORD && value.equals("default");
+    change(name, isDefault ? null : value, local);
+    return Settings.fixed(name)
+        .filter(fixed -> !fixed.regionMatches(true, 0, value, 0, value.length()))
+        .map(fixed -> Result.of("SET").withNotice(name + " is always " + fixed + " here."))
+        .orElse(Result.of("SET"));
+  }
+
+  /** A null value stands for the default. */
+  private void change(String name, @Nullable String value, boolean local) throws SqlError {
+    if (value == null) {
       settings.reset(name, local);
     } else {
       settings.set(name, value, local);
@@ -156,10 +166,30 @@ final class SessionCommands {
     if (local && Settings.isTerm(name)) {
       unusedLocalTerm = name;
     }
-    return Settings.fixed(name)
-        .filter(fixed -> !fixed.regionMatches(true, 0, value, 0, value.length()))
-        .map(fixed -> Result.of("SET").withNotice(name + " is always " + fixed + " here."))
-        .orElse(Result.of("SET"));
+  }
+
+  /** Whether it calls set_config, and has no clause that could keep a call from being made. */
+  static boolean setsConfiguration(SqlText statement) {
+    return statement.has(0, "select") && statement.find("set_config", "(") >= 0
+        && Stream.of("from", "where", "case").allMatch(word -> statement.find(word) < 0);
+  }
+
+  /** Returns the statement with its value in the place of each call of set_config. */
+  SqlText setConfiguration(SqlText statement, boolean takesEffect) throws SqlError {
+    SqlText.Edit edit = statement.edit();
+    for (int index = 0; index < statement.size(); index++) {
+      if (statement.has(index, "set_config", "(")) {
+        if (!statement.has(index + 3, ",") || !statement.has(index + 5, ",") || !statement.has(index + 7, ")")) {
+          throw new SqlError(State.UNSUPPORTED, "Write set_config('name', 'value', false).");
+        }
+        String value = statement.has(index + 4, "null") ? null : statement.value(index + 4);
+        if (takesEffect) {
+          change(statement.value(index + 2), value, statement.value(index + 6).startsWith("t"));
+        }
+        edit.replace(index + 2, index + 7, SqlText.quote(Objects.requireNonNullElse(value, "")));
+      }
+    }
+    return edit.result();
   }
 
   private Result show(SqlText statement) throws SqlError {

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.statement;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -35,5 +36,15 @@ final class SettingNames {
     } catch (IOException brokenJar) {
       throw new UncheckedIOException(brokenJar);
     }
+  }
+
+/** The values of those unused settings that drivers read. */
+  static Optional<String> valueWhenUnset(String key) {
+    return switch (key) {
+      case "jit" -> Optional.of("off");
+      case "default_transaction_read_only" -> Optional.of("on");
+      case "default_transaction_isolation" -> Optional.of("read committed");
+      default -> Optional.empty();
+    };
   }
 }

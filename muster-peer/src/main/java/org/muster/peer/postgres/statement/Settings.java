@@ -29,6 +29,7 @@ public final class Settings {
           "IntervalStyle", "postgres",
           "TimeZone", "UTC",
           "integer_datetimes", "on",
+"in_hot_standby", "off",
           "standard_conforming_strings", "on");
 
   private static final String MIN_COVERAGE = "muster.min_coverage";
@@ -171,6 +172,7 @@ public final class Settings {
   String show(String name) throws SqlError {
     return fixed(name)
         .or(() -> Optional.ofNullable(inForce.get(key(name))))
+.or(() -> SettingNames.valueWhenUnset(key(name)))
         .orElseThrow(() -> unknown(name));
   }
 

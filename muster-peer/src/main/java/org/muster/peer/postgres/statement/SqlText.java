@@ -155,6 +155,19 @@ public final class SqlText {
     return -1;
   }
 
+  /** The number of tokens from an opening bracket to its partner, both included. */
+  int bracketed(int opening) {
+    int end = opening + 1;
+    while (end < size() && token(end++).depth() > token(opening).depth()) {}
+    return end - opening;
+  }
+
+  /** These tokens alone. Blanks stand for what precedes them, so that errors keep their places. */
+  SqlText part(int from, int until) {
+    int start = token(from).start();
+    return new SqlText(" ".repeat(start) + text.substring(start, token(until - 1).end()));
+  }
+
   Edit edit() {
     return new Edit();
   }

@@ -49,11 +49,12 @@ public final class BinaryValues {
       case BOOLEAN -> new byte[] {(byte) (text.equals("t") ? 1 : 0)};
       case SMALLINT -> Shorts.toByteArray(Short.parseShort(text));
       case INTEGER -> Ints.toByteArray(Integer.parseInt(text));
-      case BIGINT -> Longs.toByteArray(Long.parseLong(text));
+      case OID -> Ints.toByteArray(Integer.parseUnsignedInt(text));
+case BIGINT -> Longs.toByteArray(Long.parseLong(text));
       case REAL -> Ints.toByteArray(Float.floatToIntBits(Float.parseFloat(text)));
       case DOUBLE -> Longs.toByteArray(Double.doubleToLongBits(Double.parseDouble(text)));
       case NUMERIC -> encodeNumeric(new BigDecimal(text));
-      case TEXT, VARCHAR -> text.getBytes(UTF_8);
+      case TEXT, VARCHAR, NAME -> text.getBytes(UTF_8);
       case DATE -> Ints.toByteArray((int) DAYS.between(EPOCH_DAY, LocalDate.parse(text)));
       case TIMESTAMP, INSTANT ->
           Longs.toByteArray(
@@ -66,7 +67,7 @@ public final class BinaryValues {
 
   /** Throws an unchecked exception if the bytes are no value of the type. */
   public static String decode(ValueType type, byte[] bytes) throws SqlError {
-    if (type.length() > 0 && bytes.length != type.length()) {
+    if (type.length() > 0 && type != ValueType.NAME && bytes.length != type.length()) {
       throw new IllegalArgumentException("not " + type.length() + " bytes");
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
@@ -74,11 +75,12 @@ public final class BinaryValues {
       case BOOLEAN -> Boolean.toString(buffer.get() != 0);
       case SMALLINT -> Short.toString(buffer.getShort());
       case INTEGER -> Integer.toString(buffer.getInt());
-      case BIGINT -> Long.toString(buffer.getLong());
+      case OID -> Integer.toUnsignedString(buffer.getInt());
+case BIGINT -> Long.toString(buffer.getLong());
       case REAL -> Double.toString(buffer.getFloat());
       case DOUBLE -> Double.toString(buffer.getDouble());
       case NUMERIC -> decodeNumeric(buffer).toPlainString();
-      case TEXT, VARCHAR -> ClientText.decode(bytes);
+      case TEXT, VARCHAR, NAME -> ClientText.decode(bytes);
       case DATE -> EPOCH_DAY.plusDays(buffer.getInt()).toString();
       case TIMESTAMP, INSTANT -> EPOCH.plus(buffer.getLong(), MICROS).toString();
       case INTERVAL -> decodeInterval(buffer);

@@ -20,6 +20,7 @@ public final class Outgoing {
     CLOSED('3'),
     NO_DATA('n'),
     EMPTY_QUERY('I'),
+COPY_DONE('c'),
     SUSPENDED('s');
 
     private final char type;
@@ -111,6 +112,21 @@ public final class Outgoing {
       }
     }
     send('D', body);
+  }
+
+  /** Announces a COPY of so many columns, all as text. */
+  public void beginCopy(int columns) throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.writeByte(0);
+    body.writeShort(columns);
+    body.write(new byte[Short.BYTES * columns]);
+    send('H', body);
+  }
+
+  public void copyLine(String line) throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.write(line.getBytes(UTF_8));
+    send('d', body);
   }
 
   public void complete(String tag) throws IOException {

@@ -10,12 +10,14 @@ public enum ValueType {
   SMALLINT(21, 2, "int2", "smallint"),
   INTEGER(23, 4, "int4", "integer"),
   BIGINT(20, 8, "int8", "bigint"),
-  REAL(700, 4, "float4", "real"),
+  OID(26, 4, "oid", "oid"),
+REAL(700, 4, "float4", "real"),
   DOUBLE(701, 8, "float8", "double precision"),
   NUMERIC(1700, -1, "numeric", "numeric"),
   TEXT(25, -1, "text", "text"),
   VARCHAR(1043, -1, "varchar", "character varying"),
-  DATE(1082, 4, "date", "date"),
+  NAME(19, 64, "name", "name"),
+DATE(1082, 4, "date", "date"),
   TIMESTAMP(1114, 8, "timestamp", "timestamp without time zone"),
   INSTANT(1184, 8, "timestamptz", "timestamp with time zone"),
   INTERVAL(1186, 16, "interval", "interval"),
@@ -25,7 +27,8 @@ public enum ValueType {
   SMALLINT_ARRAY(1005, SMALLINT),
   INTEGER_ARRAY(1007, INTEGER),
   BIGINT_ARRAY(1016, BIGINT),
-  DOUBLE_ARRAY(1022, DOUBLE),
+  OID_ARRAY(1028, OID),
+DOUBLE_ARRAY(1022, DOUBLE),
   NUMERIC_ARRAY(1231, NUMERIC),
   TEXT_ARRAY(1009, TEXT),
   VARCHAR_ARRAY(1015, VARCHAR),
@@ -68,10 +71,13 @@ public enum ValueType {
   public static ValueType ofColumn(String typeName) {
     return typeName.startsWith("timestamp")
         ? (typeName.endsWith("[]") ? INSTANT_ARRAY : INSTANT)
-        : Arrays.stream(values())
-            .filter(type -> type.sqlName.equals(typeName))
-            .findFirst()
-            .orElse(TEXT);
+        : named(typeName);
+  }
+
+  /** The type that has this name in SQL or in the catalogue, or else text. */
+  public static ValueType named(String name) {
+    return Arrays.stream(values()).filter(type -> type.sqlName.equals(name) || type.shortName.equals(name)
+        || (type.element != null && name.equals(type.element.shortName + "[]"))).findFirst().orElse(TEXT);
   }
 
   /** The type of the elements, if this is an array. */

@@ -1,5 +1,5 @@
 -- As much of PostgreSQL's catalogue as clients need to list tables and columns, in DuckDB's SQL.
--- The tables session, types and fields have been filled from the schema.
+-- The tables session, settings, types and fields have been filled, and those of catalogue-tables.txt are there, empty.
 
 SET integer_division = true;
 SET preserve_identifier_case = false;
@@ -8,6 +8,7 @@ SET default_null_order = 'nulls_last_on_asc_first_on_desc';
 CREATE TYPE regclass AS TEXT;
 CREATE TYPE regtype AS TEXT;
 CREATE TYPE regproc AS TEXT;
+CREATE TYPE regnamespace AS TEXT;
 CREATE TYPE name AS TEXT;
 
 -- These take the place of DuckDB's own, and call the engine's functions, which take linear time.
@@ -27,77 +28,109 @@ CREATE MACRO current_catalog() AS (SELECT database_name FROM session);
 CREATE MACRO current_user() AS (SELECT user_name FROM session);
 CREATE MACRO session_user() AS (SELECT user_name FROM session);
 CREATE MACRO current_schema() AS 'public';
-CREATE MACRO current_schemas(implicit) AS ['public'];
+CREATE MACRO current_schemas(implicit) AS CASE WHEN implicit THEN ['pg_catalog', 'public'] ELSE ['public'] END;
 CREATE MACRO quote_ident(identifier) AS identifier;
 CREATE MACRO parse_ident(identifier) AS string_split(replace(identifier, '"', ''), '.');
-CREATE MACRO format_type(wanted, modifier) AS (SELECT sql_name FROM types WHERE types.oid = wanted);
-CREATE MACRO pg_table_is_visible(relation) AS true;
-CREATE MACRO pg_type_is_visible(type) AS true;
-CREATE MACRO pg_table_size(relation) AS NULL::BIGINT;
-CREATE MACRO pg_size_pretty(bytes) AS CASE WHEN bytes IS NOT NULL THEN error('no size can be shown here')::TEXT END;
+CREATE MACRO array_lower(elements, dimension) AS CASE WHEN len(elements) > 0 THEN 1 END;
+CREATE MACRO array_upper(elements, dimension) AS nullif(len(elements), 0);
+-- The session has made the change, and left only the value.
+CREATE MACRO set_config(setting) AS setting;
+CREATE MACRO pg_is_in_recovery() AS false;
+CREATE MACRO pg_backend_pid() AS 0;
+CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 CREATE MACRO pg_get_userbyid(role) AS 'muster';
 CREATE MACRO pg_encoding_to_char(number) AS 'UTF8';
-CREATE MACRO pg_get_expr(expression, relation, pretty := true) AS NULL::TEXT;
+CREATE MACRO pg_size_pretty(bytes) AS CASE WHEN bytes IS NOT NULL THEN error('no size can be shown here')::TEXT END;
+
+-- Everything can be seen and read, and nothing can be changed.
+CREATE MACRO pg_table_is_visible(object) AS true;
+CREATE MACRO pg_type_is_visible(object) AS true;
+CREATE MACRO pg_function_is_visible(object) AS true;
+CREATE MACRO pg_collation_is_visible(object) AS true;
+CREATE MACRO only_reads(rights) AS regexp_matches(rights, 'select|usage|connect', 'i');
+CREATE MACRO has_table_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
+CREATE MACRO has_schema_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
+CREATE MACRO has_database_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
+CREATE MACRO has_any_column_privilege(object, rights) AS only_reads(rights), (role, object, rights) AS only_reads(rights);
+
+-- Sizes are not known, and there are no comments, defaults, keys, indexes, partitions or views.
+CREATE MACRO pg_table_size(object) AS NULL::BIGINT;
+CREATE MACRO pg_relation_size(object) AS NULL::BIGINT;
+CREATE MACRO pg_total_relation_size(object) AS NULL::BIGINT;
+CREATE MACRO pg_indexes_size(object) AS NULL::BIGINT;
+CREATE MACRO pg_database_size(object) AS NULL::BIGINT;
+CREATE MACRO pg_tablespace_size(object) AS NULL::BIGINT;
+CREATE MACRO pg_stat_get_numscans(object) AS NULL::BIGINT;
 CREATE MACRO obj_description(object, catalogue := '') AS NULL::TEXT;
+CREATE MACRO shobj_description(object, catalogue) AS NULL::TEXT;
 CREATE MACRO col_description(relation, number) AS NULL::TEXT;
+CREATE MACRO pg_get_expr(expression, relation, pretty := true) AS NULL::TEXT;
+CREATE MACRO pg_get_constraintdef(object, pretty := true) AS NULL::TEXT;
+CREATE MACRO pg_get_indexdef(object, number := 0, pretty := true) AS NULL::TEXT;
+CREATE MACRO pg_get_partkeydef(object) AS NULL::TEXT;
+CREATE MACRO pg_get_ruledef(object, pretty := true) AS NULL::TEXT;
+CREATE MACRO pg_get_triggerdef(object, pretty := true) AS NULL::TEXT;
+CREATE MACRO pg_get_viewdef(object, pretty := true) AS NULL::TEXT;
+CREATE MACRO pg_get_serial_sequence(relation, field) AS NULL::TEXT;
+CREATE MACRO pg_tablespace_location(object) AS NULL::TEXT;
 
-CREATE TABLE pg_namespace AS
-FROM (VALUES (11, 'pg_catalog', 10), (2200, 'public', 10)) t (oid, nspname, nspowner);
+INSERT INTO pg_namespace (oid, nspname, nspowner) VALUES (11, 'pg_catalog', 10), (2200, 'public', 10);
+INSERT INTO pg_roles (oid, rolname, rolconnlimit) VALUES (10, 'muster', -1);
+INSERT INTO pg_tablespace (oid, spcname, spcowner) VALUES (1663, 'pg_default', 10);
+INSERT INTO pg_settings BY NAME SELECT name, setting, setting AS reset_val FROM settings;
 
-CREATE TABLE pg_database AS
-SELECT 1 AS oid, database_name AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
-  'C' AS datctype, NULL::TEXT AS daticulocale, 'c' AS datlocprovider, true AS datallowconn,
-  false AS datistemplate, NULL::TEXT[] AS datacl
+INSERT INTO pg_database BY NAME
+SELECT 1 AS oid, database_name AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate, 'C' AS datctype,
+  'c' AS datlocprovider, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace
 FROM session;
 
-CREATE TABLE pg_class AS
-SELECT DISTINCT 16384 + relation AS oid, table_name AS relname, 2200 AS relnamespace,
-  'r' AS relkind, 10 AS relowner, 0 AS relam, 0 AS relchecks, 0 AS reltablespace, 0 AS reloftype,
-  0 AS reltoastrelid, 'p' AS relpersistence, 'd' AS relreplident, false AS relhasindex,
-  false AS relhasrules, false AS relhastriggers, false AS relrowsecurity,
-  false AS relforcerowsecurity, false AS relispartition
-FROM fields ORDER BY oid;
+INSERT INTO pg_class BY NAME
+SELECT 16384 + relation AS oid, table_name AS relname, 2200 AS relnamespace, 'r' AS relkind, 10 AS relowner,
+  'p' AS relpersistence, 'd' AS relreplident, -1 AS reltuples, true AS relispopulated, count(*) AS relnatts
+FROM fields GROUP BY relation, table_name ORDER BY oid;
 
-CREATE TABLE pg_attribute AS
+INSERT INTO pg_attribute BY NAME
 SELECT 16384 + relation AS attrelid, name AS attname, number AS attnum, type AS atttypid,
-  -1 AS atttypmod, length AS attlen, NOT nullable AS attnotnull, false AS attisdropped,
-  false AS atthasdef, '' AS attidentity, '' AS attgenerated, 0 AS attcollation,
-  'p' AS attstorage, '' AS attcompression, -1 AS attstattarget
+  -1 AS atttypmod, length AS attlen, NOT nullable AS attnotnull, '' AS attidentity, '' AS attgenerated,
+  'p' AS attstorage, '' AS attcompression, -1 AS attstattarget, true AS attislocal
 FROM fields JOIN types ON types.oid = fields.type ORDER BY attrelid, attnum;
 
-CREATE TABLE pg_type AS
-SELECT oid, short_name AS typname, 11 AS typnamespace, length AS typlen, 'b' AS typtype,
-  false AS typnotnull, -1 AS typtypmod, 0 AS typbasetype, ',' AS typdelim,
-  coalesce((SELECT oid FROM types e WHERE '_' || e.short_name = t.short_name), 0) AS typelem,
-  coalesce((SELECT oid FROM types a WHERE a.short_name = '_' || t.short_name), 0) AS typarray,
-  0 AS typrelid, 0 AS typcollation,
-  CASE WHEN sql_name LIKE '%[]' THEN 'pg_catalog.array_in' ELSE short_name || 'in' END AS typinput
-FROM types t;
+INSERT INTO pg_type BY NAME
+SELECT t.oid, t.short_name AS typname, 11 AS typnamespace, 10 AS typowner, t.length AS typlen, 'b' AS typtype,
+  t.category AS typcategory, true AS typisdefined, -1 AS typtypmod, ',' AS typdelim, 'i' AS typalign, 'p' AS typstorage,
+  coalesce(e.oid, 0) AS typelem, coalesce(a.oid, 0) AS typarray,
+  CASE WHEN e.oid IS NULL THEN t.short_name || 'in' ELSE 'pg_catalog.array_in' END AS typinput
+FROM types t LEFT JOIN types e ON '_' || e.short_name = t.short_name LEFT JOIN types a ON a.short_name = '_' || t.short_name
+ORDER BY t.oid;
 
-CREATE TABLE pg_tables AS
-SELECT 'public' AS schemaname, relname AS tablename, 'muster' AS tableowner FROM pg_class;
+INSERT INTO pg_tables BY NAME SELECT 'public' AS schemaname, relname AS tablename, 'muster' AS tableowner FROM pg_class;
 
-CREATE TABLE pg_am (oid INTEGER, amname TEXT);
-CREATE TABLE pg_attrdef (adrelid INTEGER, adnum INTEGER, adbin TEXT);
-CREATE TABLE pg_collation (oid INTEGER, collname TEXT);
-CREATE TABLE pg_description (objoid INTEGER, classoid TEXT, objsubid INTEGER, description TEXT);
-CREATE TABLE pg_extension (extname TEXT, extversion TEXT);
-CREATE TABLE pg_settings AS SELECT 'max_index_keys' AS name, '32' AS setting;
+INSERT INTO standard.schemata BY NAME
+SELECT database_name AS catalog_name, nspname AS schema_name, 'muster' AS schema_owner FROM pg_namespace, session;
 
--- Stands for information_schema, a name that DuckDB keeps for itself.
-CREATE SCHEMA standard;
-
-CREATE TABLE standard.schemata AS
-SELECT database_name AS catalog_name, nspname AS schema_name FROM pg_namespace, session;
-
-CREATE TABLE standard.tables AS
+INSERT INTO standard.tables BY NAME
 SELECT database_name AS table_catalog, 'public' AS table_schema, relname AS table_name,
-  'BASE TABLE' AS table_type
+  'BASE TABLE' AS table_type, 'NO' AS is_insertable_into, 'NO' AS is_typed
 FROM pg_class, session ORDER BY oid;
 
-CREATE TABLE standard.columns AS
+INSERT INTO standard.columns BY NAME
 SELECT database_name AS table_catalog, 'public' AS table_schema, table_name, name AS column_name,
-  number AS ordinal_position, NULL::TEXT AS column_default,
-  CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, sql_name AS data_type,
-  short_name AS udt_name
+  number AS ordinal_position, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, sql_name AS data_type,
+  'pg_catalog' AS udt_schema, short_name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM fields JOIN types ON types.oid = fields.type, session ORDER BY relation, number;
+
+-- What regclass, regtype and regnamespace name. A macro's argument is bound inside its subquery,
+-- so no column here has the name of one in the catalogue.
+CREATE VIEW objects (object_kind, object_id, object_schema, object_name, object_shown) AS
+SELECT 'regclass', oid, 'public', relname, relname FROM pg_class
+UNION ALL SELECT 'regtype', oid, 'pg_catalog', short_name, sql_name FROM types
+UNION ALL SELECT 'regnamespace', oid, NULL, nspname, nspname FROM pg_namespace;
+
+CREATE MACRO is_object(kind, given) AS object_kind = kind
+  AND list_contains([object_id::TEXT, object_name, object_shown, object_schema || '.' || object_name], lower(replace(given, '"', '')));
+CREATE MACRO number_of_object(kind, given) AS (SELECT min(object_id) FROM objects WHERE is_object(kind, given));
+CREATE MACRO name_of_object(given, kind) AS (SELECT min(object_shown) FROM objects WHERE is_object(kind, given));
+CREATE MACRO to_regclass(given) AS number_of_object('regclass', given);
+CREATE MACRO to_regtype(given) AS number_of_object('regtype', given);
+CREATE MACRO to_regnamespace(given) AS number_of_object('regnamespace', given);
+CREATE MACRO format_type(given, modifier) AS name_of_object(given, 'regtype');

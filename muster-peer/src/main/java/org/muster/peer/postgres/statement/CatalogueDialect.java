@@ -1,0 +1,125 @@
+package org.muster.peer.postgres.statement;
+
+import static java.util.stream.Collectors.joining;
+import org.jspecify.annotations.Nullable;
+import org.muster.sql.syntax.ArraySyntax;
+import org.muster.peer.postgres.wire.SqlError;
+import com.google.common.collect.ImmutableSet;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.syntax.Lexeme;
+import static org.muster.peer.postgres.statement.SqlText.quote;
+import org.muster.peer.postgres.wire.SqlError.State;
+
+/** Translates what PostgreSQL's clients write in catalogue queries, and DuckDB reads otherwise. */
+final class CatalogueDialect {
+  /** A value of these types is an object's number, which is written and shown as its name. */
+  private static final ImmutableSet<String> OBJECT_TYPES = ImmutableSet.of("regclass", "regtype", "regnamespace");
+
+  /** What takes the place of so many tokens. */
+  private record Replacement(int length, String sql) {}
+
+  private final SqlText statement;
+  private final Settings settings;
+
+  private CatalogueDialect(SqlText statement, Settings settings) {
+    this.statement = statement;
+    this.settings = settings;
+  }
+
+  static String translate(SqlText given, Settings settings) throws SqlError {
+    SqlText statement = unqualified(given);
+    CatalogueDialect dialect = new CatalogueDialect(statement, settings);
+    SqlText.Edit edit = statement.edit();
+    for (int index = 0; index < statement.size(); ) {
+      Replacement found = statement.kind(index) == Lexeme.Kind.STRING ? dialect.literalAt(index) : dialect.constructAt(index);
+      if (found != null) {
+        edit.replace(index, index + found.length(), found.sql());
+      }
+      index += found == null ? 1 : found.length();
+    }
+    return edit.result().toString();
+  }
+
+  private static SqlText unqualified(SqlText statement) {
+    SqlText.Edit edit = statement.edit();
+    for (int index = 0; index < statement.size(); index++) {
+      if (statement.has(index, "pg_catalog", ".")) {
+        edit.replace(index, index + 2, "");
+      }
+    }
+    return edit.result();
+  }
+
+  private @Nullable Replacement constructAt(int index) throws SqlError {
+    if (statement.has(index, "operator", "(", "~", ")")) {
+      return new Replacement(4, "~");
+    } else if (statement.has(index, "collate") && statement.isName(index + 1)) {
+      return new Replacement(2, "");
+    } else if (statement.has(index, "information_schema", ".")) {
+      return new Replacement(1, "standard");
+    } else if (statement.has(index, "json_build_object", "(")) {
+      return new Replacement(1, "json_object");
+    } else if (statement.has(index, "current_setting", "(") && statement.has(index + 3, ")")) {
+      return new Replacement(4, quote(settings.show(statement.value(index + 2))));
+    } else if (statement.has(index, "(", "select", "case", "when", "trim", "(", "s", "[")) {
+      // Grafana's way of listing the search path, with set-returning functions in FROM.
+      return new Replacement(statement.bracketed(index), "('public')");
+    } else if (statement.has(index, "(", "c", ".", "reloptions", "|", "|")) {
+      // The storage options in psql's \d+.
+      return new Replacement(statement.bracketed(index), "([''], '')");
+    }
+    return objectCastAt(index);
+  }
+
+  /**
+   * DuckDB has no type that is both a name and a number. Clients cast a literal to compare it with
+   * numbers, and anything else to show it, so the one becomes a number and the other a name.
+   */
+  private @Nullable Replacement objectCastAt(int index) {
+    if (statement.has(index, "cast", "(") && statement.kind(index + 2) == Lexeme.Kind.STRING && endsObjectCast(index + 3)) {
+      return new Replacement(6, object(index + 2, index + 4, index + 6));
+    } else if (endsObjectCast(index)) {
+      return new Replacement(3, "AS TEXT)" + nameCall(index + 1));
+    }
+    boolean followsOperand = statement.has(index - 1, ")") || (statement.isName(index - 1) && !statement.has(index - 2, ":") && !statement.has(index - 1, "null"));
+    return followsOperand && isObjectCast(index) ? new Replacement(3, nameCall(index + 2)) : null;
+  }
+
+  private @Nullable Replacement literalAt(int index) throws SqlError {
+    if (isObjectCast(index + 1)) {
+      return new Replacement(4, object(index, index + 3, index + 4));
+    }
+    boolean isArray =
+        (statement.has(index + 1, ":", ":") && statement.has(index + 4, "["))
+            || (statement.has(index + 1, "as") && statement.has(index + 3, "["))
+            || statement.has(index - 2, "any", "(")
+            || statement.has(index - 2, "all", "(");
+    return isArray ? new Replacement(1, list(statement.value(index))) : null;
+  }
+
+  private static String list(String array) throws SqlError {
+    try {
+      return ArraySyntax.elementsOf(array).stream().map(element -> element.map(SqlText::quote).orElse("NULL")).collect(joining(",", "[", "]"));
+    } catch (Rejection | IllegalArgumentException malformed) {
+      throw new SqlError(State.INVALID_VALUE, "An array is malformed: " + malformed.getMessage());
+    }
+  }
+
+  private boolean isObjectCast(int index) {
+    return statement.has(index, ":", ":") && OBJECT_TYPES.contains(statement.value(index + 2));
+  }
+
+  private boolean endsObjectCast(int index) {
+    return statement.has(index, "as") && OBJECT_TYPES.contains(statement.value(index + 1)) && statement.has(index + 2, ")");
+  }
+
+  private String object(int literal, int type, int next) {
+    String number = "number_of_object(%s, %s)".formatted(quote(statement.value(type)), quote(statement.value(literal)));
+    return statement.has(next, ":", ":", "text") ? number + nameCall(type) : number;
+  }
+
+  /** DuckDB reads {@code x.f(y)} as {@code f(x, y)}, so the operand's start need not be found. */
+  private String nameCall(int type) {
+    return ".name_of_object(" + quote(statement.value(type)) + ")";
+  }
+}

@@ -1,0 +1,75 @@
+"""Uses Python's PostgreSQL clients as their manuals do, on the pact of five at the given URL."""
+
+import asyncio
+import datetime
+import io
+import ipaddress
+import sys
+
+import asyncpg
+import pandas as pd
+import psycopg
+import psycopg2
+import sqlalchemy
+
+URL = sys.argv[1]
+SITES = ["site-0000", "site-0001", "site-0002", "site-0003"]
+ALL_SITES = "SELECT site FROM sites ORDER BY site"
+
+
+def use_sqlalchemy(driver):
+    engine = sqlalchemy.create_engine(URL.replace("postgresql:", f"postgresql+{driver}:"))
+    inspector = sqlalchemy.inspect(engine)
+    assert sorted(inspector.get_table_names()) == ["blocklist", "firewall", "flows", "sites"]
+    assert inspector.get_schema_names() == ["public"]
+    assert inspector.get_view_names() == inspector.get_sequence_names() == []
+    assert not inspector.has_table("dns")
+    flows = sqlalchemy.Table("flows", sqlalchemy.MetaData(), autoload_with=engine)
+    assert (str(flows.c.src_ip.type), flows.c.src_ip.nullable) == ("INET", False)
+    assert not flows.primary_key
+    assert not flows.indexes
+    busy = sqlalchemy.select(flows.c.site).where(flows.c.proto.in_([6, 17])).distinct()
+    assert list(pd.read_sql(busy.order_by("site").limit(3), engine).site) == SITES[:3]
+    assert list(pd.read_sql(ALL_SITES, engine).site) == SITES
+    assert sorted(pd.read_sql_table("sites", engine).site) == SITES
+    with engine.connect().execution_options(stream_results=True) as streaming:
+        assert [len(part) for part in pd.read_sql_query(ALL_SITES, streaming, chunksize=3)] == [3, 1]
+
+
+def use_psycopg():
+    with psycopg.connect(URL) as connection, connection.cursor("named") as cursor:
+        cursor.execute("SELECT site FROM sites WHERE site > %s ORDER BY site", [SITES[0]])
+        assert cursor.fetchmany(2) == [(SITES[1],), (SITES[2],)]
+        cursor.scroll(-1)
+        assert cursor.fetchall() == [(SITES[2],), (SITES[3],)]
+        with connection.cursor().copy(f"COPY ({ALL_SITES}) TO STDOUT") as copy:
+            assert [site for (site,) in copy.rows()] == SITES
+    file = io.StringIO()
+    psycopg2.connect(URL).cursor().copy_to(file, "sites", columns=["site"])
+    assert sorted(file.getvalue().split()) == SITES
+
+
+async def use_asyncpg():
+    async with asyncpg.create_pool(URL, min_size=1, max_size=1) as pool:
+        assert await pool.fetchval("SELECT array_agg(DISTINCT length(site)) FROM sites") == [9]
+        rows = await pool.fetch(
+            "SELECT DISTINCT site FROM flows WHERE proto = ANY($1) AND ts > $2 AND src_ip <<= $3"
+            " AND bytes > $4 AND site <> ALL($5) AND ts > now() - $6::interval ORDER BY 1 LIMIT $7",
+            [6, 17],
+            datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC),
+            ipaddress.ip_network("0.0.0.0/0"),
+            0,
+            SITES[:1],
+            datetime.timedelta(days=1),
+            2,
+        )
+        assert [row["site"] for row in rows] == SITES[1:3]
+        async with pool.acquire() as connection, connection.transaction():
+            cursor = await connection.cursor(ALL_SITES)
+            assert [row["site"] for row in await cursor.fetch(3)] == SITES[:3]
+
+
+use_psycopg()
+asyncio.run(use_asyncpg())
+use_sqlalchemy("psycopg")
+use_sqlalchemy("psycopg2")
