@@ -13,6 +13,9 @@ import org.muster.core.query.MissingSites;
 /**
  * An answer, as docs/api.md describes it.
  *
+ * @param id empty for a local answer
+ * @param totalRows how many rows all the pages of a local answer have
+ * @param nextPage names the page after this one, if a local answer has one
  * @param json the whole answer, exactly as the peer sent it
  */
 public record Answer(
@@ -22,12 +25,20 @@ public record Answer(
     List<Column> columns,
     List<List<JsonNode>> rows,
     List<Warning> warnings,
-    Manifest manifest,
-    @JacksonInject("json") String json) {
+    Manifest manifest, boolean local, long totalRows, @Nullable String nextPage, @JacksonInject("json") String json) {
   /** Answers from older releases have no warnings. */
   public Answer {
-    warnings = Objects.requireNonNullElse(warnings, List.of());
+    Objects.requireNonNull(columns); Objects.requireNonNull(rows);
+id = Objects.requireNonNullElse(id, ""); warnings = Objects.requireNonNullElse(warnings, List.of());
   }
+
+/** What files call it: its ID, or for a local answer its time. */
+public String name() { return local ? "local-" + asOf.replace(":", "") : id; }
+
+/** The same answer, shown with other columns. */
+public Answer showing(List<Column> newColumns, List<List<JsonNode>> newRows, List<Warning> newWarnings) {
+return new Answer(id, sql, asOf, newColumns, newRows, newWarnings, manifest, local, totalRows, nextPage, json);
+}
 
   /** Something that a reader of the rows should know. */
   public record Warning(String code, String message) {}

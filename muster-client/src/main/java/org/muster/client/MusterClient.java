@@ -1,5 +1,6 @@
 package org.muster.client;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -197,7 +198,13 @@ public final class MusterClient {
     return Answer.parse(send(request("GET", path, BodyPublishers.noBody()), PATIENCE));
   }
 
-  public JsonNode get(String path) throws IOException {
+  /** The page that follows this one of a local answer, if any does. */
+public Optional<Answer> pageAfter(Answer page) throws IOException {
+String next = page.nextPage();
+return next == null ? Optional.empty() : Optional.of(Answer.parse(send(request("GET", path("/v1/pages", next), BodyPublishers.noBody()), PATIENCE)));
+}
+
+public JsonNode get(String path) throws IOException {
     return call("GET", path, BodyPublishers.noBody());
   }
 

@@ -17,7 +17,7 @@ public record Question(
     Optional<Instant> asOf,
     List<String> requiredSites,
     Optional<Duration> maxLag,
-    Map<String, ListTable> tables) {
+    Map<String, ListTable> tables, Addressees addressees) {
   /** Makes a question without lists. */
   public Question(
       String sql,
@@ -26,36 +26,37 @@ public record Question(
       Optional<Instant> asOf,
       List<String> requiredSites,
       Optional<Duration> maxLag) {
-    this(sql, minCoverage, deadline, asOf, requiredSites, maxLag, Map.of());
+    this(sql, minCoverage, deadline, asOf, requiredSites, maxLag, Map.of(), new Addressees.All());
   }
 
   /** Makes a question with the default terms. */
   public static Question of(String sql) {
     return new Question(
-        sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty(), Map.of());
+        sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty());
   }
 
   public Question withSql(String newSql) {
-    return new Question(newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables);
+    return new Question(newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees);
   }
 
   public Question withMinCoverage(double share) {
-    return new Question(sql, share, deadline, asOf, requiredSites, maxLag, tables);
+    return new Question(sql, share, deadline, asOf, requiredSites, maxLag, tables, addressees);
   }
 
   public Question withDeadline(Duration limit) {
-    return new Question(sql, minCoverage, limit, asOf, requiredSites, maxLag, tables);
+    return new Question(sql, minCoverage, limit, asOf, requiredSites, maxLag, tables, addressees);
   }
 
   public Question withAsOf(Instant instant) {
     return new Question(
-        sql, minCoverage, deadline, Optional.of(instant), requiredSites, maxLag, tables);
+        sql, minCoverage, deadline, Optional.of(instant), requiredSites, maxLag, tables, addressees);
   }
 
   public Question withTables(Map<String, ListTable> lists) {
     return new Question(
-        sql, minCoverage, deadline, asOf, requiredSites, maxLag, ImmutableMap.copyOf(lists));
-  }
+        sql, minCoverage, deadline, asOf, requiredSites, maxLag, ImmutableMap.copyOf(lists), addressees); }
+
+public Question addressedTo(Addressees others) { return new Question(sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, others); }
 
   String toJson() {
     ObjectNode body =
@@ -70,6 +71,7 @@ public record Question(
     if (!tables.isEmpty()) {
       body.putPOJO("tables", tables);
     }
-    return body.toString();
+    switch (addressees) { case Addressees.All _ -> {} case Addressees.Local _ -> body.put("local", true); }
+return body.toString();
   }
 }

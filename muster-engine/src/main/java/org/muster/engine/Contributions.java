@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.rows.JsonPages;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -64,7 +65,15 @@ final class Contributions {
     }
   }
 
-  Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
+  OwnRows ofOwnLogs(Query query, Computation computation, JsonPages.Shelf shelf) throws SQLException, IOException {
+try (Snapshot snapshot = store.pin()) {
+// The rows in memory are masked, so a site that masks reads its store.
+Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
+return new OwnRows(snapshot.covered(ScanPeriods.of(query.getPlan())), computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept), shelf));
+}
+}
+
+Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
       throws SQLException, IOException {
     try (Snapshot snapshot =
         store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
@@ -75,32 +84,26 @@ final class Contributions {
         throw new QueryException(NO_LONGER_MASKED);
       }
       // The site began to mask after that answer, so the rows in memory are of no use.
-      return rows(
-          snapshot,
-          computation,
-          Pseudonyms.NONE,
-          new Memory(MemoryAccount.alone(0), Ticker.systemTicker()));
+      return rows(snapshot, computation, Pseudonyms.NONE, noMemory());
     }
   }
 
   private Contribution.Rows rows(
       Snapshot snapshot, Computation computation, Pseudonyms pseudonyms, Memory kept)
       throws SQLException {
-    snapshot.equip(AddedFunctions::register);
-    Bundle bundle =
-        computation.contribute(
-            new SiteData(
-                profile.site(),
-                profile.kind(),
-                profile.region(),
-                pseudonyms,
-                store,
-                snapshot,
-                kept,
-                scanThreads));
+    Bundle bundle = computation.contribute(view(snapshot, pseudonyms, kept));
     return Contribution.Rows.newBuilder()
         .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
         .setBundle(bundle)
         .build();
   }
+
+private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept) throws SQLException {
+snapshot.equip(AddedFunctions::register);
+return new SiteData(profile.site(), profile.kind(), profile.region(), pseudonyms, store, snapshot, kept, scanThreads);
+}
+
+private static Memory noMemory() {
+return new Memory(MemoryAccount.alone(0), Ticker.systemTicker());
+}
 }

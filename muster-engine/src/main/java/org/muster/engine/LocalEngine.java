@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -120,8 +121,18 @@ public final class LocalEngine implements Engine {
    * from any thread, and cancelling the future stops the work.
    */
   public CompletableFuture<Computed<ByteString>> computeAlone(Query query) {
-    CompletableFuture<Computed<ByteString>> rows = new CompletableFuture<>();
-    Cancellable work = finish(query, List.of(), rows::complete);
+    return asFuture(done -> finish(query, List.of(), done));
+}
+
+/** Like {@link #computeAlone}, but answers any plan, from this site's own logs. */
+public CompletableFuture<Computed<OwnRows>> readOwnLogs(Query query) {
+Step<OwnRows> step = computation -> contributions.ofOwnLogs(query, computation, workers.spool()::spill);
+return asFuture(done -> submit(query, step, done));
+}
+
+private <T> CompletableFuture<T> asFuture(Function<Consumer<T>, Cancellable> start) {
+CompletableFuture<T> rows = new CompletableFuture<>();
+Cancellable work = start.apply(rows::complete);
     var _ = rows.whenComplete((_, _) -> loop.execute(work::cancel));
     return rows;
   }

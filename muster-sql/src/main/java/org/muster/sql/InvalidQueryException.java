@@ -13,7 +13,10 @@ public final class InvalidQueryException extends RuntimeException {
     this.column = column;
   }
 
-  /** Counted from 1. */
+  /** For a question whose terms are at fault. Its line and column are 0. */
+public InvalidQueryException(String reason) { super(reason); this.line = 0; this.column = 0; }
+
+/** Counted from 1. */
   public int line() {
     return line;
   }

@@ -70,11 +70,7 @@ public final class QueryCommand implements Callable<Integer> {
               terms.question(sql).withTables(lists.read(command.getErr())),
               command.getErr(),
               StatusLine.isTerminal());
-      AnswerPrinter.print(
-          command,
-          withContext && format != Format.JSON ? ContextColumns.addTo(answer, client) : answer,
-          format,
-          wholeManifest);
+      AnswerPrinter.printAll(command, client, answer, format, wholeManifest, withContext);
       return ExitCode.OK;
     } catch (PeerException error) {
       return report(command, error, sql, format);

@@ -82,7 +82,7 @@ public final class SavedCommand {
       throws IOException {
     MusterClient client = peer.client();
     try {
-      AnswerPrinter.print(spec.commandLine(), client.askSaved(name), format, false);
+      AnswerPrinter.printAll(spec.commandLine(), client, client.askSaved(name), format, false, false);
       return ExitCode.OK;
     } catch (PeerException error) {
       return QueryCommand.report(spec.commandLine(), error, sqlOf(client, name), format);

@@ -1,5 +1,6 @@
 package org.muster.cli.asking;
 
+import org.muster.client.Addressees;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,13 +45,16 @@ final class TermsOptions {
       description = "Leave out, as stale, a site whose newest record is older.")
   private @Nullable Duration maxLag;
 
-  Question question(String sql) {
+  @Option(names = "--local", description = "Ask this site's own logs alone: unmasked, with no budget and no limit on rows.")
+private boolean local;
+
+Question question(String sql) {
     return new Question(
         sql,
         minCoverage,
         deadline,
         Optional.ofNullable(asOf),
         requiredSites,
-        Optional.ofNullable(maxLag));
+        Optional.ofNullable(maxLag)).addressedTo(local ? new Addressees.Local() : new Addressees.All());
   }
 }

@@ -41,7 +41,7 @@ public final class TokenCommand {
               split = ",",
               defaultValue = "ask",
               paramLabel = "<right>",
-              description = "Any of ask, ingest and administer. Default: ask.")
+              description = "Any of ask, local, ingest and administer. Default: ask.")
           Set<Right> rights)
       throws IOException {
     spec.commandLine().getOut().println(site.tokens().add(name, rights));

@@ -1,5 +1,6 @@
 package org.muster.cli.shell;
 
+import org.muster.client.Addressees;
 import com.google.common.base.Enums;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
@@ -39,6 +40,9 @@ final class Session {
   private @Nullable Answer last;
   private boolean withContext;
 
+/** Whom questions go to when they are no longer local. */
+private Addressees inPact = new Addressees.All();
+
   Session(MusterClient client, KnownTables catalogue, Pager pager, Question terms) {
     this.client = client;
     this.catalogue = catalogue;
@@ -54,6 +58,9 @@ final class Session {
     try {
       Answer answer = ProgressLine.ask(client, terms.withSql(sql), out, pager.isScreen());
       show(answer, String.format(Locale.ROOT, " in %.2f s", (System.nanoTime() - start) / 1e9));
+if (answer.nextPage() != null) {
+out.printf(Locale.ROOT, "Those are the first of %,d rows. `muster query --local` prints them all.%n", answer.totalRows());
+}
     } catch (PeerException error) {
       out.print(Errors.explain(error, sql));
       error
@@ -81,7 +88,8 @@ final class Session {
         withContext = !withContext;
         out.println("Owners and countries are " + (withContext ? "shown." : "not shown."));
       }
-      case COVERAGE -> setCoverage(argument);
+      case LOCAL -> address(terms.addressees() instanceof Addressees.Local ? inPact : new Addressees.Local());
+case COVERAGE -> setCoverage(argument);
       case DEADLINE -> setDeadline(argument);
       case FORMAT -> setFormat(argument);
       case EXPANDED -> setFormat(format == Format.VERTICAL ? "table" : "vertical");
@@ -147,7 +155,16 @@ final class Session {
     out.println(name + " is no longer attached.");
   }
 
-  private void setCoverage(String argument) {
+  private void address(Addressees addressees) {
+if (!(terms.addressees() instanceof Addressees.Local)) { inPact = terms.addressees(); }
+terms = terms.addressedTo(addressees);
+out.println(switch (addressees) {
+case Addressees.All _ -> "Questions go to every site.";
+case Addressees.Local _ -> "Questions read this site's own logs, unmasked, and go nowhere.";
+});
+}
+
+private void setCoverage(String argument) {
     if (!argument.isEmpty()) {
       Double share = Doubles.tryParse(argument);
       if (share == null || !(share >= 0 && share <= 1)) {

@@ -103,14 +103,6 @@ public final class ContextColumns {
     }
     List<Answer.Warning> warnings = new ArrayList<>(answer.warnings());
     warnings.add(new Answer.Warning("context", note));
-    return new Answer(
-        answer.id(),
-        answer.sql(),
-        answer.asOf(),
-        columns,
-        rows,
-        warnings,
-        answer.manifest(),
-        answer.json());
+    return answer.showing(columns, rows, warnings);
   }
 }

@@ -24,12 +24,8 @@ public final class CoverageText {
   /** The line that goes with every answer, and under it who is missing and any warnings. */
   public static String summary(Answer answer) {
     Manifest manifest = answer.manifest();
-    return String.format(
-            Locale.ROOT,
-            "covers %s; %,d missing; answer %s\n",
-            share(manifest.covered().size(), manifest.members()),
-            manifest.missing().size(),
-            answer.id())
+    String headline = answer.local() ? ofLocal(answer) : String.format(Locale.ROOT, "covers %s; %,d missing; answer %s", share(manifest.covered().size(), manifest.members()), manifest.missing().size(), answer.id());
+return headline + "\n"
         + missing(manifest.missing())
         + DeclineText.summary(manifest.missing()).stream()
             .map(line -> "  " + TextTable.harmless(line) + "\n")
@@ -39,7 +35,12 @@ public final class CoverageText {
             .collect(joining());
   }
 
-  /** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
+  public static String ofLocal(Answer answer) {
+Answer.Covered own = answer.manifest().covered().getFirst();
+return "local: the logs of %s up to batch %d, unmasked; no other site was asked".formatted(own.site(), own.sequence());
+}
+
+/** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
   public static String share(int sites, int members) {
     long thousandths = members == 0 ? 0 : 1000L * sites / members;
     return String.format(

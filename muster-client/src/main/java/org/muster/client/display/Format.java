@@ -39,7 +39,10 @@ public enum Format {
     };
   }
 
-  private static String table(List<String> names, List<List<JsonNode>> rows) {
+  /** Writes a page that follows another. */
+public String renderFurther(Answer page) { return this == CSV ? csv(List.of(), page.rows()) : render(page); }
+
+private static String table(List<String> names, List<List<JsonNode>> rows) {
     List<Boolean> numeric =
         IntStream.range(0, names.size())
             .mapToObj(column -> rows.stream().anyMatch(row -> row.get(column).isNumber()))
@@ -70,7 +73,7 @@ public enum Format {
             .quoteStrategy(QuoteStrategies.EMPTY)
             .lineDelimiter(LineDelimiter.LF)
             .build(text)) {
-      csv.writeRecord(names);
+      if (!names.isEmpty()) { csv.writeRecord(names); }
       for (List<JsonNode> row : rows) {
         csv.writeRecord(row.stream().map(value -> value.isNull() ? null : text(value)).toList());
       }

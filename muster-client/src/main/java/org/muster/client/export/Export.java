@@ -27,7 +27,7 @@ public enum Export {
   }
 
   public String fileName(Answer answer) {
-    return "muster-" + answer.id() + extension;
+    return "muster-" + answer.name() + extension;
   }
 
   /**
@@ -38,7 +38,8 @@ public enum Export {
    * @throws IllegalArgumentException before anything is written, if that column will not do
    */
   public void write(Answer answer, @Nullable String column, Writer out) throws IOException {
-    switch (this) {
+    if (answer.totalRows() > answer.rows().size()) { throw new IllegalArgumentException("This is one page of several. `muster query --local --format csv` writes them all."); }
+switch (this) {
       case BLOCKLIST -> writeBlocklist(Indicators.of(answer, column), out);
       case STIX -> new StixBundle(Indicators.of(answer, column)).write(out);
       case CSV -> SpreadsheetCsv.write(answer, out);

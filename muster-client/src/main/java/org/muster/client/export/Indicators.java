@@ -75,7 +75,7 @@ record Indicators(Answer answer, String column, SequencedSet<IpNetwork> networks
   /** Sentences that say where the indicators came from. None holds a line break. */
   List<String> provenance() {
     List<String> sentences = new ArrayList<>();
-    sentences.add("Muster answer %s, column %s.".formatted(answer.id(), column));
+    sentences.add("Muster answer %s, column %s.".formatted(answer.name(), column));
     sentences.add("As of %s. Covers %s.".formatted(answer.asOf(), coverage()));
     if (pseudonyms > 0) {
       sentences.add("Pseudonyms of masked hosts left out: %d.".formatted(pseudonyms));

@@ -77,7 +77,7 @@ final class StixBundle {
   }
 
   private void writeReport(JsonGenerator json) throws IOException {
-    begin(json, "report", id("report", ""), "Muster answer " + answer.id());
+    begin(json, "report", id("report", ""), "Muster answer " + answer.name());
     json.writeStringField("created_by_ref", author);
     json.writeStringField("description", String.join(" ", indicators.provenance()));
     writeOneOf(json, "report_types", "indicator");
@@ -104,7 +104,7 @@ final class StixBundle {
     json.writeArrayFieldStart("external_references");
     json.writeStartObject();
     json.writeStringField("source_name", "muster");
-    json.writeStringField("external_id", answer.id());
+    json.writeStringField("external_id", answer.name());
     json.writeStringField("description", "Covers " + indicators.coverage() + ".");
     json.writeEndObject();
     json.writeEndArray();
@@ -121,7 +121,7 @@ final class StixBundle {
    * ID, which is random, so that importing an answer twice makes no duplicates.
    */
   private String id(String type, String value) {
-    String seed = String.join("\n", answer.id(), indicators.column(), type, value);
+    String seed = String.join("\n", answer.name(), indicators.column(), type, value);
     ByteBuffer bits = ByteBuffer.wrap(Hashing.sha256().hashString(seed, UTF_8).asBytes());
     long withVersion = (bits.getLong() & ~0xf000L) | 0x4000L;
     long withVariant = (bits.getLong() >>> 2) | Long.MIN_VALUE;

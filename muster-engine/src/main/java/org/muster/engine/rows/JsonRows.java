@@ -58,14 +58,23 @@ public final class JsonRows implements RowSink {
 
   @Override
   public void accept(Rows run) {
-    rowCount += run.size();
+accept(run, 0, run.size());
+}
+
+/** Whether a further row should begin another table. */
+boolean isFull() {
+return rowCount == MAX_ROWS || bytes.size() > MOST_BYTES / 2;
+}
+
+void accept(Rows run, int from, int until) {
+rowCount += until - from;
     if (rowCount > MAX_ROWS) {
       throw new QueryException(
           Problem.TOO_MANY_ROWS_IN_ANSWER,
           "the answer has more than 100,000 rows; add a LIMIT or a filter");
     }
     try {
-      for (int row = 0; row < run.size(); row++) {
+      for (int row = from; row < until; row++) {
         json.writeStartArray();
         int position = 0;
         for (Type type : types) {

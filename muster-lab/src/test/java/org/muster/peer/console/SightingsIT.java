@@ -78,6 +78,22 @@ class SightingsIT {
   }
 
   @Test
+void oneClickLeadsFromAnOwnPseudonymToItsRecords() throws IOException {
+String flow = "ts,src_ip,dst_ip,proto,packets,bytes\n" + Instant.now() + ",10.0.9.1,192.0.2.77,47,1,4321\n";
+pact.site(0).client().ingest("flows", BodyPublishers.ofString(flow), "own");
+browser.ask("SELECT src_ip FROM flows WHERE proto = 47");
+browser.see("#verdict", "1 row in");
+browser.click("#view tbody .address");
+browser.click("#menu", "Its records in our own logs");
+browser.see("#verdict", "Our own logs, unmasked");
+browser.see("#view tbody", "10.0.9.1");
+browser.screenshot("local");
+browser.click("#export");
+browser.click("#menu", "Blocklist of dst_ip");
+assertThat(browser.downloaded("muster-local.txt")).contains("\n192.0.2.77\n");
+}
+
+@Test
   void anAnswerThatReachesItsLimitSaysSo() {
     browser.ask("SELECT DISTINCT src_ip FROM flows ORDER BY 1 LIMIT 100");
     browser.see("#verdict", "LIMIT of 100 was reached");

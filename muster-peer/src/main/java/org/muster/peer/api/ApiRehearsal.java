@@ -30,7 +30,7 @@ public final class ApiRehearsal implements Questions {
 
   public static void run(HttpServer.Settings settings) {
     Routes routes = new Routes(_ -> Optional.of(new Caller("rehearsal", Set.of(Caller.Right.ASK))));
-    QueryCalls.addTo(routes, new ApiRehearsal(), new LargeRequests(Runnable::run));
+    QueryCalls.addTo(routes, new ApiRehearsal(), new LargeRequests(Runnable::run), Runnable::run);
     HttpServer.rehearse(settings, routes, REQUEST.getBytes(UTF_8));
   }
 

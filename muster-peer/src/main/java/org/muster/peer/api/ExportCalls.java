@@ -1,5 +1,8 @@
 package org.muster.peer.api;
 
+import java.io.UncheckedIOException;
+import com.fasterxml.jackson.core.JacksonException;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Enums;
@@ -18,7 +21,7 @@ import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
 
-/** The HTTP call that gives a stored answer as a file for another tool. */
+/** The HTTP calls that give an answer as a file for another tool. */
 public final class ExportCalls {
   /**
    * A reply waits in memory until its client has read it. A STIX bundle takes 650 bytes for each
@@ -44,14 +47,21 @@ public final class ExportCalls {
     }
   }
 
-  private ExportCalls() {}
+  private interface Source { CompletableFuture<ByteString> answer() throws HttpException; }
+
+private ExportCalls() {}
 
   public static void addTo(Routes routes, Questions questions, Executor threads) {
-    routes.add("GET /v1/exports/{id}", Right.ASK, call -> export(call, questions, threads));
-  }
+    routes.add("GET /v1/exports/{id}", Right.ASK, call -> export(call, () -> QueryCalls.answerNamedBy(call, questions), threads));
+// A local answer is stored nowhere, so its client sends it back.
+routes.add("POST /v1/exports", Right.LOCAL, MOST_BYTES, call -> export(call, () -> CompletableFuture.supplyAsync(() -> bodyOf(call), threads), threads));
+}
 
-  private static void export(Call call, Questions questions, Executor threads)
-      throws HttpException {
+private static ByteString bodyOf(Call call) {
+try { return ByteString.readFrom(call.exchange().body()); } catch (IOException unreadable) { throw new UncheckedIOException(unreadable); }
+}
+
+private static void export(Call call, Source source, Executor threads) throws HttpException {
     Exchange exchange = call.exchange();
     Export format =
         Enums.getIfPresent(
@@ -60,8 +70,7 @@ public final class ExportCalls {
             .orElseThrow(() -> HttpException.badRequest("Add ?format=blocklist, stix or csv."));
     String column = exchange.parameter("column").orElse(null);
     Replies.whenDone(
-        exchange,
-        QueryCalls.answerNamedBy(call, questions),
+        exchange, source.answer(),
         json -> threads.execute(() -> reply(exchange, json, format, column)));
   }
 
@@ -81,7 +90,8 @@ public final class ExportCalls {
               "too_large",
               "A peer exports %d MB at most. `muster export` has no such limit."
                   .formatted(MOST_BYTES >> 20)));
-    } catch (IllegalArgumentException unfit) {
+    } catch (JacksonException malformed) { exchange.reply(HttpException.badRequest("The body must be an answer, as the peer gave it."));
+} catch (IllegalArgumentException unfit) {
       exchange.reply(HttpException.badRequest(String.valueOf(unfit.getMessage())));
     } catch (IOException | RuntimeException bug) {
       exchange.fail(bug);

@@ -23,7 +23,7 @@ public final class QuestionReader {
 
   private static final List<String> FIELDS =
       List.of(
-          "sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms", "tables");
+          "sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms", "tables", "local");
 
   /**
    * Of a request without its tables. Like the parser's limit, it has room for 10,000 IPv6
@@ -119,8 +119,12 @@ public final class QuestionReader {
     if (body.hasNonNull("max_lag_ms")) {
       terms.setMaxLagMillis(millis("max_lag_ms", 0, 1L << 53));
     }
-    return new Question(analyst, body.path("sql").asText(), asOfMillis(), terms.build(), lists);
-  }
+    return new Question(analyst, body.path("sql").asText(), asOfMillis(), terms.build(), lists, isLocal()); }
+
+private boolean isLocal() throws HttpException {
+if (body.hasNonNull("local") && !body.path("local").isBoolean()) { throw invalid("local must be true or false."); }
+return body.path("local").asBoolean();
+}
 
   private double minCoverage() throws HttpException {
     if (!body.hasNonNull("min_coverage")) {

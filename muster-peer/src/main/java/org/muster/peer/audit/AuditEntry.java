@@ -66,17 +66,19 @@ public record AuditEntry(
     /** The question was cancelled before any rows were released. */
     CANCELLED,
     /** As an aggregator, this site merged other sites' rows. */
-    SEALED;
+    SEALED,
+/** One of this site's own analysts asked a local question. Nothing left the site. */
+LOCAL;
 
-    /** Returns whether this outcome begins or ends a question that the site had admitted. */
+/** Returns whether this outcome begins or ends a question that the site had admitted. */
     public boolean wasAdmitted() {
-      return this != COPIED && this != TURNED_AWAY && this != SEALED;
+      return this != COPIED && this != TURNED_AWAY && this != SEALED && this != LOCAL;
     }
   }
 
   /**
    * What the asking site signed. The analyst and the SQL are empty unless the entry's outcome
-   * {@link Outcome#wasAdmitted}.
+   * {@link Outcome#wasAdmitted}, or is {@link Outcome#LOCAL}.
    *
    * @param analyst as that site names them
    * @param query the question's key, in hexadecimal, as in the answer

@@ -105,7 +105,8 @@ final class QueryLog implements Questions {
           new Ending(
               "refused",
               coverage(refusal.getReached(), refusal.getReached() + refusal.getMissingCount()));
-      case Verdict.Unstored _ -> new Ending("unchanged", "");
+      case Verdict.Local _ -> new Ending("local", "");
+case Verdict.Unstored _ -> new Ending("unchanged", "");
       case Verdict.Invalid _ -> new Ending("invalid", "");
       case Verdict.Failed _ -> new Ending("failed", "");
       case Verdict.TurnedAway _ -> new Ending("too_expensive", "");

@@ -158,8 +158,7 @@ final class PostgresConnection {
             services.questions(),
             services.local(),
             StartupSettings.of(parameters),
-            caller.name(),
-            database);
+            caller, database);
     interpreter = session;
     output.authenticated(cancelKey);
     for (Map.Entry<String, String> setting : Settings.FIXED.entrySet()) {

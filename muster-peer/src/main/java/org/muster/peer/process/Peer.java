@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import org.muster.protocol.recovery.Standing;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -184,10 +185,9 @@ final class Peer implements Closeable {
       PseudonymCalls.addTo(routes, identity.pseudonyms());
       AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
       history.addTo(routes);
-      Questions logged =
-          new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
+      Questions routed = new RoutedQuestions(ownLogs(stack, statistics), questions); Questions logged = new RecordedQuestions(metrics.measure(routed, configuration.site()), history);
       LargeRequests large = new LargeRequests(resources.listThreads);
-      QueryCalls.addTo(routes, logged, large);
+      QueryCalls.addTo(routes, logged, large, resources.exportThreads);
       ListCalls.addTo(routes, large);
       ContextCalls.addTo(routes, networks, large);
       ExportCalls.addTo(routes, logged, resources.exportThreads);
@@ -210,7 +210,12 @@ final class Peer implements Closeable {
         configuration.api().listen());
   }
 
-  private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
+  private LocalInquiry.Site ownLogs(ProtocolStack stack, StatisticsCache statistics) {
+return new LocalInquiry.Site(configuration.site(), loop, resources, engine, networks, statistics,
+() -> store.hasLostLogs() || stack.recovery().standing() == Standing.RECOVERING, ledger::recordLocal);
+}
+
+private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
     transport.afterDisplacement(stack.recovery()::wasDisplaced);
     transport.yieldToTwin(
         stack.overlay()::neighbours,

@@ -1,5 +1,7 @@
 package org.muster.peer.standing;
 
+import org.muster.peer.saved.SavedQuestion;
+import org.muster.peer.api.Questions;
 import static java.util.Objects.requireNonNullElse;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
@@ -79,7 +81,7 @@ public final class StandingCalls {
       standing.check(settings);
       return JSON.createObjectNode().put("dry_run", true);
     }
-    saved.brief(call.name()).checkMayChange(call.caller());
+    SavedQuestion entry = saved.brief(call.name()); entry.checkMayChange(call.caller()); if (entry.question().path("local").asBoolean()) { throw HttpException.badRequest(Questions.LOCAL_CANNOT_STAND); }
     standing.put(settings);
     return standing.describe(call.name());
   }

@@ -529,6 +529,32 @@ paths:
                 properties:
                   error: {required: [members, reached, missing]}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pages/{page}:
+    get:
+      summary: A further page of a local answer. Pages are kept for ten minutes after their last use.
+      parameters:
+        - {name: page, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/exports:
+    post:
+      summary: A local answer of one page, as a file for another tool.
+      parameters:
+        - {name: format, in: query, required: true, schema: {enum: [blocklist, stix, csv]}}
+        - {name: column, in: query, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Answer"}
+      responses:
+        "200": {description: "The file, as for a stored answer."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/lists:
     post:
       summary: Read a file of indicators, plain or CSV, as a table for a question. Nothing is stored.
@@ -902,6 +928,7 @@ components:
         min_coverage: {type: number, minimum: 0, maximum: 1, default: 0.9}
         deadline_ms: {type: integer, minimum: 1, maximum: 600000, default: 20000}
         as_of: {type: string, format: date-time, description: What now() means.}
+        local: {type: boolean, default: false, description: "Ask this site's own logs alone, unmasked and under no budget. It needs the right `local`."}
         require_sites: {type: array, items: {type: string}, description: Refuse unless these are covered.}
         max_lag_ms: {type: integer, minimum: 0, description: A site whose newest record is older is missing as stale.}
         tables:
@@ -915,8 +942,12 @@ components:
               rows: {type: array, items: {type: array}}
     Answer:
       type: object
-      required: [id, sql, as_of, columns, rows, manifest]
+      required: [sql, as_of, columns, rows, manifest]
+      oneOf: [{required: [id]}, {required: [local, total_rows]}]
       properties:
+        local: {type: boolean, description: "Present for a local question, whose answer has no ID and no signatures."}
+        total_rows: {type: integer, description: The rows of all the pages of a local answer.}
+        next_page: {type: string, description: "Present unless this is a local answer's last page. See /v1/pages."}
         id: {type: string}
         sql: {type: string}
         as_of: {type: string, format: date-time}

@@ -55,6 +55,9 @@ export async function fetchAnswer(id, signal) {
   return parseAnswer(await (await call(`/v1/answers/${encodeURIComponent(id)}`, { signal })).text());
 }
 
+/** @param {string} name as a local answer's `next_page` gives it */
+export const fetchPage = async (name) => parseAnswer(await (await call(`/v1/pages/${name}`)).text());
+
 /** Aborting through the signal hangs up, which cancels the query across the pact. */
 export async function ask(question, signal, onProgress = () => {}) {
   const headers = { Accept: "text/event-stream", "Content-Type": "application/json" };

@@ -1,5 +1,6 @@
 package org.muster.protocol.answers;
 
+import org.muster.core.query.Warning;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.primitives.Ints;
@@ -20,12 +21,21 @@ import org.muster.core.query.Query;
 import org.muster.core.schema.Timestamps;
 
 /** Writes an answer as clients see it, except for its ID and salt. */
-final class AnswerJson {
+public final class AnswerJson {
   private static final JsonFactory JSON = new JsonFactory();
 
   private AnswerJson() {}
 
   static ByteString write(Query query, Manifest manifest, ByteString rows) {
+return write(query, manifest, rows, true);
+}
+
+/** Writes rows that never leave their own site, and so bear no signatures. */
+public static ByteString writeUnsigned(Query query, CoveredSite snapshot, ByteString rows) {
+return write(query, Manifest.newBuilder().addCovered(snapshot).build(), rows, false);
+}
+
+private static ByteString write(Query query, Manifest manifest, ByteString rows, boolean isSigned) {
     ByteString.Output output = ByteString.newOutput(160 * manifest.getCoveredCount() + 2_048);
     int rowsAt;
     try (JsonGenerator json = JSON.createGenerator(output)) {
@@ -49,15 +59,14 @@ final class AnswerJson {
       json.flush();
       rowsAt = output.size();
       json.writeArrayFieldStart("warnings");
-      for (AnswerWarnings.Warning warning : AnswerWarnings.of(query.getPlan(), manifest)) {
+      for (Warning warning : AnswerWarnings.of(query, manifest)) {
         json.writeStartObject();
-        json.writeStringField("code", warning.code());
-        json.writeStringField("message", warning.message());
+        json.writeStringField("code", warning.getCode());
+        json.writeStringField("message", warning.getMessage());
         json.writeEndObject();
       }
       json.writeEndArray();
-      json.writeFieldName("manifest");
-      write(manifest, json);
+      json.writeObjectFieldStart("manifest"); writeSites(manifest, json); if (isSigned) { writeSignatures(manifest, json); } json.writeEndObject();
       json.writeEndObject();
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
@@ -100,8 +109,7 @@ final class AnswerJson {
     json.writeEndArray();
   }
 
-  private static void write(Manifest manifest, JsonGenerator json) throws IOException {
-    json.writeStartObject();
+  private static void writeSites(Manifest manifest, JsonGenerator json) throws IOException {
     json.writeNumberField("members", manifest.getCoveredCount() + manifest.getMissingCount());
     json.writeArrayFieldStart("covered");
     for (CoveredSite site : manifest.getCoveredList()) {
@@ -137,7 +145,10 @@ final class AnswerJson {
       json.writeEndObject();
     }
     json.writeEndArray();
-    json.writeArrayFieldStart("seals");
+    }
+
+private static void writeSignatures(Manifest manifest, JsonGenerator json) throws IOException {
+json.writeArrayFieldStart("seals");
     for (Attestation seal : manifest.getSealsList()) {
       write(seal, json);
     }
@@ -149,7 +160,6 @@ final class AnswerJson {
     json.writeEndArray();
     json.writeFieldName("root");
     write(manifest.getRoot(), json);
-    json.writeEndObject();
   }
 
   private static void write(Attestation attestation, JsonGenerator json) throws IOException {

@@ -1,5 +1,8 @@
 package org.muster.protocol.answers;
 
+import org.muster.core.query.Warnings;
+import org.muster.core.query.Query;
+import org.muster.core.query.Warning;
 import java.util.List;
 import java.util.stream.Stream;
 import org.muster.core.masking.Pseudonyms;
@@ -14,13 +17,11 @@ import org.muster.core.schema.Schema;
 
 /** What a reader should know about an answer, besides its manifest. */
 final class AnswerWarnings {
-  /** The code is for programs, and the message for people. */
-  record Warning(String code, String message) {}
+  
 
   private AnswerWarnings() {}
 
-  static List<Warning> of(Plan plan, Manifest manifest) {
-    return Stream.of(ofMasking(plan, manifest), ofGaps(manifest)).flatMap(List::stream).toList();
+  static List<Warning> of(Query query, Manifest manifest) { return Stream.of(query.getWarningsList(), ofMasking(query.getPlan(), manifest), ofGaps(manifest)).flatMap(List::stream).toList();
   }
 
   private static List<Warning> ofGaps(Manifest manifest) {
@@ -31,7 +32,7 @@ final class AnswerWarnings {
     }
     String who = lacking == 1 ? "1 covered site lacks" : lacking + " covered sites lack";
     return List.of(
-        new Warning(
+        Warnings.of(
             "gaps",
             who
                 + " some records of the time that this question reads. The manifest lists the gaps."));
@@ -48,7 +49,7 @@ final class AnswerWarnings {
     }
     String who = masking == 1 ? "1 covered site shows its" : masking + " covered sites show their";
     return List.of(
-        new Warning(
+        Warnings.of(
             "masked",
             who
                 + " own hosts as pseudonyms in "

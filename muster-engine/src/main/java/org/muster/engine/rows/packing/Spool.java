@@ -58,7 +58,8 @@ public final class Spool {
     }
   }
 
-  ByteString spill(ByteString data) throws IOException {
+  /** The same bytes, on disk. */
+public ByteString spill(ByteString data) throws IOException {
     int size = data.size();
     if (size == 0) {
       return data;

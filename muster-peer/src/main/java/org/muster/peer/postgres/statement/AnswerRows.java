@@ -21,17 +21,17 @@ import org.muster.peer.postgres.wire.ValueType;
 final class AnswerRows extends AbstractList<List<@Nullable String>> {
   private static final int MISSING_NAMED = 10;
 
-  private final PackedRows packed;
+  private final JsonTable packed;
   private final List<ResultColumn> fields;
   private final List<String> moreValues;
 
-  private AnswerRows(PackedRows packed, List<ResultColumn> fields, List<String> moreValues) {
+  private AnswerRows(JsonTable packed, List<ResultColumn> fields, List<String> moreValues) {
     this.packed = packed;
     this.fields = fields;
     this.moreValues = moreValues;
   }
 
-  static Result of(PackedRows packed, List<ResultColumn> moreFields, List<String> moreValues) {
+  static Result of(JsonTable packed, List<ResultColumn> moreFields, List<String> moreValues) {
     Answer answer = packed.answer();
     List<ResultColumn> fields =
         Stream.concat(
@@ -47,7 +47,7 @@ final class AnswerRows extends AbstractList<List<@Nullable String>> {
   }
 
   /** The result of a question about the answer's manifest. */
-  static Result about(PackedRows packed, List<ResultColumn> fields) {
+  static Result about(JsonTable packed, List<ResultColumn> fields) {
     return Result.select(fields, new AnswerRows(packed, fields, List.of()))
         .withNotice(coverage(packed.answer()));
   }
@@ -72,7 +72,8 @@ final class AnswerRows extends AbstractList<List<@Nullable String>> {
   }
 
   private static String coverage(Answer answer) {
-    Answer.Manifest manifest = answer.manifest();
+    if (answer.local()) { return CoverageText.ofLocal(answer); }
+Answer.Manifest manifest = answer.manifest();
 
     return String.format(
         Locale.ROOT,

@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.statement;
 
+import org.muster.peer.api.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,10 @@ public final class Interpreter {
 
   /** The analyst is the token's holder; the database is whatever the client called it. */
   public Interpreter(
-      Questions questions, LocalPlans local, Settings settings, String analyst, String database) {
+      Questions questions, LocalPlans local, Settings settings, Caller analyst, String database) {
     this.session = new SessionCommands(settings);
     this.pact = new PactQuestions(questions, local, settings, analyst);
-    this.catalogue = new Catalogue(settings, analyst, database);
+    this.catalogue = new Catalogue(settings, analyst.name(), database);
   }
 
   public Result run(SqlText given, List<AttachedList> lists) throws SqlError {

@@ -17,7 +17,7 @@ import org.muster.peer.saved.JsonFiles;
  * @param answer everything but the rows
  * @param starts where each row starts in the JSON, and then where the last one ends
  */
-record PackedRows(Answer answer, ByteString json, ImmutableIntArray starts) {
+record PackedRows(Answer answer, ByteString json, ImmutableIntArray starts) implements JsonTable {
   static PackedRows parse(ByteString json) throws IOException {
     try (JsonParser parser = JsonFiles.JSON.createParser(json.newInput())) {
       parser.nextToken();
@@ -56,15 +56,15 @@ record PackedRows(Answer answer, ByteString json, ImmutableIntArray starts) {
     return starts.build();
   }
 
-  int count() {
+  @Override public int count() {
     return starts.length() - 1;
   }
 
-  long bytes() {
+  @Override public long bytes() {
     return json.size() + (long) Integer.BYTES * starts.length();
   }
 
-  JsonNode row(int index) {
+  @Override public JsonNode row(int index) {
     try {
       return JsonFiles.JSON.readTree(
           json.substring(starts.get(index), starts.get(index + 1)).toByteArray());

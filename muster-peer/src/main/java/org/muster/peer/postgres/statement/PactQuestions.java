@@ -1,5 +1,7 @@
 package org.muster.peer.postgres.statement;
 
+import org.muster.peer.api.LocalAnswer;
+import org.muster.peer.api.Caller;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
@@ -42,12 +44,12 @@ final class PactQuestions {
   private final Questions questions;
   private final LocalPlans local;
   private final Settings settings;
-  private final String analyst;
+  private final Caller analyst;
   private volatile CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
   private @Nullable String lastAnswerId;
   private boolean isPreparing;
 
-  PactQuestions(Questions questions, LocalPlans local, Settings settings, String analyst) {
+  PactQuestions(Questions questions, LocalPlans local, Settings settings, Caller analyst) {
     this.questions = questions;
     this.local = local;
     this.settings = settings;
@@ -130,10 +132,18 @@ final class PactQuestions {
     String sql = coverage.question().toString();
     // After a refusal, an older answer's manifest must not pass for this question's.
     lastAnswerId = null;
-    Question question = new Question(analyst, sql, settings.asOfMillis(), settings.terms(), lists);
-    PackedRows rows =
-        switch (await(questions.ask(question))) {
-          case Verdict.Answered(ByteString json) -> parse(json);
+    if (settings.isLocal() && !analyst.rights().contains(Caller.Right.LOCAL)) { throw new SqlError(State.NOT_AUTHORIZED, Caller.MAY_NOT_ASK_LOCALLY); }
+Question question = new Question(analyst.name(), sql, settings.asOfMillis(), settings.terms(), lists, settings.isLocal());
+return switch (await(questions.ask(question))) {
+case Verdict.Answered(ByteString json) -> {
+PackedRows rows = parse(json);
+lastAnswerId = rows.answer().id();
+yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
+}
+case Verdict.Local(LocalAnswer answer) -> {
+PagedRows rows = new PagedRows(answer);
+yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
+}
           case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
           case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
           case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
@@ -143,8 +153,6 @@ final class PactQuestions {
                   .withHint(why.advice());
           case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
         };
-    lastAnswerId = rows.answer().id();
-    return AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
   }
 
   /**
@@ -263,7 +271,8 @@ final class PactQuestions {
   }
 
   private static SqlError invalid(InvalidQueryException problem, String sql) {
-    int lineStart = 0;
+    if (problem.line() == 0) { return new SqlError(State.INVALID_VALUE, String.valueOf(problem.getMessage())); }
+int lineStart = 0;
     for (int line = 1; line < problem.line(); line++) {
       lineStart = sql.indexOf('\n', lineStart) + 1;
     }

@@ -35,30 +35,12 @@ public final class Settings {
   private static final String REQUIRE_SITES = "muster.require_sites";
   private static final String MAX_LAG = "muster.max_lag";
   private static final String AS_OF = "muster.as_of";
-  private static final String TIMEOUT = "statement_timeout";
+  private static final String LOCAL = "muster.local";
+private static final String TIMEOUT = "statement_timeout";
 
-  private static final ImmutableMap<String, String> DEFAULTS =
-      ImmutableMap.of(
-          MIN_COVERAGE,
-          Double.toString(Questions.DEFAULT_MIN_COVERAGE),
-          REQUIRE_SITES,
-          "",
-          MAX_LAG,
-          "",
-          AS_OF,
-          "",
-          TIMEOUT,
-          Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s",
-          "search_path",
-          "public",
-          "application_name",
-          "",
-          "transaction_isolation",
-          "read committed",
-          "transaction_read_only",
-          "on",
-          "max_identifier_length",
-          "63");
+  private static final ImmutableMap<String, String> DEFAULTS = ImmutableMap.<String, String>builder().put(MIN_COVERAGE, Double.toString(Questions.DEFAULT_MIN_COVERAGE))
+.put(REQUIRE_SITES, "").put(MAX_LAG, "").put(AS_OF, "").put(LOCAL, "off").put(TIMEOUT, Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s")
+.put("search_path", "public").put("application_name", "").put("transaction_isolation", "read committed").put("transaction_read_only", "on").put("max_identifier_length", "63").buildOrThrow();
 
   private static final int MOST_SETTINGS = 100;
   private static final int MOST_CHARACTERS = 1 << 18;
@@ -160,7 +142,9 @@ public final class Settings {
             sites(before).containsAll(sites(after))
                 ? before
                 : String.join(",", sites(before + "," + after)));
-    return merged;
+    // Nor may the next try go to sites that were not meant to see it.
+merged.merge(LOCAL, later.getOrDefault(LOCAL, "off"), (before, after) -> isOn(after) ? after : before);
+return merged;
   }
 
   /** Whether the setting is one of the terms on which questions are asked. */
@@ -196,7 +180,9 @@ public final class Settings {
     return terms.build();
   }
 
-  long asOfMillis() throws SqlError {
+  boolean isLocal() throws SqlError { return isOn(show(LOCAL)); }
+
+long asOfMillis() throws SqlError {
     return show(AS_OF).isEmpty() ? System.currentTimeMillis() : Timestamps.parse(show(AS_OF));
   }
 
@@ -219,7 +205,7 @@ public final class Settings {
     try {
       if (key.equals(MIN_COVERAGE)) {
         share(value);
-      } else if (key.equals(TIMEOUT) || (key.equals(MAX_LAG) && !value.isEmpty())) {
+      } else if (key.equals(LOCAL)) { isOn(value); } else if (key.equals(TIMEOUT) || (key.equals(MAX_LAG) && !value.isEmpty())) {
         millis(value);
       } else if (key.equals(AS_OF) && !value.isEmpty()) {
         Timestamps.parse(value);
@@ -227,7 +213,7 @@ public final class Settings {
     } catch (IllegalArgumentException malformed) {
       throw new SqlError(State.INVALID_VALUE, "%s cannot be '%s'.".formatted(key, value))
           .withHint(
-              "A coverage is like 0.9, a duration like '5s', a time like '2027-01-04T13:00:00Z'.");
+              "A coverage is like 0.9, a switch is on or off, a duration like '5s', a time like '2027-01-04T13:00:00Z'.");
     }
   }
 
@@ -235,7 +221,11 @@ public final class Settings {
     return ImmutableSet.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().split(names));
   }
 
-  private static double share(String text) {
+  private static boolean isOn(String text) {
+return switch (key(text)) { case "on", "true", "yes", "1" -> true; case "off", "false", "no", "0" -> false; default -> throw new IllegalArgumentException(text); };
+}
+
+private static double share(String text) {
     double share = Double.parseDouble(text);
     if (!(share >= 0 && share <= 1)) {
       throw new IllegalArgumentException(text);

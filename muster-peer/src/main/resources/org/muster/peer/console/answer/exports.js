@@ -8,12 +8,15 @@ import { isAddress } from "./columns.js";
 export function showExports(anchor, answer, ...notices) {
   // A CSV file cannot say what it covers, so every file's name does.
   const { covered, members } = answer.manifest;
-  const name = `muster-${covered.length}-of-${members}-sites-${answer.id}`;
+  const name = answer.local ? "muster-local" : `muster-${covered.length}-of-${members}-sites-${answer.id}`;
   const item = (label, extension, parameters) =>
     menuItem(
       label,
       reportingFailure("The export failed", async () => {
-        const response = await call(`/v1/exports/${answer.id}?${new URLSearchParams(parameters)}`);
+        const query = new URLSearchParams(parameters);
+        const response = await (answer.local
+          ? call(`/v1/exports?${query}`, { method: "POST", body: answer.json })
+          : call(`/v1/exports/${answer.id}?${query}`));
         download(`${name}.${extension}`, await response.blob());
       }),
     );

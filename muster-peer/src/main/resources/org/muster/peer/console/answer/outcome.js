@@ -1,9 +1,10 @@
 // What became of a question. Rows are only ever shown under what they cover.
 
+import { fetchPage } from "../api.js";
 import { button, byId, element, on, paragraph } from "../dom.js";
 import { count, percent, plural, share, time, zone } from "../format.js";
 import { answerLink } from "../navigation.js";
-import { tabs } from "../widgets.js";
+import { reportingFailure, tabs } from "../widgets.js";
 import { chart } from "./chart.js";
 import { comparison } from "./compare.js";
 import { showExports } from "./exports.js";
@@ -45,7 +46,7 @@ export function showRefusal({ message, members, reached }, askAgainWith) {
 
 export function showAnswer(answer, timing = "") {
   const { covered, missing } = answer.manifest;
-  showCoverage(answer, timing);
+  (answer.local ? showLocal : showCoverage)(answer, timing);
   drawMap([...covered, ...missing].map(({ site }) => site));
   fillMap(new Set(covered.map(({ site }) => site)), missing, sitesInRows(answer));
 
@@ -60,11 +61,11 @@ export function showAnswer(answer, timing = "") {
   copy.textContent = "Copy link";
   copy.onclick = () =>
     navigator.clipboard.writeText(byId("answer-link").href).then(() => (copy.textContent = "Copied"));
-  copy.hidden = !navigator.clipboard;
+  copy.hidden = !navigator.clipboard || Boolean(answer.local);
   byId("export").onclick = () => showExports(byId("export"), answer, limitNotice(answer), filterNotice(answer));
   byId("answer").hidden = false;
   document.title = `${answer.columns.map(({ name }) => name).join(", ")} · Muster`;
-  shownIds.push(answer.id);
+  if (!answer.local) shownIds.push(answer.id);
   redraw = () => showAnswer(answer, timing);
 }
 
@@ -94,7 +95,37 @@ function showCoverage(answer, timing) {
       element("a", { id: "answer-link", href: answerLink(id) }, element("code", {}, id)),
     ),
     limitNotice(answer),
-    ...warnings.map(({ message }) => paragraph("warning", element("b", {}, "Warning: "), message)),
+    ...warnings.map(warningLine),
+  );
+}
+
+/** @param {{message: string}} warning */
+const warningLine = ({ message }) => paragraph("warning", element("b", {}, "Warning: "), message);
+
+/**
+ * @param {{sql: string, as_of: string, rows: unknown[], total_rows: number, next_page?: string,
+ *   warnings: {message: string}[]}} answer
+ * @param {string} timing
+ */
+function showLocal(answer, timing) {
+  const { as_of, rows, total_rows, next_page, warnings } = answer;
+  const part = rows.length < total_rows ? `This page has ${count(rows.length)} of ` : "";
+  const turn = reportingFailure("The page cannot be shown", async () => {
+    const page = await fetchPage(next_page ?? "");
+    if (next.isConnected) showAnswer(page);
+  });
+  const next = button("Next page", turn, { id: "next-page", hidden: !next_page });
+  showVerdict(
+    "whole",
+    "Our own logs, unmasked",
+    paragraph(
+      "",
+      `${part}${plural(total_rows, "row")}${timing}, as of ${time(as_of)} ${zone.get()}. `,
+      "No other site was asked, and nothing is stored.",
+    ),
+    limitNotice(answer),
+    ...warnings.map(warningLine),
+    next,
   );
 }
 

@@ -36,7 +36,7 @@ function openMenu(anchor, address, range) {
   showMenu(
     anchor,
     element("h3", {}, element("code", {}, address)),
-    isPseudonym(address) ? realAddress(address) : paragraph("", contextLabel(address)),
+    isPseudonym(address) ? realAddress(address, range) : paragraph("", contextLabel(address)),
     paragraph("faint", describeRange(range)),
     ...Object.entries(pivots(address, range)).map(([label, sql]) => menuItem(label, () => emit("ask", sql))),
     navigator.clipboard ? menuItem("Copy", () => navigator.clipboard.writeText(address)) : "",
@@ -44,15 +44,27 @@ function openMenu(anchor, address, range) {
 }
 
 /** Returns a line that names the host behind a pseudonym. Only the host's own site can know it. */
-function realAddress(pseudonym) {
+function realAddress(pseudonym, range) {
   const line = paragraph("", "A masked host.");
   get(`/v1/pseudonyms/${pseudonym}`).then(
-    ({ address }) => line.replaceChildren("This site's own host ", element("code", {}, address)),
+    ({ address }) => {
+      line.replaceChildren("This site's own host ", element("code", {}, address));
+      line.after(menuItem("Its records in our own logs", () => emit("ask-locally", recordsOf(address, range))));
+    },
     (error) =>
       error.details?.code === "not_found" && line.replaceChildren("A masked host. Only its own site can resolve it."),
   );
   return line;
 }
+
+/**
+ * @param {string} host an address as the peer wrote it
+ * @param {Parameters<typeof condition>[1]} range
+ */
+const recordsOf = (host, range) => `SELECT ts, src_ip, src_port, dst_ip, dst_port, proto, packets, bytes
+FROM flows
+WHERE ${condition("ts", range)} AND (src_ip = '${host}' OR dst_ip = '${host}')
+ORDER BY ts DESC`;
 
 /** Returns the SQL of each follow-up question, by its label. */
 export function pivots(address, range) {

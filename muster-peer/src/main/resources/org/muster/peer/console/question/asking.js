@@ -9,7 +9,7 @@ import { draft, enterAnswer, enterDraft, fragment, savedOrigin } from "../naviga
 import { showDialog } from "../widgets.js";
 import { editor } from "./editor.js";
 import { attachSaved, listsNamedIn } from "./lists.js";
-import { currentTerms, setTerms } from "./terms.js";
+import { currentTerms, setAddressees, setTerms } from "./terms.js";
 
 /** Aborts whatever is being asked or fetched. Only the newest of these may change the page. */
 let newest = new AbortController();
@@ -33,6 +33,11 @@ export function startAsking() {
   window.onpopstate = followLocation;
   on("ask", (sql) => {
     replaceText(sql);
+    byId("question").requestSubmit();
+  });
+  on("ask-locally", (sql) => {
+    replaceText(sql);
+    setAddressees({ local: true });
     byId("question").requestSubmit();
   });
   on("new-question", (sql) => {
@@ -74,6 +79,7 @@ export async function followLocation() {
       showVerdict("", "Fetching …");
       const answer = await fetchAnswer(place.get("answer"), signal);
       replaceText(answer.sql);
+      setAddressees(answer);
       showAnswer(answer);
     } else if (place.has("saved")) {
       opened = await get(savedQuestionPath(place.get("saved")), signal);
@@ -137,7 +143,7 @@ async function askPact(terms = {}) {
     learnMembers((await get("/v1/members", signal)).members);
     drawMap();
     const answer = await ask(question, signal, onProgress);
-    enterAnswer(answer.id);
+    if (!answer.local) enterAnswer(answer.id);
     showAnswer(answer, ` in ${seconds().toFixed(2)} s`);
     emit("library");
   } catch (error) {

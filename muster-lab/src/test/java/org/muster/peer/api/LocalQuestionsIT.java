@@ -1,0 +1,131 @@
+package org.muster.peer.api;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.muster.peer.access.TokenFile;
+import org.junit.jupiter.api.Test;
+import java.util.Set;
+import java.sql.SQLException;
+import org.muster.lab.testpact.RunningPact;
+import java.sql.ResultSet;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import java.nio.file.Path;
+import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.PactDesign;
+import java.util.Optional;
+import org.muster.client.MusterClient;
+import java.util.List;
+import org.muster.lab.testpact.Launcher;
+import java.util.stream.IntStream;
+import java.time.Instant;
+import java.io.IOException;
+import java.sql.DriverManager;
+import org.muster.peer.configuration.ConfigurationFile;
+import java.net.http.HttpRequest.BodyPublishers;
+import org.junit.jupiter.api.BeforeAll;
+import org.muster.peer.audit.AuditFiles;
+import org.muster.peer.audit.AuditEntry;
+import java.util.ArrayList;
+import org.muster.client.Addressees;
+import java.sql.Connection;
+import java.sql.Statement;
+import org.muster.client.Question;
+import org.muster.client.Answer;
+
+/** A site under the default policy reads its own logs, through each interface. */
+class LocalQuestionsIT {
+  private static final int FLOWS = 200_001;
+  private static final String ONE_HOST = "SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '1 hour' AND src_ip = '10.0.9.1'";
+  private static final String ALL = "SELECT bytes, src_ip FROM flows ORDER BY bytes";
+
+  @RegisterExtension
+  static final RunningPact pact = new RunningPact(PactDesign.of(2).withDefaultPolicy(true));
+
+  @BeforeAll
+  static void storeFlows() throws IOException {
+    String flow = Instant.now() + ",10.0.9.1,203.0.113.9,6,1,";
+    String flows = IntStream.range(0, FLOWS).mapToObj(bytes -> flow + bytes).collect(joining("\n", "ts,src_ip,dst_ip,proto,packets,bytes\n", "\n"));
+    pact.site(0).client().ingest("flows", BodyPublishers.ofString(flows), "flows");
+  }
+
+  @Test
+  void findsARealAddressWhileCutOffAndLeavesOtherAnswersMasked() throws IOException {
+    pact.site(1).process().pause();
+    Answer own = askLocally(pact.site(0).client(), ONE_HOST + " -- ours");
+    pact.site(1).process().resume();
+    assertThat(own.rows()).hasToString("[[" + FLOWS + "]]");
+    assertThat(own.json()).doesNotContain("\"id\"", "next_page");
+    assertThat(pact.site(0).client().ask(Question.of(ONE_HOST)).rows()).hasToString("[[0]]");
+    assertThat(audited(pact.site(0), "-- ours")).containsExactly(AuditEntry.Outcome.LOCAL);
+    assertThat(audited(pact.site(1), "-- ours")).isEmpty();
+  }
+
+  @Test
+  void pagesHoldEachRowOfOneSnapshotOnce() throws IOException {
+    MusterClient client = pact.site(0).client();
+    Answer first = askLocally(client, ALL);
+    assertThat(first.totalRows()).isEqualTo(FLOWS);
+    List<Integer> sizes = new ArrayList<>();
+    for (var page = Optional.of(first); page.isPresent(); page = client.pageAfter(page.get())) {
+      page.get().rows().forEach(row -> sizes.add(row.getFirst().asInt()));
+    }
+    assertThat(sizes).isEqualTo(IntStream.range(0, FLOWS).boxed().toList());
+    assertThatThrownBy(() -> client.get("/v1/pages/" + first.nextPage() + "0")).hasMessageContaining("no such page");
+  }
+
+  @Test
+  void theCommandPrintsEveryRowUnderOneHeader() throws Exception {
+    PactSite site = pact.site(0);
+    Launcher.Result result = Launcher.muster("query", "--url", site.url(), "--token", site.token(), "--local", "--format", "csv", ALL);
+    assertThat(result.out().lines().count()).isEqualTo(FLOWS + 1);
+    assertThat(result.out()).endsWith("\n200000,10.0.9.1\n");
+    assertThat(result.err()).startsWith("local: the logs of site-0000");
+  }
+
+  @Test
+  void theSqlPortGivesEveryRowAndStaysLocalAfterARollback() throws SQLException {
+    try (Connection connection = connect(pact.site(0).token()); Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("SET muster.local = on");
+      connection.rollback();
+      ResultSet rows = statement.executeQuery(ALL);
+      int inOrder = 0;
+      while (rows.next() && rows.getInt(1) == inOrder) { inOrder++; }
+      assertThat(inOrder).isEqualTo(FLOWS);
+    }
+  }
+
+  @Test
+  void aTokenNeedsTheRight() throws Exception {
+    Path configuration = ConfigurationFile.within(Path.of(pact.site(0).command().getLast())).getFirst();
+    TokenFile tokens = TokenFile.of(ConfigurationFile.read(configuration));
+    String trusted = tokens.add("trusted", Set.of(Caller.Right.ASK, Caller.Right.LOCAL));
+    assertThat(askLocally(new MusterClient(pact.site(0).url(), trusted), ONE_HOST).local()).isTrue();
+    String guest = tokens.add("guest", Set.of(Caller.Right.ASK));
+    MusterClient client = new MusterClient(pact.site(0).url(), guest);
+    assertThatThrownBy(() -> askLocally(client, ONE_HOST)).hasMessageContaining("no right");
+    try (Connection connection = connect(guest); Statement statement = connection.createStatement()) {
+      statement.execute("SET muster.local = on");
+      assertThatThrownBy(() -> statement.execute(ONE_HOST)).hasMessageContaining("no right");
+    }
+    client.save("ours", "", Question.of(ONE_HOST).addressedTo(new Addressees.Local()));
+    assertThatThrownBy(() -> client.askSaved("ours")).hasMessageContaining("no right");
+    assertThatThrownBy(() -> client.call("PUT", "/v1/standing-questions/ours", BodyPublishers.ofString("{\"every_ms\": 60000}"))).hasMessageContaining("cannot be a standing one");
+  }
+
+  private static Answer askLocally(MusterClient client, String sql) throws IOException {
+    return client.ask(Question.of(sql).addressedTo(new Addressees.Local()));
+  }
+
+  private static Connection connect(String token) throws SQLException {
+    return DriverManager.getConnection("jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster", "any", token);
+  }
+
+  /** What the site's audit log says of the questions that hold this text. */
+  static List<AuditEntry.Outcome> audited(PactSite site, String text) throws IOException {
+    List<AuditEntry> entries = new ArrayList<>();
+    AuditFiles.under(Path.of(site.stateDir())).read(Instant.EPOCH, entries::add);
+    return entries.stream().filter(entry -> AuditFiles.format(entry).contains(text)).map(AuditEntry::outcome).toList();
+  }
+}
