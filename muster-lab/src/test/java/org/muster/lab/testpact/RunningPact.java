@@ -1,5 +1,6 @@
 package org.muster.lab.testpact;
 
+import org.muster.peer.configuration.ConfigurationFile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -20,13 +21,16 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 public final class RunningPact implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
   private final PactDesign design;
-  private @Nullable TestPact pact;
+  private @Nullable TestPact pact; private String settings = "";
 
   public RunningPact(PactDesign design) {
     this.design = design;
   }
 
-  public TestPact get() {
+  /** Gives every site this network as its own, which the default policy then masks. */
+public RunningPact owning(String network) { settings = "networks = [\"" + network + "\"]\n"; return this; }
+
+public TestPact get() {
     return requireNonNull(pact, "The field must be static");
   }
 
@@ -50,7 +54,14 @@ public final class RunningPact implements BeforeAllCallback, AfterEachCallback, 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
     PeerCommandLine.prepare();
-    pact = TestPact.up(Files.createTempDirectory("muster-test-"), design);
+    pact = TestPact.found(Files.createTempDirectory("muster-test-"), design);
+for (PactSite site : settings.isEmpty() ? List.<PactSite>of() : sites()) { Path file = configurationOf(site); Files.writeString(file, settings + Files.readString(file)); }
+pact.start();
+}
+
+/** For a site that has a process to itself. */
+public static Path configurationOf(PactSite site) throws IOException {
+return ConfigurationFile.within(Path.of(site.command().getLast())).getFirst();
   }
 
   @Override

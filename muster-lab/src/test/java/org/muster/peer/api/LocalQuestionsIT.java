@@ -40,7 +40,7 @@ class LocalQuestionsIT {
   private static final String ALL = "SELECT bytes, src_ip FROM flows ORDER BY bytes";
 
   @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(2).withDefaultPolicy(true));
+  static final RunningPact pact = new RunningPact(PactDesign.of(2).withDefaultPolicy(true)).owning("10.0.0.0/8");
 
   @BeforeAll
   static void storeFlows() throws IOException {
@@ -98,7 +98,7 @@ class LocalQuestionsIT {
 
   @Test
   void aTokenNeedsTheRight() throws Exception {
-    Path configuration = ConfigurationFile.within(Path.of(pact.site(0).command().getLast())).getFirst();
+    Path configuration = RunningPact.configurationOf(pact.site(0));
     TokenFile tokens = TokenFile.of(ConfigurationFile.read(configuration));
     String trusted = tokens.add("trusted", Set.of(Caller.Right.ASK, Caller.Right.LOCAL));
     assertThat(askLocally(new MusterClient(pact.site(0).url(), trusted), ONE_HOST).local()).isTrue();

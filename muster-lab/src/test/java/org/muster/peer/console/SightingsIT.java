@@ -17,7 +17,7 @@ import org.muster.lab.testpact.RunningPact;
 /** The console gives no false all-clear, and says when it shows only a part. */
 class SightingsIT {
   @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(2).withDefaultPolicy(true));
+  static final RunningPact pact = new RunningPact(PactDesign.of(2).withDefaultPolicy(true)).owning("10.0.0.0/8");
 
   @RegisterExtension static final SignedIn console = new SignedIn(pact);
 
