@@ -15,6 +15,7 @@ import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
@@ -58,6 +59,12 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
       return Schema.definition(table).storedTime();
     }
 
+    /** The column of addresses by which each segment is sorted, if the table has such. */
+    Optional<Integer> source() {
+      TableDefinition definition = Schema.definition(table);
+      return definition.endpoints().map(ends -> definition.position(ends.source()) - 1);
+    }
+
     @Override
     public Stored withSearches(List<Search> others) {
       return new Stored(table, columns, others, selection);
@@ -68,8 +75,8 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     }
   }
 
-  /** Some of a copy's rows, as a bitmap for each of its segments. */
-  record Selection(RecentRows recent, List<long[]> bitmaps) {}
+  /** Some of a copy's rows: their numbers, for each segment that has any. */
+  record Selection(RecentRows recent, Map<Segment, int[]> rows) {}
 
   /**
    * The result of an operator, whose addresses are still codes. The dictionaries are by column.

@@ -96,6 +96,10 @@ public final class PhysicalPlanner {
         .toList();
   }
 
+  Exchange exchange(int number) {
+    return plan.getExchanges(number);
+  }
+
   Optional<SiteRow> site() {
     return site;
   }
