@@ -81,8 +81,12 @@ public final class Planner {
       CostEstimator estimator,
       PassPlanner passes) {
     return read(
-        sql, (statement, kind) -> firstPass(statement, kind, attachments, asOf, estimator, passes));
-  }
+        sql, (statement, kind) -> firstPass(statement, kind, attachments, asOf, estimator, passes, Distributor::distribute)); }
+
+/** Plans a local question: in one pass, and for any number of rows. It throws as {@link #firstPass} does. */
+public Plan planLocally(String sql, Attachments attachments, Instant asOf, CostEstimator estimator) {
+return read(sql, (statement, kind) -> firstPass(statement, kind, attachments, asOf, estimator, PassPlanner.NEVER, Distributor::distributeUnbounded)).plan();
+}
 
   /**
    * The types that PostgreSQL would give to the statement's parameters, by their numbers. One that
@@ -116,9 +120,8 @@ public final class Planner {
       Attachments attachments,
       Instant asOf,
       CostEstimator estimator,
-      PassPlanner passes) {
-    QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
-    Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
+      PassPlanner passes, Function<QueryTree, Plan> distributor) { QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
+    Plan plan = checked(distributor.apply(Optimizer.optimize(query)));
     var question = new PassPlanner.Question(query, plan, estimator, asOf);
     Function<Plan, List<String>> explain =
         each -> Explanation.of(each, estimator.estimate(each, asOf), engines);

@@ -77,8 +77,8 @@ final class LocalInquiry implements Lanes.Work {
   public void run() {
     try {
       Attachments attachments = new Attachments(question.lists(), site.networks());
-      Plan plan = site.resources().planner.firstPass(question.sql(), attachments, Instant.ofEpochMilli(question.asOfMillis()),
-          new CostEstimator(site.statistics().get(), 1), PassPlanner.NEVER).plan();
+      Plan plan = site.resources().planner.planLocally(question.sql(), attachments, Instant.ofEpochMilli(question.asOfMillis()),
+          new CostEstimator(site.statistics().get(), 1));
       Query planned = query.clone().setPlan(plan).addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList()).build();
       site.loop().execute(() -> compute(planned));
     } catch (InvalidQueryException problem) {

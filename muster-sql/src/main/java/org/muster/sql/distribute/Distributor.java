@@ -23,7 +23,10 @@ public final class Distributor {
 
   /** The same, for a query that must fail if any of these optimized trees has a row. */
   public static Plan distribute(QueryTree query, List<Node> counterexamples) {
-    List<Node> roots = new ArrayList<>(List.of(query.root()));
+    return distribute(query, counterexamples, false); }
+
+private static Plan distribute(QueryTree query, List<Node> counterexamples, boolean mayBeLong) {
+List<Node> roots = new ArrayList<>(List.of(query.root()));
     counterexamples.forEach(rows -> roots.add(new Node.Project(rows, ImmutableMap.of())));
     Map<Computation, Node> computed = Computations.readBy(roots);
     // The union only holds the trees together, so that they can share scans and exchanges.
@@ -49,7 +52,10 @@ public final class Distributor {
         .build();
   }
 
-  private static Stream<ListReference> listsIn(Node node) {
+  /** For a result that is read in pages. Any other plan may drop the rows that no answer could hold. */
+public static Plan distributeUnbounded(QueryTree query) { return distribute(query, List.of(), true); }
+
+private static Stream<ListReference> listsIn(Node node) {
     return node instanceof Node.ListScan scan
         ? Stream.of(scan.list())
         : node.inputs().stream().flatMap(Distributor::listsIn);

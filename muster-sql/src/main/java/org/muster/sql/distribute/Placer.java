@@ -39,14 +39,15 @@ final class Placer {
   /**
    * Each root with its exchanges, ending on one peer. After those comes the tree of each
    * computation, ending in an exchange.
-   */
-  static List<Node> placeAll(List<Node> roots, Map<Computation, Node> computed) {
+ *
+ * @param mayBeLong whether the result may have more rows than an answer of the pact
+ */ static List<Node> placeAll(List<Node> roots, Map<Computation, Node> computed, boolean mayBeLong) {
     boolean byPrefix =
         Stream.concat(roots.stream(), computed.values().stream())
             .anyMatch(root -> root.contains(Placer::gainsFromPrefixes));
     Placer placer = new Placer(new Shipping(byPrefix), computed);
     return Stream.concat(
-            roots.stream().map(root -> gatherResult(placer.place(root)).node()),
+            roots.stream().map(root -> gatherResult(placer.place(root), mayBeLong).node()),
             computed.keySet().stream().map(placer::send))
         .toList();
   }
@@ -142,11 +143,10 @@ final class Placer {
   }
 
   /** Bounds what a careless SELECT * can make the sites send. Groups are left to merge cheaply. */
-  private static PlacedTree gatherResult(PlacedTree rows) {
+  private static PlacedTree gatherResult(PlacedTree rows, boolean mayBeLong) {
     boolean raw =
         rows.where() == Where.SITES && !rows.node().contains(Node.Aggregate.class::isInstance);
-    return raw
-        ? gatherFirst(rows, List.of(), ENOUGH_TO_FAIL)
+    return raw && !mayBeLong ? gatherFirst(rows, List.of(), ENOUGH_TO_FAIL)
         : Shipping.send(rows, Shipping.GATHER);
   }
 
