@@ -25,20 +25,40 @@ public record Answer(
     List<Column> columns,
     List<List<JsonNode>> rows,
     List<Warning> warnings,
-    Manifest manifest, boolean local, long totalRows, @Nullable String nextPage, @JacksonInject("json") String json) {
+    Manifest manifest,
+    boolean local,
+    long totalRows,
+    @Nullable String nextPage,
+    @JacksonInject("json") String json) {
   /** Answers from older releases have no warnings. */
   public Answer {
-    Objects.requireNonNull(columns); Objects.requireNonNull(rows);
-id = Objects.requireNonNullElse(id, ""); warnings = Objects.requireNonNullElse(warnings, List.of());
+    Objects.requireNonNull(columns);
+    Objects.requireNonNull(rows);
+    id = Objects.requireNonNullElse(id, "");
+    warnings = Objects.requireNonNullElse(warnings, List.of());
   }
 
-/** What files call it: its ID, or for a local answer its time. */
-public String name() { return local ? "local-" + asOf.replace(":", "") : id; }
+  /** What files call it: its ID, or for a local answer its time. */
+  public String name() {
+    return local ? "local-" + asOf.replace(":", "") : id;
+  }
 
-/** The same answer, shown with other columns. */
-public Answer showing(List<Column> newColumns, List<List<JsonNode>> newRows, List<Warning> newWarnings) {
-return new Answer(id, sql, asOf, newColumns, newRows, newWarnings, manifest, local, totalRows, nextPage, json);
-}
+  /** The same answer, shown with other columns. */
+  public Answer showing(
+      List<Column> newColumns, List<List<JsonNode>> newRows, List<Warning> newWarnings) {
+    return new Answer(
+        id,
+        sql,
+        asOf,
+        newColumns,
+        newRows,
+        newWarnings,
+        manifest,
+        local,
+        totalRows,
+        nextPage,
+        json);
+  }
 
   /** Something that a reader of the rows should know. */
   public record Warning(String code, String message) {}

@@ -1,6 +1,5 @@
 package org.muster.client;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -199,12 +199,16 @@ public final class MusterClient {
   }
 
   /** The page that follows this one of a local answer, if any does. */
-public Optional<Answer> pageAfter(Answer page) throws IOException {
-String next = page.nextPage();
-return next == null ? Optional.empty() : Optional.of(Answer.parse(send(request("GET", path("/v1/pages", next), BodyPublishers.noBody()), PATIENCE)));
-}
+  public Optional<Answer> pageAfter(Answer page) throws IOException {
+    String next = page.nextPage();
+    return next == null
+        ? Optional.empty()
+        : Optional.of(
+            Answer.parse(
+                send(request("GET", path("/v1/pages", next), BodyPublishers.noBody()), PATIENCE)));
+  }
 
-public JsonNode get(String path) throws IOException {
+  public JsonNode get(String path) throws IOException {
     return call("GET", path, BodyPublishers.noBody());
   }
 

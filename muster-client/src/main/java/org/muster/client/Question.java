@@ -17,7 +17,8 @@ public record Question(
     Optional<Instant> asOf,
     List<String> requiredSites,
     Optional<Duration> maxLag,
-    Map<String, ListTable> tables, Addressees addressees) {
+    Map<String, ListTable> tables,
+    Addressees addressees) {
   /** Makes a question without lists. */
   public Question(
       String sql,
@@ -36,7 +37,8 @@ public record Question(
   }
 
   public Question withSql(String newSql) {
-    return new Question(newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees);
+    return new Question(
+        newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees);
   }
 
   public Question withMinCoverage(double share) {
@@ -49,14 +51,31 @@ public record Question(
 
   public Question withAsOf(Instant instant) {
     return new Question(
-        sql, minCoverage, deadline, Optional.of(instant), requiredSites, maxLag, tables, addressees);
+        sql,
+        minCoverage,
+        deadline,
+        Optional.of(instant),
+        requiredSites,
+        maxLag,
+        tables,
+        addressees);
   }
 
   public Question withTables(Map<String, ListTable> lists) {
     return new Question(
-        sql, minCoverage, deadline, asOf, requiredSites, maxLag, ImmutableMap.copyOf(lists), addressees); }
+        sql,
+        minCoverage,
+        deadline,
+        asOf,
+        requiredSites,
+        maxLag,
+        ImmutableMap.copyOf(lists),
+        addressees);
+  }
 
-public Question addressedTo(Addressees others) { return new Question(sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, others); }
+  public Question addressedTo(Addressees others) {
+    return new Question(sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, others);
+  }
 
   String toJson() {
     ObjectNode body =
@@ -71,7 +90,10 @@ public Question addressedTo(Addressees others) { return new Question(sql, minCov
     if (!tables.isEmpty()) {
       body.putPOJO("tables", tables);
     }
-    switch (addressees) { case Addressees.All _ -> {} case Addressees.Local _ -> body.put("local", true); }
-return body.toString();
+    switch (addressees) {
+      case Addressees.All _ -> {}
+      case Addressees.Local _ -> body.put("local", true);
+    }
+    return body.toString();
   }
 }

@@ -14,9 +14,13 @@ public final class InvalidQueryException extends RuntimeException {
   }
 
   /** For a question whose terms are at fault. Its line and column are 0. */
-public InvalidQueryException(String reason) { super(reason); this.line = 0; this.column = 0; }
+  public InvalidQueryException(String reason) {
+    super(reason);
+    this.line = 0;
+    this.column = 0;
+  }
 
-/** Counted from 1. */
+  /** Counted from 1. */
   public int line() {
     return line;
   }

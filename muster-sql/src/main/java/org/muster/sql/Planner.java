@@ -81,12 +81,31 @@ public final class Planner {
       CostEstimator estimator,
       PassPlanner passes) {
     return read(
-        sql, (statement, kind) -> firstPass(statement, kind, attachments, asOf, estimator, passes, Distributor::distribute)); }
+        sql,
+        (statement, kind) ->
+            firstPass(
+                statement, kind, attachments, asOf, estimator, passes, Distributor::distribute));
+  }
 
-/** Plans a local question: in one pass, and for any number of rows. It throws as {@link #firstPass} does. */
-public Plan planLocally(String sql, Attachments attachments, Instant asOf, CostEstimator estimator) {
-return read(sql, (statement, kind) -> firstPass(statement, kind, attachments, asOf, estimator, PassPlanner.NEVER, Distributor::distributeUnbounded)).plan();
-}
+  /**
+   * Plans a local question: in one pass, and for any number of rows. It throws as {@link
+   * #firstPass} does.
+   */
+  public Plan planLocally(
+      String sql, Attachments attachments, Instant asOf, CostEstimator estimator) {
+    return read(
+            sql,
+            (statement, kind) ->
+                firstPass(
+                    statement,
+                    kind,
+                    attachments,
+                    asOf,
+                    estimator,
+                    PassPlanner.NEVER,
+                    Distributor::distributeUnbounded))
+        .plan();
+  }
 
   /**
    * The types that PostgreSQL would give to the statement's parameters, by their numbers. One that
@@ -120,7 +139,9 @@ return read(sql, (statement, kind) -> firstPass(statement, kind, attachments, as
       Attachments attachments,
       Instant asOf,
       CostEstimator estimator,
-      PassPlanner passes, Function<QueryTree, Plan> distributor) { QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
+      PassPlanner passes,
+      Function<QueryTree, Plan> distributor) {
+    QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
     Plan plan = checked(distributor.apply(Optimizer.optimize(query)));
     var question = new PassPlanner.Question(query, plan, estimator, asOf);
     Function<Plan, List<String>> explain =

@@ -24,8 +24,17 @@ public final class CoverageText {
   /** The line that goes with every answer, and under it who is missing and any warnings. */
   public static String summary(Answer answer) {
     Manifest manifest = answer.manifest();
-    String headline = answer.local() ? ofLocal(answer) : String.format(Locale.ROOT, "covers %s; %,d missing; answer %s", share(manifest.covered().size(), manifest.members()), manifest.missing().size(), answer.id());
-return headline + "\n"
+    String headline =
+        answer.local()
+            ? ofLocal(answer)
+            : String.format(
+                Locale.ROOT,
+                "covers %s; %,d missing; answer %s",
+                share(manifest.covered().size(), manifest.members()),
+                manifest.missing().size(),
+                answer.id());
+    return headline
+        + "\n"
         + missing(manifest.missing())
         + DeclineText.summary(manifest.missing()).stream()
             .map(line -> "  " + TextTable.harmless(line) + "\n")
@@ -36,11 +45,12 @@ return headline + "\n"
   }
 
   public static String ofLocal(Answer answer) {
-Answer.Covered own = answer.manifest().covered().getFirst();
-return "local: the logs of %s up to batch %d, unmasked; no other site was asked".formatted(own.site(), own.sequence());
-}
+    Answer.Covered own = answer.manifest().covered().getFirst();
+    return "local: the logs of %s up to batch %d, unmasked; no other site was asked"
+        .formatted(own.site(), own.sequence());
+  }
 
-/** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
+  /** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
   public static String share(int sites, int members) {
     long thousandths = members == 0 ? 0 : 1000L * sites / members;
     return String.format(

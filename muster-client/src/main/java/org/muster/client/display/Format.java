@@ -40,9 +40,11 @@ public enum Format {
   }
 
   /** Writes a page that follows another. */
-public String renderFurther(Answer page) { return this == CSV ? csv(List.of(), page.rows()) : render(page); }
+  public String renderFurther(Answer page) {
+    return this == CSV ? csv(List.of(), page.rows()) : render(page);
+  }
 
-private static String table(List<String> names, List<List<JsonNode>> rows) {
+  private static String table(List<String> names, List<List<JsonNode>> rows) {
     List<Boolean> numeric =
         IntStream.range(0, names.size())
             .mapToObj(column -> rows.stream().anyMatch(row -> row.get(column).isNumber()))
@@ -73,7 +75,9 @@ private static String table(List<String> names, List<List<JsonNode>> rows) {
             .quoteStrategy(QuoteStrategies.EMPTY)
             .lineDelimiter(LineDelimiter.LF)
             .build(text)) {
-      if (!names.isEmpty()) { csv.writeRecord(names); }
+      if (!names.isEmpty()) {
+        csv.writeRecord(names);
+      }
       for (List<JsonNode> row : rows) {
         csv.writeRecord(row.stream().map(value -> value.isNull() ? null : text(value)).toList());
       }

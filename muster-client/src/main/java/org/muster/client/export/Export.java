@@ -38,8 +38,11 @@ public enum Export {
    * @throws IllegalArgumentException before anything is written, if that column will not do
    */
   public void write(Answer answer, @Nullable String column, Writer out) throws IOException {
-    if (answer.totalRows() > answer.rows().size()) { throw new IllegalArgumentException("This is one page of several. `muster query --local --format csv` writes them all."); }
-switch (this) {
+    if (answer.totalRows() > answer.rows().size()) {
+      throw new IllegalArgumentException(
+          "This is one page of several. `muster query --local --format csv` writes them all.");
+    }
+    switch (this) {
       case BLOCKLIST -> writeBlocklist(Indicators.of(answer, column), out);
       case STIX -> new StixBundle(Indicators.of(answer, column)).write(out);
       case CSV -> SpreadsheetCsv.write(answer, out);

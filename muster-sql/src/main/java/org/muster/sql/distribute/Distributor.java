@@ -23,14 +23,15 @@ public final class Distributor {
 
   /** The same, for a query that must fail if any of these optimized trees has a row. */
   public static Plan distribute(QueryTree query, List<Node> counterexamples) {
-    return distribute(query, counterexamples, false); }
+    return distribute(query, counterexamples, false);
+  }
 
-private static Plan distribute(QueryTree query, List<Node> counterexamples, boolean mayBeLong) {
-List<Node> roots = new ArrayList<>(List.of(query.root()));
+  private static Plan distribute(QueryTree query, List<Node> counterexamples, boolean mayBeLong) {
+    List<Node> roots = new ArrayList<>(List.of(query.root()));
     counterexamples.forEach(rows -> roots.add(new Node.Project(rows, ImmutableMap.of())));
     Map<Computation, Node> computed = Computations.readBy(roots);
     // The union only holds the trees together, so that they can share scans and exchanges.
-    Node placed = unionOf(Placer.placeAll(roots, computed));
+    Node placed = unionOf(Placer.placeAll(roots, computed, mayBeLong));
     Node atSites = SharedScans.shareAtSites(SiteConstant.apply(SharedScans.shareExchanges(placed)));
     List<Node> trees = BandJoins.bucket(UnequalPairs.subtract(atSites)).inputs();
     Map<Computation, Node.Exchange> exchanges = new HashMap<>();
@@ -52,10 +53,14 @@ List<Node> roots = new ArrayList<>(List.of(query.root()));
         .build();
   }
 
-  /** For a result that is read in pages. Any other plan may drop the rows that no answer could hold. */
-public static Plan distributeUnbounded(QueryTree query) { return distribute(query, List.of(), true); }
+  /**
+   * For a result that is read in pages. Any other plan may drop the rows that no answer could hold.
+   */
+  public static Plan distributeUnbounded(QueryTree query) {
+    return distribute(query, List.of(), true);
+  }
 
-private static Stream<ListReference> listsIn(Node node) {
+  private static Stream<ListReference> listsIn(Node node) {
     return node instanceof Node.ListScan scan
         ? Stream.of(scan.list())
         : node.inputs().stream().flatMap(Distributor::listsIn);

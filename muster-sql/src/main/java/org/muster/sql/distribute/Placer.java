@@ -27,11 +27,11 @@ final class Placer {
   /** One more than an answer may have, so that too long an answer still fails as such. */
   private static final long ENOUGH_TO_FAIL = 100_001;
 
-  private final Shipping shipping;
+  private final Shipping shipping; private final boolean mayBeLong;
   private final Map<Computation, Node> computed;
   private final Map<Computation, Node.Exchange> sent = new HashMap<>();
 
-  private Placer(Shipping shipping, Map<Computation, Node> computed) {
+  private Placer(Shipping shipping, Map<Computation, Node> computed, boolean mayBeLong) { this.mayBeLong = mayBeLong;
     this.shipping = shipping;
     this.computed = computed;
   }
@@ -39,15 +39,16 @@ final class Placer {
   /**
    * Each root with its exchanges, ending on one peer. After those comes the tree of each
    * computation, ending in an exchange.
- *
- * @param mayBeLong whether the result may have more rows than an answer of the pact
- */ static List<Node> placeAll(List<Node> roots, Map<Computation, Node> computed, boolean mayBeLong) {
+   *
+   * @param mayBeLong whether the result may have more rows than an answer of the pact
+   */
+  static List<Node> placeAll(List<Node> roots, Map<Computation, Node> computed, boolean mayBeLong) {
     boolean byPrefix =
         Stream.concat(roots.stream(), computed.values().stream())
             .anyMatch(root -> root.contains(Placer::gainsFromPrefixes));
-    Placer placer = new Placer(new Shipping(byPrefix), computed);
+    Placer placer = new Placer(new Shipping(byPrefix), computed, mayBeLong);
     return Stream.concat(
-            roots.stream().map(root -> gatherResult(placer.place(root), mayBeLong).node()),
+            roots.stream().map(root -> placer.gatherResult(placer.place(root)).node()),
             computed.keySet().stream().map(placer::send))
         .toList();
   }
@@ -143,10 +144,11 @@ final class Placer {
   }
 
   /** Bounds what a careless SELECT * can make the sites send. Groups are left to merge cheaply. */
-  private static PlacedTree gatherResult(PlacedTree rows, boolean mayBeLong) {
+  private PlacedTree gatherResult(PlacedTree rows) {
     boolean raw =
         rows.where() == Where.SITES && !rows.node().contains(Node.Aggregate.class::isInstance);
-    return raw && !mayBeLong ? gatherFirst(rows, List.of(), ENOUGH_TO_FAIL)
+    return raw && !mayBeLong
+        ? gatherFirst(rows, List.of(), ENOUGH_TO_FAIL)
         : Shipping.send(rows, Shipping.GATHER);
   }
 
