@@ -25,8 +25,7 @@ public record Answer(
     List<Column> columns,
     List<List<JsonNode>> rows,
     List<Warning> warnings,
-    Manifest manifest,
-    boolean local,
+    Manifest manifest, Addressees.@Nullable Sites sites, boolean local,
     long totalRows,
     @Nullable String nextPage,
     @JacksonInject("json") String json) {
@@ -53,8 +52,7 @@ public record Answer(
         newColumns,
         newRows,
         newWarnings,
-        manifest,
-        local,
+        manifest, sites, local,
         totalRows,
         nextPage,
         json);

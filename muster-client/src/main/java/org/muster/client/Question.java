@@ -1,5 +1,6 @@
 package org.muster.client;
 
+import java.io.IOException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
 import java.time.Duration;
@@ -77,7 +78,14 @@ public record Question(
     return new Question(sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, others);
   }
 
-  String toJson() {
+  /** That answer's question, as of the same instant, for the sites that it lacks. */
+public Question forThoseMissingFrom(Answer earlier) throws IOException {
+List<String> missing = earlier.manifest().missing().stream().map(Answer.Missing::site).toList();
+if (missing.isEmpty()) { throw new IOException("No site is missing from that answer."); }
+return withSql(earlier.sql()).withAsOf(Instant.parse(earlier.asOf())).addressedTo(Addressees.Sites.named(missing));
+}
+
+String toJson() {
     ObjectNode body =
         Json.MAPPER
             .createObjectNode()
@@ -91,7 +99,7 @@ public record Question(
       body.putPOJO("tables", tables);
     }
     switch (addressees) {
-      case Addressees.All _ -> {}
+      case Addressees.All _ -> {} case Addressees.Sites sites -> body.set("sites", Json.MAPPER.valueToTree(sites));
       case Addressees.Local _ -> body.put("local", true);
     }
     return body.toString();

@@ -1,5 +1,9 @@
 package org.muster.cli.asking;
 
+import org.muster.client.Question;
+import picocli.CommandLine.ParameterException;
+import org.jspecify.annotations.Nullable;
+import org.muster.client.Addressees;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.muster.cli.options.ListOptions;
@@ -55,27 +59,37 @@ public final class QueryCommand implements Callable<Integer> {
           "Show each address's owner and country, from the peer's MMDB files. Not in JSON.")
   private boolean withContext;
 
-  @Parameters(paramLabel = "SQL", description = "One SELECT, or - to read it from standard input.")
-  private String text;
+  @Option(names = "--missing-from", paramLabel = "<ID>", description = "In place of SQL: ask that answer's question of the sites that it lacks, as of the same instant.")
+private @Nullable String earlier;
+
+@Parameters(paramLabel = "SQL", arity = "0..1", description = "One SELECT, or - to read it from standard input.")
+  private @Nullable String text;
 
   @Override
   public Integer call() throws IOException {
     CommandLine command = spec.commandLine();
     MusterClient client = peer.client();
-    String sql = sqlOf(text);
+    Question question = question(client);
     try {
       Answer answer =
           ProgressLine.ask(
               client,
-              terms.question(sql).withTables(lists.read(command.getErr())),
+              question.withTables(lists.read(command.getErr())),
               command.getErr(),
               StatusLine.isTerminal());
       AnswerPrinter.printAll(command, client, answer, format, wholeManifest, withContext);
       return ExitCode.OK;
     } catch (PeerException error) {
-      return report(command, error, sql, format);
-    }
-  }
+      return report(command, error, question.sql(), format); } }
+
+private Question question(MusterClient client) throws IOException {
+if (text != null && earlier == null) { return terms.question(sqlOf(text)); }
+Question blank = terms.question("");
+if (text != null || earlier == null || blank.asOf().isPresent() || !(blank.addressees() instanceof Addressees.All)) {
+throw new ParameterException(spec.commandLine(), "Give either SQL, or --missing-from, which also sets the sites and the time.");
+}
+return blank.forThoseMissingFrom(client.fetch(earlier));
+}
 
   /** The SQL that an argument stands for. A dash stands for standard input. */
   static String sqlOf(String argument) throws IOException {

@@ -1,5 +1,8 @@
 package org.muster.cli.asking;
 
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Model.CommandSpec;
 import org.muster.client.Addressees;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,6 +51,17 @@ final class TermsOptions {
   @Option(names = "--local", description = "Ask this site's own logs alone: unmasked, with no budget and no limit on rows.")
 private boolean local;
 
+@Option(names = "--sites", paramLabel = "<site>", split = ",", description = "Ask only these sites.")
+private @Nullable List<String> sites;
+
+@Option(names = "--kinds", paramLabel = "<kind>", split = ",", description = "Ask only sites of these kinds.")
+private @Nullable List<String> kinds;
+
+@Option(names = "--regions", paramLabel = "<region>", split = ",", description = "Ask only sites in these regions.")
+private @Nullable List<String> regions;
+
+@Spec(Spec.Target.MIXEE) private CommandSpec spec;
+
 Question question(String sql) {
     return new Question(
         sql,
@@ -55,6 +69,19 @@ Question question(String sql) {
         deadline,
         Optional.ofNullable(asOf),
         requiredSites,
-        Optional.ofNullable(maxLag)).addressedTo(local ? new Addressees.Local() : new Addressees.All());
+        Optional.ofNullable(maxLag)).addressedTo(addressees());
   }
+
+private Addressees addressees() {
+if (sites == null && kinds == null && regions == null) { return local ? new Addressees.Local() : new Addressees.All(); }
+if (local) { throw new ParameterException(spec.commandLine(), "--local asks no other sites."); }
+return new Addressees.Sites(words(sites), words(kinds), words(regions));
+}
+
+/** An option without a word, as from an empty variable, must not send the question to everyone. */
+private List<String> words(@Nullable List<String> given) {
+if (given == null) { return List.of(); }
+if (given.stream().allMatch(String::isBlank)) { throw new ParameterException(spec.commandLine(), "A list of sites, kinds or regions is empty."); }
+return given.stream().map(String::strip).toList();
+}
 }

@@ -1,5 +1,8 @@
 package org.muster.cli.asking;
 
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.muster.core.query.Audience;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.HashMultimap;
@@ -118,12 +121,13 @@ public final class VerifyCommand implements Callable<Integer> {
       addFormerKeys(roster, accepted);
     }
     Verifier verifier = new Verifier(text, accepted);
-    Collection<String> members =
+    Audience audience = verifier.answer().subject().audience(); Predicate<String> wasAsked = addressedBy(audience, roster);
+Collection<String> members =
         allMembers
             ? keys.keySet()
             : roster.path("founders").valueStream().map(JsonNode::asText).toList();
     List<String> problems =
-        new ArrayList<>(verifier.problems(members, roster.path("cell_size").asInt(), terms()));
+        new ArrayList<>(verifier.problems(members.stream().filter(wasAsked).toList(), roster.path("cell_size").asInt(), terms()));
     if (sql != null && !sql.strip().equals(verifier.answer().subject().sql().strip())) {
       problems.add("It answers another question: " + verifier.answer().subject().sql());
     }
@@ -164,14 +168,15 @@ public final class VerifyCommand implements Callable<Integer> {
           "These signers have left or changed their keys: %s. That is right only if they did so after it was asked.%n",
           String.join(", ", formerSigners));
     }
-    for (UsedList list : lists) {
+    if (!audience.isAll()) { out.println(TextTable.harmless("It asked only some sites, and its coverage is of those: " + audience + ".")); }
+for (UsedList list : lists) {
       out.printf(
           "It read the list %s, of %,d rows, with the SHA-256 %s.%n",
           TextTable.harmless(list.name()), list.rows(), TextTable.harmless(list.sha256()));
     }
     Set<String> named = new HashSet<>(verifier.answer().sites());
     long unnamed =
-        roster.path("keys").propertyStream().filter(site -> !named.contains(site.getKey())).count();
+        roster.path("keys").propertyStream().filter(site -> wasAsked.test(site.getKey()) && !named.contains(site.getKey())).count();
     if (unnamed > 0) {
       out.printf(
           "It does not name %,d of the present members. That is right only if they joined after it was asked.%n",
@@ -185,7 +190,14 @@ public final class VerifyCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private static UsedList asList(String name, Path file) throws IOException {
+  private static Predicate<String> addressedBy(Audience audience, JsonNode roster) {
+Set<String> addressed = roster.path("members").valueStream()
+.filter(member -> audience.includes(member.path("site").asText(), member.path("kind").asText(), member.path("region").asText()))
+.map(member -> member.path("site").asText()).collect(Collectors.toSet());
+return site -> audience.isAll() || addressed.contains(site);
+}
+
+private static UsedList asList(String name, Path file) throws IOException {
     ListTable table = IndicatorFile.read(file).table();
     List<AttachedList.Column> columns =
         table.columns().stream()

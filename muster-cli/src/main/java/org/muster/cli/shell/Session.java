@@ -1,5 +1,7 @@
 package org.muster.cli.shell;
 
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
 import org.muster.client.Addressees;
 import com.google.common.base.Enums;
 import com.google.common.collect.Maps;
@@ -89,6 +91,7 @@ out.printf(Locale.ROOT, "Those are the first of %,d rows. `muster query --local`
         out.println("Owners and countries are " + (withContext ? "shown." : "not shown."));
       }
       case LOCAL -> address(terms.addressees() instanceof Addressees.Local ? inPact : new Addressees.Local());
+case ONLY -> address(argument.isEmpty() ? new Addressees.All() : sitesCalled(argument));
 case COVERAGE -> setCoverage(argument);
       case DEADLINE -> setDeadline(argument);
       case FORMAT -> setFormat(argument);
@@ -155,10 +158,23 @@ case COVERAGE -> setCoverage(argument);
     out.println(name + " is no longer attached.");
   }
 
-  private void address(Addressees addressees) {
+  private Addressees sitesCalled(String argument) throws IOException {
+var members = client.members();
+List<String> names = new ArrayList<>(); List<String> kinds = new ArrayList<>(); List<String> regions = new ArrayList<>();
+for (String word : Splitter.onPattern("[,\\s]+").split(argument)) {
+if (members.stream().anyMatch(member -> member.site().equals(word))) { names.add(word); }
+else if (members.stream().anyMatch(member -> member.kind().equals(word))) { kinds.add(word); }
+else if (members.stream().anyMatch(member -> member.region().equals(word))) { regions.add(word); }
+else { throw new IllegalArgumentException("'" + word + "' is no site, kind or region. \\sites lists them."); }
+}
+return new Addressees.Sites(names, kinds, regions);
+}
+
+private void address(Addressees addressees) {
 if (!(terms.addressees() instanceof Addressees.Local)) { inPact = terms.addressees(); }
 terms = terms.addressedTo(addressees);
 out.println(switch (addressees) {
+case Addressees.Sites sites -> TextTable.harmless("Questions go only to: " + sites + ".");
 case Addressees.All _ -> "Questions go to every site.";
 case Addressees.Local _ -> "Questions read this site's own logs, unmasked, and go nowhere.";
 });

@@ -30,7 +30,7 @@ public final class CoverageText {
             : String.format(
                 Locale.ROOT,
                 "covers %s; %,d missing; answer %s",
-                share(manifest.covered().size(), manifest.members()),
+                share(answer),
                 manifest.missing().size(),
                 answer.id());
     return headline
@@ -50,7 +50,13 @@ public final class CoverageText {
         .formatted(own.site(), own.sequence());
   }
 
-  /** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
+  /** What an answer covers, of the sites that were asked. */
+public static String share(Answer answer) {
+String share = share(answer.manifest().covered().size(), answer.manifest().members());
+return answer.sites() == null ? share : share + TextTable.harmless(" that were asked (" + answer.sites() + ")");
+}
+
+/** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
   public static String share(int sites, int members) {
     long thousandths = members == 0 ? 0 : 1000L * sites / members;
     return String.format(

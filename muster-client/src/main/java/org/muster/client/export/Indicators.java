@@ -69,7 +69,7 @@ record Indicators(Answer answer, String column, SequencedSet<IpNetwork> networks
   }
 
   String coverage() {
-    return CoverageText.share(answer.manifest().covered().size(), answer.manifest().members());
+    return CoverageText.share(answer);
   }
 
   /** Sentences that say where the indicators came from. None holds a line break. */

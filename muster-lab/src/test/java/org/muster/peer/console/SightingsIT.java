@@ -94,6 +94,18 @@ assertThat(browser.downloaded("muster-local.txt")).contains("\n192.0.2.77\n");
 }
 
 @Test
+void aQuestionForSomeSitesStaysSoAfterAReload() throws IOException {
+browser.click("#whom option[value=some]");
+browser.fill("#site-kinds", "hospital");
+browser.ask("SELECT site FROM sites");
+browser.see("#verdict", "Only the kinds hospital");
+browser.reload();
+browser.see("#verdict", "Covers 1 of 1");
+assertThat(browser.value("#site-kinds")).isEqualTo("hospital");
+browser.screenshot("some-sites");
+}
+
+@Test
   void anAnswerThatReachesItsLimitSaysSo() {
     browser.ask("SELECT DISTINCT src_ip FROM flows ORDER BY 1 LIMIT 100");
     browser.see("#verdict", "LIMIT of 100 was reached");

@@ -1,5 +1,8 @@
 package org.muster.peer.api;
 
+import java.util.Set;
+import java.util.Map;
+import org.muster.core.query.Audience;
 import static org.muster.peer.api.Questions.DEFAULT_DEADLINE_MILLIS;
 import static org.muster.peer.api.Questions.DEFAULT_MIN_COVERAGE;
 import static org.muster.peer.api.Questions.MAX_DEADLINE_MILLIS;
@@ -23,7 +26,7 @@ public final class QuestionReader {
 
   private static final List<String> FIELDS =
       List.of(
-          "sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms", "tables", "local");
+          "sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms", "tables", "local", "sites");
 
   /**
    * Of a request without its tables. Like the parser's limit, it has room for 10,000 IPv6
@@ -119,7 +122,29 @@ public final class QuestionReader {
     if (body.hasNonNull("max_lag_ms")) {
       terms.setMaxLagMillis(millis("max_lag_ms", 0, 1L << 53));
     }
-    return new Question(analyst, body.path("sql").asText(), asOfMillis(), terms.build(), lists, isLocal()); }
+    return new Question(analyst, body.path("sql").asText(), asOfMillis(), audience().address(terms.build()), lists, isLocal()); }
+
+private Audience audience() throws HttpException {
+if (!body.hasNonNull("sites")) { return Audience.ALL; }
+JsonNode sites = body.path("sites");
+if (!sites.isObject() || !sites.propertyStream().map(Map.Entry::getKey).allMatch(Set.of("names", "kinds", "regions")::contains)) {
+throw invalid("sites must be an object with any of names, kinds and regions.");
+}
+Audience audience = Audience.of(addressed("names"), addressed("kinds"), addressed("regions"));
+if (isLocal() && !audience.isAll()) { throw invalid("A local question is for this site alone, so it cannot have sites."); }
+return audience;
+}
+
+/** An empty list matches no site, and must not be taken for one that was not given. */
+private List<String> addressed(String field) throws HttpException {
+JsonNode list = body.path("sites").path(field);
+if (body.path("sites").hasNonNull(field) && (!isArrayOfTexts(list) || list.isEmpty())) {
+throw invalid("sites." + field + " must be an array of at least one text.");
+}
+return list.valueStream().map(JsonNode::asText).toList();
+}
+
+private static boolean isArrayOfTexts(JsonNode value) { return value.isArray() && value.valueStream().allMatch(JsonNode::isTextual); }
 
 private boolean isLocal() throws HttpException {
 if (body.hasNonNull("local") && !body.path("local").isBoolean()) { throw invalid("local must be true or false."); }
@@ -149,7 +174,7 @@ return body.path("local").asBoolean();
   private List<String> requiredSites() throws HttpException {
     JsonNode sites = body.path("require_sites");
     if (body.hasNonNull("require_sites")
-        && !(sites.isArray() && sites.valueStream().allMatch(JsonNode::isTextual))) {
+        && !isArrayOfTexts(sites)) {
       throw invalid("require_sites must be an array of sites' names.");
     }
     return sites.valueStream().map(JsonNode::asText).toList();

@@ -47,8 +47,7 @@ public final class SiteCalls {
         .put("members", status.roster().members().size());
   }
 
-  private static JsonNode keys(SiteView.Status status) {
-    ObjectNode reply = JSON.createObjectNode();
+  private static JsonNode keys(SiteView.Status status) { ObjectNode reply = members(status);
     ObjectNode keys = reply.putObject("keys");
     for (Member member : status.roster().members()) {
       keys.put(member.site(), member.publicKey().toByteArray());
@@ -71,7 +70,7 @@ public final class SiteCalls {
     return reply.put("cell_size", status.roster().charter().getCellSize());
   }
 
-  private static JsonNode members(SiteView.Status status) {
+  private static ObjectNode members(SiteView.Status status) {
     ObjectNode reply = JSON.createObjectNode();
     ArrayNode members = reply.putArray("members");
     status.roster().members().stream()

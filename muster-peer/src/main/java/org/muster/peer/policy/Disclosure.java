@@ -55,7 +55,8 @@ final class Disclosure {
     int announced = query.getTerms().getAnnouncedRows();
     rows = announced > 0 ? Math.min(rows, announced) : rows;
     result = inOrder(rowOf(bounds.result()), rows, sortedValues(query.getPlan())).times(rows);
-    showsNoRecords = bounds.isStatistics() || WidespreadKeys.areAllThatShow(query.getPlan());
+    // An asker that picks the sites can subtract two answers, and so has one site's own totals.
+showsNoRecords = bounds.isStatistics() || (!query.getTerms().hasSites() && WidespreadKeys.areAllThatShow(query.getPlan()));
     boolean analysed = query.getPlan().getExplanationsCount() > 0;
     outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
   }

@@ -48,6 +48,7 @@ paths:
                 required: [keys]
                 properties:
                   keys: {type: object, additionalProperties: {type: string}}
+                  members: {type: array, items: {type: object}, description: As in /v1/members.}
                   former_keys:
                     description: Keys that were replaced, or whose sites have left. Old answers bear their signatures.
                     type: object
@@ -920,6 +921,13 @@ components:
           description: How many of the rows are older than the site's retention by age allows, and so in no answer. Absent if none is.
         held_records: {type: integer, minimum: 1, description: How many of its records are held in doubt.}
         withdrawn_rows: {type: integer, minimum: 1, description: How many earlier rows it took away.}
+    Sites:
+      type: object
+      description: Only the members that match every list are asked. The manifest and the coverage are of those.
+      properties:
+        names: {type: array, minItems: 1, items: {type: string}}
+        kinds: {type: array, minItems: 1, items: {type: string}}
+        regions: {type: array, minItems: 1, items: {type: string}}
     Question:
       type: object
       required: [sql]
@@ -929,11 +937,12 @@ components:
         deadline_ms: {type: integer, minimum: 1, maximum: 600000, default: 20000}
         as_of: {type: string, format: date-time, description: What now() means.}
         local: {type: boolean, default: false, description: "Ask this site's own logs alone, unmasked and under no budget. It needs the right `local`."}
+        sites: {$ref: "#/components/schemas/Sites"}
         require_sites: {type: array, items: {type: string}, description: Refuse unless these are covered.}
         max_lag_ms: {type: integer, minimum: 0, description: A site whose newest record is older is missing as stale.}
         tables:
           type: object
-          description: The analyst's own lists by name, with up to 100,000 rows in all. Every member can see them.
+          description: The analyst's own lists by name, with up to 100,000 rows in all. Every site that is asked can see them.
           additionalProperties:
             type: object
             required: [columns, rows]
@@ -946,6 +955,7 @@ components:
       oneOf: [{required: [id]}, {required: [local, total_rows]}]
       properties:
         local: {type: boolean, description: "Present for a local question, whose answer has no ID and no signatures."}
+        sites: {$ref: "#/components/schemas/Sites"}
         total_rows: {type: integer, description: The rows of all the pages of a local answer.}
         next_page: {type: string, description: "Present unless this is a local answer's last page. See /v1/pages."}
         id: {type: string}

@@ -11,14 +11,15 @@ export const savedLink = (name) => `#${new URLSearchParams({ saved: name })}`;
 
 /** Returns the text of the present entry's unanswered question, if it has one. */
 export const draft = () => history.state?.sql;
+export const draftAddressees = () => history.state?.whom;
 
 /** Returns the name of the saved question that the present entry came from, if it did. */
 export const savedOrigin = () => history.state?.saved;
 
 /** Records a question that has no answer yet. It replaces another of that kind, and never an answer. */
-export function enterDraft(sql, saved = "") {
-  if (location.hash) history.pushState({ sql, saved }, "", "/");
-  else history.replaceState({ sql, saved }, "", "/");
+export function enterDraft(sql, saved = "", whom = {}) {
+  if (location.hash) history.pushState({ sql, saved, whom }, "", "/");
+  else history.replaceState({ sql, saved, whom }, "", "/");
 }
 
 /** Turns the present draft's entry into that of its answer. */

@@ -1,5 +1,6 @@
 package org.muster.protocol.answers;
 
+import org.muster.core.query.Audience;
 import org.muster.core.query.Warning;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -44,7 +45,7 @@ private static ByteString write(Query query, Manifest manifest, ByteString rows,
       json.writeStringField("as_of", Timestamps.format(query.getAsOfMillis()));
       json.writeStringField("query", HexFormat.of().toHexDigits(query.getKey()));
       json.writeStringField("asked_by", query.getAskingSite());
-      writeLists(Subject.of(query).lists(), json);
+      writeLists(Subject.of(query).lists(), json); writeAudience(Audience.of(query), json);
       json.writeArrayFieldStart("columns");
       for (Column column : query.getPlan().getColumnsList()) {
         json.writeStartObject();
@@ -75,7 +76,17 @@ private static ByteString write(Query query, Manifest manifest, ByteString rows,
     return rest.substring(0, rowsAt).concat(rows).concat(rest.substring(rowsAt));
   }
 
-  private static void writeGaps(List<CoveredSite.Gap> gaps, JsonGenerator json) throws IOException {
+  private static void writeAudience(Audience audience, JsonGenerator json) throws IOException {
+if (audience.isAll()) { return; }
+json.writeObjectFieldStart("sites");
+for (var list : audience.lists().entrySet()) {
+json.writeFieldName(list.getKey());
+json.writeArray(list.getValue().toArray(String[]::new), 0, list.getValue().size());
+}
+json.writeEndObject();
+}
+
+private static void writeGaps(List<CoveredSite.Gap> gaps, JsonGenerator json) throws IOException {
     if (gaps.isEmpty()) {
       return;
     }

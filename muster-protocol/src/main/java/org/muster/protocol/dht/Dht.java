@@ -1,5 +1,7 @@
 package org.muster.protocol.dht;
 
+import org.muster.core.query.Query;
+import org.muster.core.query.Audience;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
@@ -38,9 +40,11 @@ public final class Dht {
   private static final int COMPARED = 6;
 
   private final Overlay overlay;
-  private final Reputation reputation;
+  private final Reputation reputation; private final Audience audience;
 
-  public Dht(Overlay overlay, Reputation reputation) {
+  public Dht(Overlay overlay, Reputation reputation) { this(overlay, reputation, Audience.ALL); }
+
+private Dht(Overlay overlay, Reputation reputation, Audience audience) { this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
   }
@@ -50,7 +54,17 @@ public final class Dht {
     return new Dht(overlay, new Reputation(_ -> false, _ -> false));
   }
 
-  /** The first owners of a point among the members' IDs: those that are nearest to it. */
+  /** The table as one query uses it: only the members that it addresses own keys, or relay. */
+public Dht confinedTo(Query query) {
+return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
+}
+
+/** Whether the only known way to the site is through a member that may not relay. */
+public boolean hasNoWayTo(String site) {
+return !audience.isAll() && overlay.calls().relayTo(site).filter(relay -> !mayRelay(relay)).isPresent();
+}
+
+/** The first owners of a point among the members' IDs: those that are nearest to it. */
   public List<String> owners(long point, int count) {
     return Lists.transform(overlay.nearest(point, count), Member::site);
   }
@@ -73,13 +87,13 @@ public final class Dht {
     int slot = cells.slotOf(key.slot());
     FluentIterable<Integer> inTurn =
         FluentIterable.from(ContiguousSet.closedOpen(0, key.mayLeaveCell() ? cells.count() : 1))
-            .transform(step -> (key.cell() + step) % cells.count());
+            .transform(step -> (key.cell() + step) % cells.count()).filter(cell -> audience.isAll() || Iterables.any(cells.members(cell), audience::includes));
     return inTurn
         .transformAndConcat(cell -> cells.holders(slot, cell))
         .append(
             inTurn.transformAndConcat(
                 cell -> Iterables.skip(cells.ranked(slot, cell), cells.holders(slot, cell).size())))
-        .transform(Member::site);
+        .filter(audience::includes).transform(Member::site);
   }
 
   /**
@@ -101,7 +115,7 @@ public final class Dht {
   /** Puts an item at one member. A member's name is a key that no other member can own. */
   public <Q extends MessageLite, R extends MessageLite> Session<Q> put(
       String member, Procedure<Q, R> namespace, Q item, long order, Session.Listener<R> listener) {
-    return overlay.calls().open(member, namespace, item, order, listener);
+    return overlay.calls().open(member, namespace, item, order, this::mayRelay, listener);
   }
 
   /**
@@ -110,7 +124,7 @@ public final class Dht {
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String member, Procedure<Q, R> namespace, Q request, long order, ReplyListener<R> listener) {
-    return overlay.calls().call(member, namespace, request, order, listener);
+    return overlay.calls().call(member, namespace, request, order, this::mayRelay, listener);
   }
 
   /** Has the handler told of each item that is put at this peer, and of each request. */
@@ -145,7 +159,9 @@ public final class Dht {
     return penalty;
   }
 
-  Overlay overlay() {
+  private boolean mayRelay(String site) { return audience.includes(site, overlay.roster()); }
+
+Overlay overlay() {
     return overlay;
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.protocol.overlay;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -41,17 +42,17 @@ final class OutgoingCalls {
   }
 
   <Q extends MessageLite, R extends MessageLite> Cancellable call(
-      Procedure<Q, R> procedure, Q body, Frame.Request.Builder request, ReplyListener<R> listener) {
-    return start(new Call<>(procedure, body, request, listener, null));
+      Procedure<Q, R> procedure, Q body, Frame.Request.Builder request, Predicate<String> mayRelay, ReplyListener<R> listener) {
+    return start(new Call<>(procedure, body, request, mayRelay, listener, null));
   }
 
   <Q extends MessageLite, R extends MessageLite> Session<Q> open(
       Procedure<Q, R> procedure,
       Q body,
-      Frame.Request.Builder request,
+      Frame.Request.Builder request, Predicate<String> mayRelay,
       Session.Listener<R> listener) {
     return start(
-        new Call<>(procedure, body, request.setVersion(1).setOpens(true), listener, listener));
+        new Call<>(procedure, body, request.setVersion(1).setOpens(true), mayRelay, listener, listener));
   }
 
   static boolean hasWaitedItsTurn(Frame.ProbeReply reply) {
@@ -93,7 +94,8 @@ final class OutgoingCalls {
 
   void reconnected() {
     for (Call<?, ?> call : List.copyOf(calls.values())) {
-      call.setSilent(false);
+      if (call.hasForbiddenRoute()) { call.setSilent(true); continue; }
+call.setSilent(false);
       if (call.isOpen() && (call.stage == Stage.HELD_BACK || call.isQueuedOnOldRoute())) {
         call.send();
       } else if (call.isOpen() && call.stage == Stage.SENT) {
@@ -104,8 +106,7 @@ final class OutgoingCalls {
 
   private <Q extends MessageLite> Session<Q> start(Call<Q, ?> call) {
     calls.put(call.request.getCall(), call);
-    if (detector.suspects(site)) {
-      loop.execute(() -> call.setSilent(detector.suspects(site)));
+    if (detector.suspects(site)) { loop.execute(call::reviewSilence);
     } else {
       call.send();
     }
@@ -131,7 +132,12 @@ final class OutgoingCalls {
     long usualMillis = detector.usualMillis(site);
     for (Call<?, ?> call : calls.values()) {
       gap = Math.min(gap, call.gapMillis(usualMillis));
-      // A probe would overtake a request that is still queued, and find it unknown.
+      if (call.hasForbiddenRoute()) {
+// The callee would send its reply back by the way that a renewal came.
+loop.execute(call::reviewSilence);
+continue;
+}
+// A probe would overtake a request that is still queued, and find it unknown.
       call.probed |= probing && call.stage == Stage.SENT;
       if (probing && (call.stage == Stage.SENT || call.hasOpenedSession())) {
         sent.add(call.request.getCall());
@@ -163,7 +169,7 @@ final class OutgoingCalls {
   private final class Call<Q extends MessageLite, R extends MessageLite> implements Session<Q> {
     final Procedure<Q, R> procedure;
     final Frame.Request.Builder request;
-    final ReplyListener<R> listener;
+    final Predicate<String> mayRelay; final ReplyListener<R> listener;
 
     /** The same listener for a session, and null for a plain call. */
     final Session.@Nullable Listener<R> session;
@@ -181,12 +187,12 @@ final class OutgoingCalls {
     Call(
         Procedure<Q, R> procedure,
         Q body,
-        Frame.Request.Builder request,
+        Frame.Request.Builder request, Predicate<String> mayRelay,
         ReplyListener<R> listener,
         Session.@Nullable Listener<R> session) {
       this.procedure = procedure;
       this.request = request.setBody(Messages.serialize(body));
-      this.listener = listener;
+      this.mayRelay = mayRelay; this.listener = listener;
       this.session = session;
     }
 
@@ -195,12 +201,7 @@ final class OutgoingCalls {
       ByteString bytes = Messages.serialize(body);
       if (isOpen() && !bytes.equals(request.getBody())) {
         request.setBody(bytes).setVersion(request.getVersion() + 1);
-        if (detector.suspects(site)) {
-          queued.cancel();
-          sendings++;
-          stage = Stage.HELD_BACK;
-          probed = false;
-        } else {
+        if (detector.suspects(site)) { holdBack(); } else {
           send();
         }
       }
@@ -264,7 +265,7 @@ final class OutgoingCalls {
      * reply overtake the rows that wait at a relay, and so prove nothing. The call is then asked
      * about again, by a probe that waits its turn behind them in both directions.
      */
-    boolean confirmsLoss(Frame.ProbeReply reply) {
+    boolean confirmsLoss(Frame.ProbeReply reply) { if (hasForbiddenRoute()) { return false; }
       if (hasWaitedItsTurn(reply)) {
         return reply.getProbeSentAt() == IN_TURN + sendings;
       }
@@ -283,7 +284,17 @@ final class OutgoingCalls {
       return false;
     }
 
-    void send() {
+    boolean hasForbiddenRoute() {
+String relay = detector.routeTo(site).relay();
+return relay != null && !mayRelay.test(relay);
+}
+
+void reviewSilence() { setSilent(isOpen() && (detector.suspects(site) || hasForbiddenRoute())); }
+
+private void holdBack() { queued.cancel(); sendings++; stage = Stage.HELD_BACK; probed = false; }
+
+void send() {
+if (hasForbiddenRoute()) { holdBack(); loop.execute(this::reviewSilence); return; }
       queued.cancel();
       stage = Stage.QUEUED;
       probed = false;

@@ -1,5 +1,6 @@
 package org.muster.protocol.verification;
 
+import org.muster.core.query.Audience;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -74,7 +75,9 @@ public final class AnswerInspector {
     if (!answer.sites().stream().allMatch(roster::knows)) {
       return List.of("It names a site that was never admitted.");
     }
-    List<String> unmet = ManifestRules.unmetTerms(answer, query.getTerms());
+    Audience audience = Audience.of(query);
+if (!audience.isAll() && answer.sites().stream().anyMatch(site -> audience.excludes(site, roster))) { return List.of("It names a site that was not asked."); }
+List<String> unmet = ManifestRules.unmetTerms(answer, query.getTerms());
     if (!unmet.isEmpty()) {
       return unmet;
     }
@@ -83,7 +86,7 @@ public final class AnswerInspector {
         (site, key) -> key.equals(overlay.keyOf(site)),
         (claim, key, signature) -> claim.isSigned(overlay.notary(), key, signature),
         query.getCellBits(),
-        asked.members().stream().map(Member::site).filter(site -> !roster.hasDeparted(site)));
+        audience.among(asked.members()).stream().map(Member::site).filter(site -> !roster.hasDeparted(site)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.muster.protocol.verification;
 
+import org.muster.core.query.Audience;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
@@ -64,7 +65,7 @@ public record SignedAnswer(
               fields.required("asked_by").asText(),
               Timestamps.parse(fields.required("as_of").asText()),
               fields.required("sql").asText(),
-              lists(fields.path("lists")));
+              lists(fields.path("lists")), Audience.of(texts(fields.at("/sites/names")), texts(fields.at("/sites/kinds")), texts(fields.at("/sites/regions"))));
       return new SignedAnswer(
           fields.required("id").asText(),
           subject,
@@ -104,7 +105,9 @@ public record SignedAnswer(
         .toList();
   }
 
-  private static List<Column> columns(JsonNode json) {
+  private static List<String> texts(JsonNode json) { return json.valueStream().map(JsonNode::asText).toList(); }
+
+private static List<Column> columns(JsonNode json) {
     return json.valueStream()
         .map(
             column ->

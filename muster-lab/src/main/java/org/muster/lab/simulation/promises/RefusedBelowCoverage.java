@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.promises;
 
+import org.muster.lab.simulation.pact.Site;
 import java.util.List;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
@@ -57,13 +58,15 @@ final class RefusedBelowCoverage implements Auditor {
   private void checkNames(AskedQuestion question, Outcome.Refusal refusal) {
     List<String> missing = refusal.getMissingList().stream().map(MissingSite::getSite).toList();
     BrokenPromise.unless(
-        missing.stream().filter(pact::has).distinct().count() == missing.size(),
+        missing.stream().filter(pact::has).filter(question::addresses).distinct().count() == missing.size(),
         NAME,
         "the refusal of %s names a site twice, or a stranger",
         question);
-    int members = refusal.getReached() + missing.size();
+    List<Site> addressed = pact.sites().stream().filter(site -> question.addresses(site.name())).toList();
+long fewest = question.terms().hasSites() ? addressed.stream().filter(site -> site.wasMemberSince(question.sentAt())).count() : pact.foundersLeft();
+int members = refusal.getReached() + missing.size();
     BrokenPromise.unless(
-        members >= pact.foundersLeft() && members <= pact.sites().size(),
+        members >= fewest && members <= addressed.size(),
         NAME,
         "the refusal of %s accounts for %d sites of %d",
         question,

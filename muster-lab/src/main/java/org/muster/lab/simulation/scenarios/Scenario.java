@@ -20,7 +20,8 @@ public enum Scenario {
   LOST_WITNESSES(LostDisks::ofWitnesses),
   LOST_REPLICAS(LostDisks::ofReplicas),
   OUTBOUND_ONLY(OutboundOnly::run),
-  HOSTILE_MEMBER(Compromise::run);
+  SCOPES(Scopes::run),
+HOSTILE_MEMBER(Compromise::run);
 
   /** A run broke a promise, or threw. The message ends with the command that replays it. */
   public static final class Failure extends AssertionError {

@@ -78,7 +78,7 @@ Answer.Manifest manifest = answer.manifest();
     return String.format(
         Locale.ROOT,
         "covers %s; %,d missing%s; answer %s%s",
-        CoverageText.share(manifest.covered().size(), manifest.members()),
+        CoverageText.share(answer),
         manifest.missing().size(),
         manifest.missing().isEmpty() ? "" : ": " + some(manifest.missing()),
         answer.id(),

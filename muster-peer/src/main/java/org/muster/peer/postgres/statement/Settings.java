@@ -1,5 +1,7 @@
 package org.muster.peer.postgres.statement;
 
+import java.util.List;
+import org.muster.core.query.Audience;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
@@ -36,10 +38,11 @@ public final class Settings {
   private static final String MAX_LAG = "muster.max_lag";
   private static final String AS_OF = "muster.as_of";
   private static final String LOCAL = "muster.local";
+private static final String SITES = "muster.sites"; private static final String KINDS = "muster.kinds"; private static final String REGIONS = "muster.regions";
 private static final String TIMEOUT = "statement_timeout";
 
   private static final ImmutableMap<String, String> DEFAULTS = ImmutableMap.<String, String>builder().put(MIN_COVERAGE, Double.toString(Questions.DEFAULT_MIN_COVERAGE))
-.put(REQUIRE_SITES, "").put(MAX_LAG, "").put(AS_OF, "").put(LOCAL, "off").put(TIMEOUT, Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s")
+.put(REQUIRE_SITES, "").put(MAX_LAG, "").put(AS_OF, "").put(LOCAL, "off").put(SITES, "").put(KINDS, "").put(REGIONS, "").put(TIMEOUT, Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s")
 .put("search_path", "public").put("application_name", "").put("transaction_isolation", "read committed").put("transaction_read_only", "on").put("max_identifier_length", "63").buildOrThrow();
 
   private static final int MOST_SETTINGS = 100;
@@ -144,6 +147,7 @@ private static final String TIMEOUT = "statement_timeout";
                 : String.join(",", sites(before + "," + after)));
     // Nor may the next try go to sites that were not meant to see it.
 merged.merge(LOCAL, later.getOrDefault(LOCAL, "off"), (before, after) -> isOn(after) ? after : before);
+for (String list : List.of(SITES, KINDS, REGIONS)) { merged.merge(list, later.getOrDefault(list, ""), (before, after) -> sites(after).isEmpty() ? before : after); }
 return merged;
   }
 
@@ -177,7 +181,7 @@ return merged;
     if (!show(MAX_LAG).isEmpty()) {
       terms.setMaxLagMillis(millis(show(MAX_LAG)));
     }
-    return terms.build();
+    return isLocal() ? terms.build() : Audience.of(sites(show(SITES)), sites(show(KINDS)), sites(show(REGIONS))).address(terms.build());
   }
 
   boolean isLocal() throws SqlError { return isOn(show(LOCAL)); }

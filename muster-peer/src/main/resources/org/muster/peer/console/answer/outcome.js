@@ -1,7 +1,7 @@
 // What became of a question. Rows are only ever shown under what they cover.
 
 import { fetchPage } from "../api.js";
-import { button, byId, element, on, paragraph } from "../dom.js";
+import { button, byId, element, emit, on, paragraph } from "../dom.js";
 import { count, percent, plural, share, time, zone } from "../format.js";
 import { answerLink } from "../navigation.js";
 import { reportingFailure, tabs } from "../widgets.js";
@@ -86,18 +86,23 @@ function showCoverage(answer, timing) {
   const { members, covered, missing } = answer.manifest;
   showVerdict(
     missing.length ? "partial" : "whole",
-    `Covers ${share(covered.length, members)}; ${count(missing.length)} missing`,
+    `Covers ${share(covered.length, members)}${answer.sites ? " that were asked" : ""}; ${count(missing.length)} missing`,
     paragraph(
       "",
       `${plural(rows.length, "row")}${timing}, exact over those sites as of ${time(as_of)} ${zone.get()}. `,
+      ...Object.entries(answer.sites ?? {}).map(([list, words]) => `Only the ${list} ${someOf(words)}. `),
       ...lists.map((list) => `It read the list ${list.name}, of ${plural(list.rows, "row")}. `),
       "Answer ",
       element("a", { id: "answer-link", href: answerLink(id) }, element("code", {}, id)),
     ),
     limitNotice(answer),
     ...warnings.map(warningLine),
+    missing.length ? button("Ask the missing sites", () => emit("ask-missing", answer), { id: "ask-missing" }) : "",
   );
 }
+
+/** @param {string[]} words */
+const someOf = (words) => words.slice(0, 8).join(", ") + (words.length > 8 ? " and more" : "");
 
 /** @param {{message: string}} warning */
 const warningLine = ({ message }) => paragraph("warning", element("b", {}, "Warning: "), message);

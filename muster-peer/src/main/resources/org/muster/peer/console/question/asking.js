@@ -5,11 +5,12 @@ import { hideOutcome, showAnswer, showRefusal, showVerdict } from "../answer/out
 import { ask, fetchAnswer, get, getIfAny, savedQuestionPath } from "../api.js";
 import { button, byId, element, emit, on, paragraph } from "../dom.js";
 import { share } from "../format.js";
-import { draft, enterAnswer, enterDraft, fragment, savedOrigin } from "../navigation.js";
+import { draft, draftAddressees, enterAnswer, enterDraft, fragment, savedOrigin } from "../navigation.js";
 import { showDialog } from "../widgets.js";
+import { currentAddressees, setAddressees, showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
 import { editor } from "./editor.js";
 import { attachSaved, listsNamedIn } from "./lists.js";
-import { currentTerms, setAddressees, setTerms } from "./terms.js";
+import { currentTerms, setTerms } from "./terms.js";
 
 /** Aborts whatever is being asked or fetched. Only the newest of these may change the page. */
 let newest = new AbortController();
@@ -24,7 +25,11 @@ export function startAsking() {
   };
   byId("cancel").onclick = cancel;
   byId("explain").onclick = explain;
-  byId("editor").addEventListener("focusout", () => location.hash || enterDraft(editor.text(), openedName()));
+  byId("whom").onchange = () => {
+    showFields();
+    get("/v1/members").then(({ members }) => suggestAddressees(members), () => {});
+  };
+  byId("editor").addEventListener("focusout", () => location.hash || keepDraft());
   document.onkeydown = ({ key, ctrlKey, metaKey, defaultPrevented }) => {
     if (byId("dialog").open || byId("menu").matches(":popover-open")) return;
     if (key === "Enter" && (ctrlKey || metaKey)) byId("question").requestSubmit();
@@ -40,6 +45,10 @@ export function startAsking() {
     setAddressees({ local: true });
     byId("question").requestSubmit();
   });
+  on("ask-missing", ({ sql, as_of, manifest }) => {
+    replaceText(sql);
+    askPact({ as_of, local: false, sites: { names: manifest.missing.map(({ site }) => site) } });
+  });
   on("new-question", (sql) => {
     supersede();
     hideOutcome();
@@ -49,14 +58,17 @@ export function startAsking() {
   });
 }
 
-/** A saved question's terms do not pass to another question. */
+/** A saved question's terms do not pass to another question, but a follow-up goes to no more sites. */
 function replaceText(sql) {
   if (opened && opened.question.sql !== sql) {
     opened = null;
-    setTerms({});
+    setTerms(currentAddressees());
   }
   editor.setText(sql);
 }
+
+/** A draft that comes back after a reload must not go to more sites than it was meant for. */
+const keepDraft = () => enterDraft(editor.text(), openedName(), currentAddressees());
 
 /** Returns the question on the page, as the body of `POST /v1/queries`. */
 export function currentQuestion() {
@@ -86,6 +98,7 @@ export async function followLocation() {
       loadQuestion(opened.question);
     } else {
       replaceText(draft() ?? editor.text());
+      setAddressees(draftAddressees() ?? currentAddressees());
     }
   } catch (error) {
     if (!signal.aborted) showVerdict("failed", "This link cannot be opened", paragraph("", messageOf(error)));
@@ -137,11 +150,12 @@ async function askPact(terms = {}) {
   };
 
   showVerdict("", "Asking …");
-  enterDraft(question.sql, openedName());
+  keepDraft();
   byId("cancel").hidden = false;
   try {
-    learnMembers((await get("/v1/members", signal)).members);
-    drawMap();
+    const { members } = await get("/v1/members", signal);
+    learnMembers(members);
+    drawMap(sitesAddressed(members, question));
     const answer = await ask(question, signal, onProgress);
     if (!answer.local) enterAnswer(answer.id);
     showAnswer(answer, ` in ${seconds().toFixed(2)} s`);

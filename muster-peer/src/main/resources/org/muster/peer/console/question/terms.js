@@ -2,8 +2,12 @@
 
 import { byId } from "../dom.js";
 import { chip } from "../widgets.js";
+import { currentAddressees, setAddressees } from "./addressees.js";
 
-/** @typedef {{min_coverage?: number | null, deadline_ms?: number | null} & Record<string, unknown>} Terms */
+/**
+ * @typedef {{min_coverage?: number | null, deadline_ms?: number | null} & import("./addressees.js").Addressees
+ *   & Record<string, unknown>} Terms
+ */
 
 /** @type {Record<string, unknown>} */
 let others = {};
@@ -13,7 +17,7 @@ const input = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (byI
 /** @returns {Terms} */
 export const currentTerms = () => ({
   ...others,
-  ...(input("whom").value === "local" ? { local: true } : {}),
+  ...currentAddressees(),
   min_coverage: input("coverage").valueAsNumber / 100,
   deadline_ms: Math.round(input("deadline").valueAsNumber * 1000),
 });
@@ -23,8 +27,8 @@ export const currentTerms = () => ({
  *
  * @param {Terms} terms
  */
-export function setTerms({ min_coverage, deadline_ms, local, ...rest }) {
-  setAddressees({ local });
+export function setTerms({ min_coverage, deadline_ms, local, sites, ...rest }) {
+  setAddressees({ local, sites });
   input("coverage").valueAsNumber = Number((100 * (min_coverage ?? 0.9)).toPrecision(12));
   input("deadline").valueAsNumber = (deadline_ms ?? 20_000) / 1000;
   setOthers(rest);
@@ -35,13 +39,4 @@ function setOthers(terms) {
   others = terms;
   const names = Object.keys(terms).join(", ");
   byId("other-terms")?.replaceChildren(names && chip(`With ${names}`, JSON.stringify(terms), () => setOthers({})));
-}
-
-/**
- * Says whom the next question is for, as a question or an answer does.
- *
- * @param {{local?: unknown}} whom
- */
-export function setAddressees({ local }) {
-  input("whom").value = local ? "local" : "all";
 }

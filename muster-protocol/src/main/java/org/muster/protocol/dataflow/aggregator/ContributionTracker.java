@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.aggregator;
 
+import org.muster.core.query.Audience;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
@@ -135,7 +136,7 @@ final class ContributionTracker implements Cancellable {
   }
 
   private List<String> members() {
-    return Groups.members(group, job.context().overlay().roster());
+    return Groups.members(group, job.context().overlay().roster(), Audience.of(job.query()));
   }
 
   List<String> awaited() {
@@ -213,7 +214,7 @@ final class ContributionTracker implements Cancellable {
 
   /** Has the site show, outside this query, whether it still answers requests. */
   void keepOnTrial(String site, long millis) {
-    job.context().stragglers().keepOnTrial(job.context().dht(), site, request, millis);
+    job.context().stragglers().keepOnTrial(job.dht(), site, request, millis);
   }
 
   boolean hasCredit(String name) {
@@ -288,7 +289,7 @@ final class ContributionTracker implements Cancellable {
       if (session == null && !hasReplied) {
         long order = Precedence.of(job.query());
         var timed = request.toBuilder().setWantedWithinMillis(Math.max(0, wantedBy - job.now()));
-        session = job.context().dht().put(name, Procedures.CONTRIBUTE, timed.build(), order, this);
+        session = job.dht().put(name, Procedures.CONTRIBUTE, timed.build(), order, this);
       }
     }
 
@@ -385,7 +386,7 @@ final class ContributionTracker implements Cancellable {
     private void giveUpIfSuspected() {
       if (state == State.AWAITED
           && !hasReplied
-          && job.context().overlay().detector().suspects(name)) {
+          && (job.context().overlay().detector().suspects(name) || job.dht().hasNoWayTo(name))) {
         state = State.UNREACHABLE;
         job.reviewSoon();
       }

@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.asking;
 
+import org.muster.core.query.Audience;
+import org.muster.core.query.Terms;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -144,7 +146,7 @@ public final class Asking implements Cancellable {
     this.startedAt = context.loop().now();
     this.deadline = startedAt + rootsMillis(remainingMillis);
     this.giveUpAt = startedAt + longestMillis(remainingMillis);
-    this.lastResort = context.appointments().mayLeadOwnQueries() ? null : context.self();
+    this.lastResort = context.appointments().mayLeadOwn(question.terms()) ? null : context.self();
 
     Query unstamped =
         Query.newBuilder()
@@ -171,8 +173,7 @@ public final class Asking implements Cancellable {
             bug -> finish(Outcome.newBuilder().setFailure(bug.getFailure()).build()));
     this.roots =
         job.own(
-            context
-                .dht()
+            job.dht()
                 .put(
                     RoleKeys.root(query.getKey(), cells.bits(), cells.cellOf(context.self())),
                     Procedures.RUN,
@@ -192,11 +193,11 @@ public final class Asking implements Cancellable {
   }
 
   /** The refusal for a query to which no root has replied. It may be called from any thread. */
-  public static Outcome.Refusal refusal(Roster roster, Predicate<String> isLinked) {
+  public static Outcome.Refusal refusal(Roster roster, Terms terms, Predicate<String> isLinked) {
     var refusal =
         Outcome.Refusal.newBuilder()
             .setMessage("No peer that could run the query replied by the deadline.");
-    roster.members().stream()
+    Audience.of(terms).among(roster.members()).stream()
         .map(Member::site)
         .sorted()
         .forEach(
@@ -239,8 +240,7 @@ public final class Asking implements Cancellable {
             .findFirst()
             .map(
                 root ->
-                    context
-                        .dht()
+                    job.dht()
                         .call(
                             root.site(),
                             Procedures.PROGRESS,
@@ -411,7 +411,7 @@ public final class Asking implements Cancellable {
             .orElseGet(
                 () ->
                     Outcome.newBuilder()
-                        .setRefusal(refusal(overlay.roster(), overlay.detector()::isLinked))
+                        .setRefusal(refusal(overlay.roster(), query.getTerms(), overlay.detector()::isLinked))
                         .build()));
   }
 

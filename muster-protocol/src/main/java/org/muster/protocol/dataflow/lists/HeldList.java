@@ -29,9 +29,9 @@ final class HeldList {
     /** The peers that have not yet failed to supply the list, in the order in which to ask. */
     final Deque<String> sources;
 
-    final long order;
+    final long order; final Dht dht;
 
-    Lease(List<String> sources, long order) {
+Lease(Dht dht, List<String> sources, long order) { this.dht = dht;
       this.sources = new ArrayDeque<>(sources);
       this.order = order;
     }
@@ -41,7 +41,7 @@ final class HeldList {
     }
   }
 
-  private final Dht dht;
+  
   private final Loop loop;
   private final ListName name;
   private final String asker;
@@ -57,8 +57,8 @@ final class HeldList {
   private long lastUsedAt;
 
   /** The list counts against the share of this asker, which was the first to use it. */
-  HeldList(Dht dht, Loop loop, ListName name, String asker, Runnable onFetched) {
-    this.dht = dht;
+  HeldList(Loop loop, ListName name, String asker, Runnable onFetched) {
+    
     this.loop = loop;
     this.name = name;
     this.asker = asker;
@@ -91,8 +91,8 @@ final class HeldList {
     review();
   }
 
-  Cancellable lease(List<String> sources, long order) {
-    Lease lease = new Lease(sources, order);
+  Cancellable lease(Dht dht, List<String> sources, long order) {
+    Lease lease = new Lease(dht, sources, order);
     leases.add(lease);
     review();
     return () -> {
@@ -159,7 +159,7 @@ final class HeldList {
     String source = lease.sources.getFirst();
     downloads.put(
         source,
-        new Download(dht, loop, name, source, lease.order, result -> ended(source, result)));
+        new Download(lease.dht, loop, name, source, lease.order, result -> ended(source, result)));
   }
 
   private void stop(String source) {

@@ -64,7 +64,7 @@ public final class ListStore {
         .map(
             list -> {
               list.fill(content);
-              return list.lease(List.of(), 0);
+              return list.lease(dht, List.of(), 0);
             });
   }
 
@@ -87,7 +87,7 @@ public final class ListStore {
     Scope leases = new Scope();
     for (ListReference reference : query.getPlan().getListsList()) {
       findOrAdd(reference, query.getAskingSite())
-          .ifPresent(list -> leases.add(list.lease(sources, Precedence.of(query))));
+          .ifPresent(list -> leases.add(list.lease(dht.confinedTo(query), sources, Precedence.of(query))));
     }
     return leases;
   }
@@ -192,7 +192,7 @@ public final class ListStore {
     }
     evict(isOwn, account.limit() / 2 - bytes);
     evict(_ -> true, account.limit() - bytes);
-    HeldList list = new HeldList(dht, loop, name, asker, () -> fetched++);
+    HeldList list = new HeldList(loop, name, asker, () -> fetched++);
     lists.put(name, list);
     account.set(keptBytes());
     scheduleSweep();

@@ -1,5 +1,9 @@
 package org.muster.protocol.dataflow.role;
 
+import org.muster.core.query.Query;
+import java.util.List;
+import org.muster.core.query.Audience;
+import org.muster.core.roster.Member;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.engine.Engine;
@@ -38,4 +42,7 @@ public record Context(
   public String self() {
     return overlay.self();
   }
+
+/** The members that the query addresses. */
+public List<Member> addressed(Query query) { return Audience.of(query).among(overlay.roster().members()); }
 }

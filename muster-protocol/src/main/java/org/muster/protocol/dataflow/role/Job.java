@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.role;
 
+import org.muster.protocol.dht.Dht;
 import com.google.protobuf.ByteString;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class Job implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
   private final Context context;
-  private final Query query;
+  private final Query query; private final Dht dht;
   private final Runnable review;
   private final Consumer<Ending> onFault;
   private final Scope scope = new Scope();
@@ -38,7 +39,7 @@ public final class Job implements Cancellable {
 
   public Job(Context context, Query query, Runnable review, Consumer<Ending> onFault) {
     this.context = context;
-    this.query = query;
+    this.query = query; this.dht = context.dht().confinedTo(query);
     this.review = review;
     this.onFault = onFault;
     scope.add(() -> alarm.cancel());
@@ -48,7 +49,9 @@ public final class Job implements Cancellable {
     return context;
   }
 
-  public Query query() {
+  public Dht dht() { return dht; }
+
+public Query query() {
     return query;
   }
 

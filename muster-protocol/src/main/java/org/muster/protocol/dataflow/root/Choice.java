@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import org.muster.core.query.Audience;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ record Choice(List<Offer> offers, Manifest manifest) {
    *
    * @param unsealed gives the reason for a missing member that no report names
    */
-  static Choice of(Roster roster, List<Offer> offered, Function<Member, Reason> unsealed) {
+  static Choice of(Roster roster, Audience audience, List<Offer> offered, Function<Member, Reason> unsealed) {
     Map<String, CoveredSite> covered = new HashMap<>();
     Map<String, Reason> missing = new HashMap<>();
     Map<String, Decline> declines = new HashMap<>();
@@ -56,12 +57,12 @@ record Choice(List<Offer> offers, Manifest manifest) {
         report.getOtherMembersList().forEach(site -> missing.putIfAbsent(site, Reason.UNREACHABLE));
       }
     }
-    for (Member member : roster.members()) {
+    for (Member member : audience.among(roster.members())) {
       if (!covered.containsKey(member.site())) {
         missing.computeIfAbsent(member.site(), _ -> unsealed.apply(member));
       }
     }
-    missing.keySet().removeIf(site -> covered.containsKey(site) || roster.hasDeparted(site));
+    missing.keySet().removeIf(site -> covered.containsKey(site) || roster.hasDeparted(site) || audience.excludes(site, roster));
 
     var manifest = Manifest.newBuilder();
     covered.values().stream()

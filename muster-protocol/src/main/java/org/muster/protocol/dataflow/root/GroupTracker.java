@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import org.muster.core.query.Audience;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -387,9 +388,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       }
     }
     Set<String> named = new HashSet<>();
-    return report.getSealsCount() >= before.size()
+    Audience audience = Audience.of(job.query()); Roster roster = job.context().overlay().roster();
+return report.getSealsCount() >= before.size()
         && sitesOf(report)
-            .allMatch(site -> named.add(site) && Groups.contains(group, Member.idOf(site)));
+            .allMatch(site -> named.add(site) && !audience.excludes(site, roster) && Groups.contains(group, Member.idOf(site)));
   }
 
   private static Stream<String> sitesOf(AggregateReport report) {

@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
+import org.muster.core.roster.Roster;
+import org.muster.core.query.Audience;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -271,14 +273,14 @@ final class Root implements Cancellable {
             .flatMap(offer -> offer.report().getSealsList().stream())
             .map(Seal::getSizes)
             .toList();
-    int members = context.overlay().roster().members().size();
+    int members = context.addressed(query).size();
     double share = Math.max(shareOf(offers), SAMPLE);
     return Layouts.choose(query.getPlan(), sizes, share, 1 << query.getCellBits(), members);
   }
 
   private double shareOf(List<Choice.Offer> offers) {
     return offers.stream().mapToDouble(offer -> offer.attempt().covered()).sum()
-        / context.overlay().roster().members().size();
+        / context.addressed(query).size();
   }
 
   private List<Choice.Offer> offers() {
@@ -305,7 +307,7 @@ final class Root implements Cancellable {
 
   private Choice choiceOf(List<Choice.Offer> offers) {
     return Choice.of(
-        context.overlay().roster(),
+        context.overlay().roster(), Audience.of(query),
         offers,
         member -> groupOf(member.id()).reasonFor(member.site()));
   }
@@ -333,8 +335,13 @@ final class Root implements Cancellable {
 
   private boolean isCutOff() {
     long silent = groups.stream().filter(GroupTracker::hasMetSilence).count();
-    return silent > 2 && silent >= CUT_OFF_SHARE * (groups.size() - 1);
-  }
+    return silent > 2 && silent >= CUT_OFF_SHARE * (groupsAsked() - 1); }
+
+private long groupsAsked() {
+Audience audience = Audience.of(query);
+Roster roster = context.overlay().roster();
+return groups.stream().filter(group -> audience.isAll() || !Groups.members(group.group(), roster, audience).isEmpty()).count();
+}
 
   private void pack(RoundTracker.Result result) {
     Choice choice = result.choice();

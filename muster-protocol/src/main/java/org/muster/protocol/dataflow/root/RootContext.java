@@ -57,7 +57,7 @@ final class RootContext {
     this.muteByAsker = request.getMuteForMillisMap();
     this.startedAt = job.now();
     this.timetable = timetable;
-    int members = job.context().overlay().roster().members().size();
+    int members = job.context().addressed(job.query()).size();
     this.wantedBy = Overload.wantedBy(job.query(), timetable, members);
     this.rosterSummary = job.context().overlay().roster().summary();
     this.failures = job.context().failures().tally(job.query());
@@ -82,8 +82,7 @@ final class RootContext {
       Key key, Procedure<Q, R> namespace, Put.Listener<Q, R> listener) {
     Query query = job.query();
     return job.own(
-        job.context()
-            .dht()
+        job.dht()
             .put(key, namespace, Precedence.of(query), query.getAskingSite(), listener));
   }
 

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.transfer;
 
+import org.muster.core.query.Query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Empty;
@@ -40,7 +41,7 @@ final class Push implements Cancellable {
    * @param furtherChunks the room for more, which a block does without if it is taken
    */
   record Means(
-      Loop loop, Dht dht, Spills spills, MemoryBudget firstChunks, MemoryBudget furtherChunks) {}
+      Loop loop, Dht dht, Spills spills, MemoryBudget firstChunks, MemoryBudget furtherChunks) { Means confinedTo(Query query) { return new Means(loop, dht.confinedTo(query), spills, firstChunks, furtherChunks); } }
 
   private final Means means;
   private final String site;

@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.trust;
 
+import org.muster.core.query.Audience;
+import org.muster.core.query.Terms;
 import com.google.protobuf.ByteString;
 import org.muster.core.query.Query;
 import org.muster.protocol.dataflow.wire.Appointment;
@@ -35,8 +37,8 @@ public final class Appointments {
     this.overlay = overlay;
   }
 
-  public boolean mayLeadOwnQueries() {
-    return members() < SMALLEST_DELEGATING_PACT;
+  /** It goes by the whole pact's size, so that no asker gains a role by addressing few others. */
+public boolean mayLeadOwn(Terms terms) { return members() < SMALLEST_DELEGATING_PACT || Audience.of(terms).among(overlay.roster().members()).stream().allMatch(member -> member.site().equals(overlay.self()));
   }
 
   public Appointment ofRoot(SignedQuery query, String root) {

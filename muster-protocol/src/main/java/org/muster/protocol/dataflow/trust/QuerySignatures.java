@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.trust;
 
+import org.muster.core.query.Audience;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -20,7 +21,7 @@ import org.muster.protocol.overlay.Responder;
 
 /**
  * No role acts on a query before it has checked that a member signed it, that this peer's version
- * can compute it, and that its plan is well typed.
+ * can compute it, that it is for this site, and that its plan is well typed.
  */
 public final class QuerySignatures {
   private static final String PURPOSE = "query";
@@ -74,7 +75,7 @@ public final class QuerySignatures {
     // The version comes first, because a later release's plan may look malformed to this one.
     if (!version.canCompute(sound.get().query(), sound.get().parts())) {
       responder.reply(outdated);
-    } else if (!sound.get().wellFormed()) {
+    } else if (!sound.get().wellFormed() || Audience.of(sound.get().query()).excludes(overlay.self(), overlay.roster())) {
       responder.reply(rejection);
     } else {
       return Optional.of(sound.get().query());

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.wire;
 
+import org.muster.core.query.Audience;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,9 +19,9 @@ public final class Groups {
     return Group.newBuilder().setBits(bits).setPrefix(prefix).build();
   }
 
-  public static List<String> members(Group group, Roster roster) {
+  public static List<String> members(Group group, Roster roster, Audience audience) {
     return Lists.transform(
-        new Cells(roster, group.getBits()).members(group.getPrefix()), Member::site);
+        audience.among(new Cells(roster, group.getBits()).members(group.getPrefix())), Member::site);
   }
 
   /** A site's group follows from its name, so this needs no roster. */

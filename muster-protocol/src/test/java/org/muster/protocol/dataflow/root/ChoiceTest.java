@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import org.muster.core.query.Audience;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -53,7 +54,7 @@ class ChoiceTest {
   @SuppressWarnings("NullAway") // A choice reads only the reports.
   private Choice choose(AggregateReport.Builder... seals) {
     return Choice.of(
-        roster,
+        roster, Audience.ALL,
         List.of(seals).stream().map(seal -> new Choice.Offer(null, null, seal.build())).toList(),
         _ -> MissingSite.Reason.UNREACHABLE);
   }

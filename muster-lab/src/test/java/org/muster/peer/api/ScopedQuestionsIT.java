@@ -1,0 +1,113 @@
+package org.muster.peer.api;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import java.sql.SQLException;
+import org.muster.lab.testpact.RunningPact;
+import java.sql.ResultSet;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.client.PeerException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.PactDesign;
+import java.util.Optional;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import org.muster.client.MusterClient;
+import java.util.List;
+import org.muster.lab.testpact.Launcher;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.sql.DriverManager;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.net.http.HttpRequest.BodyPublishers;
+import org.muster.client.Addressees;
+import java.sql.Connection;
+import java.sql.Statement;
+import org.muster.client.Question;
+import org.muster.client.Answer;
+
+/** Questions for some of six sites. The hospitals are site-0001 and site-0004, and the last three sites share a process. */
+class ScopedQuestionsIT {
+  private static final String WHO = "SELECT site FROM sites ORDER BY 1";
+  private static final Addressees.Sites HOSPITALS = new Addressees.Sites(List.of(), List.of("hospital"), List.of());
+
+  @RegisterExtension
+  static final RunningPact pact = new RunningPact(PactDesign.of(6).withSitesPerProcess(3).withDefaultPolicy(true));
+
+  private final MusterClient client = pact.site(0).client();
+
+  @Test
+  void theOthersGetNeitherTheTextNorTheListAndTheAnswerVerifies() throws Exception {
+    String body = """
+        {"sql": "SELECT site FROM sites WHERE site IN (SELECT word FROM secret)", "sites": {"kinds": ["hospital"]},
+         "tables": {"secret": {"columns": [{"name": "word", "type": "text"}], "rows": [["site-0004"]]}}}""";
+    Answer answer = Answer.parse(post(body).toString());
+    assertThat(answer.rows()).hasToString("[[\"site-0004\"]]");
+    assertThat(answer.manifest().members()).isEqualTo(2);
+    assertThat(answer.sites()).isEqualTo(HOSPITALS);
+    String query = new ObjectMapper().readTree(answer.json()).path("query").asText();
+    for (PactSite site : pact.sites()) {
+      boolean isAsked = site.kind().equals("hospital");
+      assertThat(LocalQuestionsIT.audited(site, query).isEmpty()).as(site.site()).isNotEqualTo(isAsked);
+      assertThat(RunningPact.total(List.of(site), "lists_fetched")).isEqualTo(isAsked ? 1 : 0);
+    }
+    Launcher.Result verified = muster("verify", "--all-members", answer.id());
+    assertThat(verified.out()).as(verified.err()).contains("is sound", "kinds hospital").doesNotContain("does not name");
+  }
+
+  @Test
+  void theMissingCanBeAskedLaterAsOfTheSameInstant() throws Exception {
+    Answer lacking = client.ask(new Question(WHO, 0, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.of(Duration.ZERO)).addressedTo(HOSPITALS));
+    assertThat(lacking.rows()).isEmpty();
+    Answer rest = Answer.parse(muster("query", "--format=json", "--missing-from=" + lacking.id()).out());
+    assertThat(rest.rows()).hasToString("[[\"site-0001\"], [\"site-0004\"]]");
+    assertThat(rest.asOf()).isEqualTo(lacking.asOf());
+  }
+
+  @Test
+  void aSiteThatIsDownGivesARefusalAndNotAnEmptyAnswer() throws IOException {
+    pact.site(4).process().pause();
+    Question question = Question.of(WHO).withDeadline(Duration.ofSeconds(1)).addressedTo(Addressees.Sites.named(List.of("site-0004")));
+    assertThatThrownBy(() -> client.ask(question)).isInstanceOfSatisfying(PeerException.class,
+        error -> assertThat(error.refusal().orElseThrow().missing()).extracting(Answer.Missing::site).containsExactly("site-0004"));
+  }
+
+  @Test
+  void theSqlPortKeepsItsSitesAfterARollback() throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster", "any", pact.site(0).token()); Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");
+      connection.rollback();
+      ResultSet rows = statement.executeQuery("SELECT string_agg(site, ',' ORDER BY site) FROM sites");
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getString(1)).isEqualTo("site-0001");
+      assertThat(statement.getWarnings().getMessage()).contains("1 of 1 sites", "regions na");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      {"names": ["site-0001", "site-004"]}                    | No member has the name
+      {"kinds": ["hospitals"]}                                | No member has the kind
+      {"kinds": ["hospital"], "regions": ["eu"]}              | No member matches
+      {"names": []}                                           | at least one
+      {"kind": ["hospital"]}                                  | any of names
+      ["site-0001"]                                           | any of names
+      {"kinds": ["isp"]}, "local": true                       | this site alone
+      {"kinds": ["isp"]}, "require_sites": ["site-0001"]      | is required
+      """)
+  void aMistakeAsksNobody(String sites, String message) {
+    assertThatThrownBy(() -> post("{\"sql\": \"SELECT 1\", \"sites\": " + sites + "}")).hasMessageContaining(message)
+        .isInstanceOfSatisfying(PeerException.class, error -> assertThat(error.code()).isEqualTo("invalid_query"));
+  }
+
+  private JsonNode post(String body) throws IOException {
+    return client.call("POST", "/v1/queries", BodyPublishers.ofString(body));
+  }
+
+  private static Launcher.Result muster(String command, String option, String argument) throws Exception {
+    return Launcher.muster(command, "--url", pact.site(0).url(), "--token", pact.site(0).token(), option, argument);
+  }
+}
