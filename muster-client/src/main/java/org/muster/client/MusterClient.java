@@ -166,7 +166,7 @@ public final class MusterClient {
     QueryEvents events = new QueryEvents(watcher);
     exchange(
         query(question).header("Accept", "text/event-stream"),
-        BodyHandlers.fromLineSubscriber(events),
+        BodyHandlers.fromSubscriber(events),
         question.deadline().plus(GRACE));
     return events.answer();
   }
