@@ -42,15 +42,21 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    * A table of the site's, with every column but {@code site}.
    *
    * @param selection present if only some of its rows are to be read
+   * @param grain present if roll-ups that are this fine may be read in place of records
    */
   record Stored(
-      Table table, List<Type> columns, List<Search> searches, Optional<Selection> selection)
+      Table table,
+      List<Type> columns,
+      List<Search> searches,
+      Optional<Selection> selection,
+      Optional<Grain> grain)
       implements CodedSource {
     Stored(Table table) {
       this(
           table,
           Schema.ingestedColumns(table).stream().map(Column::getType).toList(),
           List.of(),
+          Optional.empty(),
           Optional.empty());
     }
 
@@ -67,11 +73,28 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
     @Override
     public Stored withSearches(List<Search> others) {
-      return new Stored(table, columns, others, selection);
+      return new Stored(table, columns, others, selection, grain);
     }
 
     Stored only(Selection rows) {
-      return new Stored(table, columns, searches, Optional.of(rows));
+      return new Stored(table, columns, searches, Optional.of(rows), grain);
+    }
+
+    /** With the two further columns of a {@link RollUp}. */
+    Stored weighted(Optional<Grain> finest) {
+      Stream<Type> more =
+          Stream.of(Type.Kind.BIGINT, Type.Kind.TIMESTAMP)
+              .map(kind -> Type.newBuilder().setKind(kind).build());
+      return new Stored(
+          table, Stream.concat(columns.stream(), more).toList(), searches, selection, finest);
+    }
+
+    /** The times that some conditions on these rows ask for. */
+    TimeWindow windowOf(List<Expression> conditions) {
+      Optional<Integer> time = time();
+      return conditions.stream()
+          .flatMap(each -> time.flatMap(column -> TimeWindow.of(each, column)).stream())
+          .reduce(TimeWindow.ALL, TimeWindow::and);
     }
   }
 
@@ -101,11 +124,21 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     }
   }
 
-  /** Rows that an operator has given, and whose number is known. */
-  sealed interface Computed extends Source permits Held, Pairs {
+  /** Rows that an operator gives. */
+  sealed interface Computed extends Source permits Held, Pairs, Grouped {
+    /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 
+    default boolean isCounted() {
+      return true;
+    }
+
     Iterator<RunPages.Run> runs();
+
+    /** A new reader, if the rows can be read by ranges of a column's codes. */
+    default Optional<RunPages.Ranges> ranges() {
+      return Optional.empty();
+    }
   }
 
   /** Rows that are unpacked each time they are read, as those from an exchange are. */
@@ -161,9 +194,19 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     return source instanceof Stored;
   }
 
-  /** The number of rows if an operator gave them with codes for addresses and all pass, or zero. */
+  /** The most rows if an operator gave them with codes for addresses and all pass, or zero. */
   public long countOfEncoded() {
     return source instanceof Encoded encoded && conditions.isEmpty() ? encoded.codes.count() : 0;
+  }
+
+  /**
+   * For rows that will be read again. If they are groups, as many are kept as there is room for.
+   */
+  public Pipeline keepingGroups() {
+    if (source instanceof Encoded encoded && encoded.codes instanceof Grouped grouped) {
+      grouped.keep(Long.MAX_VALUE);
+    }
+    return this;
   }
 
   /** Whether the in-memory engine can compute these expressions of the outputs. */
