@@ -25,7 +25,9 @@ public record Answer(
     List<Column> columns,
     List<List<JsonNode>> rows,
     List<Warning> warnings,
-    Manifest manifest, Addressees.@Nullable Sites sites, boolean local,
+    Manifest manifest,
+    Addressees.@Nullable Sites sites,
+    boolean local,
     long totalRows,
     @Nullable String nextPage,
     @JacksonInject("json") String json) {
@@ -52,7 +54,9 @@ public record Answer(
         newColumns,
         newRows,
         newWarnings,
-        manifest, sites, local,
+        manifest,
+        sites,
+        local,
         totalRows,
         nextPage,
         json);

@@ -1,8 +1,8 @@
 package org.muster.client;
 
-import java.io.IOException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -79,13 +79,17 @@ public record Question(
   }
 
   /** That answer's question, as of the same instant, for the sites that it lacks. */
-public Question forThoseMissingFrom(Answer earlier) throws IOException {
-List<String> missing = earlier.manifest().missing().stream().map(Answer.Missing::site).toList();
-if (missing.isEmpty()) { throw new IOException("No site is missing from that answer."); }
-return withSql(earlier.sql()).withAsOf(Instant.parse(earlier.asOf())).addressedTo(Addressees.Sites.named(missing));
-}
+  public Question forThoseMissingFrom(Answer earlier) throws IOException {
+    List<String> missing = earlier.manifest().missing().stream().map(Answer.Missing::site).toList();
+    if (missing.isEmpty()) {
+      throw new IOException("No site is missing from that answer.");
+    }
+    return withSql(earlier.sql())
+        .withAsOf(Instant.parse(earlier.asOf()))
+        .addressedTo(Addressees.Sites.named(missing));
+  }
 
-String toJson() {
+  String toJson() {
     ObjectNode body =
         Json.MAPPER
             .createObjectNode()
@@ -99,7 +103,8 @@ String toJson() {
       body.putPOJO("tables", tables);
     }
     switch (addressees) {
-      case Addressees.All _ -> {} case Addressees.Sites sites -> body.set("sites", Json.MAPPER.valueToTree(sites));
+      case Addressees.All _ -> {}
+      case Addressees.Sites sites -> body.set("sites", Json.MAPPER.valueToTree(sites));
       case Addressees.Local _ -> body.put("local", true);
     }
     return body.toString();

@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.rows.JsonPages;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -16,6 +15,7 @@ import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.sql.ScanPeriods;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
+import org.muster.engine.rows.JsonPages;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
 import org.muster.engine.run.SiteData;
@@ -65,15 +65,18 @@ final class Contributions {
     }
   }
 
-  OwnRows ofOwnLogs(Query query, Computation computation, JsonPages.Shelf shelf) throws SQLException, IOException {
-try (Snapshot snapshot = store.pin()) {
-// The rows in memory are masked, so a site that masks reads its store.
-Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
-return new OwnRows(snapshot.covered(ScanPeriods.of(query.getPlan())), computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept), shelf));
-}
-}
+  OwnRows ofOwnLogs(Query query, Computation computation, JsonPages.Shelf shelf)
+      throws SQLException, IOException {
+    try (Snapshot snapshot = store.pin()) {
+      // The rows in memory are masked, so a site that masks reads its store.
+      Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
+      return new OwnRows(
+          snapshot.covered(ScanPeriods.of(query.getPlan())),
+          computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept), shelf));
+    }
+  }
 
-Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
+  Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
       throws SQLException, IOException {
     try (Snapshot snapshot =
         store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
@@ -98,12 +101,20 @@ Contribution.Rows ofEarlier(CoveredSite earlier, Computation computation)
         .build();
   }
 
-private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept) throws SQLException {
-snapshot.equip(AddedFunctions::register);
-return new SiteData(profile.site(), profile.kind(), profile.region(), pseudonyms, store, snapshot, kept, scanThreads);
-}
+  private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept) throws SQLException {
+    snapshot.equip(AddedFunctions::register);
+    return new SiteData(
+        profile.site(),
+        profile.kind(),
+        profile.region(),
+        pseudonyms,
+        store,
+        snapshot,
+        kept,
+        scanThreads);
+  }
 
-private static Memory noMemory() {
-return new Memory(MemoryAccount.alone(0), Ticker.systemTicker());
-}
+  private static Memory noMemory() {
+    return new Memory(MemoryAccount.alone(0), Ticker.systemTicker());
+  }
 }

@@ -1,12 +1,12 @@
 package org.muster.engine;
 
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -122,17 +122,18 @@ public final class LocalEngine implements Engine {
    */
   public CompletableFuture<Computed<ByteString>> computeAlone(Query query) {
     return asFuture(done -> finish(query, List.of(), done));
-}
+  }
 
-/** Like {@link #computeAlone}, but answers any plan, from this site's own logs. */
-public CompletableFuture<Computed<OwnRows>> readOwnLogs(Query query) {
-Step<OwnRows> step = computation -> contributions.ofOwnLogs(query, computation, workers.spool()::spill);
-return asFuture(done -> submit(query, step, done));
-}
+  /** Like {@link #computeAlone}, but answers any plan, from this site's own logs. */
+  public CompletableFuture<Computed<OwnRows>> readOwnLogs(Query query) {
+    Step<OwnRows> step =
+        computation -> contributions.ofOwnLogs(query, computation, workers.spool()::spill);
+    return asFuture(done -> submit(query, step, done));
+  }
 
-private <T> CompletableFuture<T> asFuture(Function<Consumer<T>, Cancellable> start) {
-CompletableFuture<T> rows = new CompletableFuture<>();
-Cancellable work = start.apply(rows::complete);
+  private <T> CompletableFuture<T> asFuture(Function<Consumer<T>, Cancellable> start) {
+    CompletableFuture<T> rows = new CompletableFuture<>();
+    Cancellable work = start.apply(rows::complete);
     var _ = rows.whenComplete((_, _) -> loop.execute(work::cancel));
     return rows;
   }

@@ -1,17 +1,15 @@
 package org.muster.cli.asking;
 
-import org.muster.client.Question;
-import picocli.CommandLine.ParameterException;
-import org.jspecify.annotations.Nullable;
-import org.muster.client.Addressees;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.ListOptions;
 import org.muster.cli.options.PeerOptions;
+import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
-import org.muster.client.display.ContextColumns;
+import org.muster.client.Question;
 import org.muster.client.display.Errors;
 import org.muster.client.display.Format;
 import org.muster.client.display.ProgressLine;
@@ -23,6 +21,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -59,10 +58,17 @@ public final class QueryCommand implements Callable<Integer> {
           "Show each address's owner and country, from the peer's MMDB files. Not in JSON.")
   private boolean withContext;
 
-  @Option(names = "--missing-from", paramLabel = "<ID>", description = "In place of SQL: ask that answer's question of the sites that it lacks, as of the same instant.")
-private @Nullable String earlier;
+  @Option(
+      names = "--missing-from",
+      paramLabel = "<ID>",
+      description =
+          "In place of SQL: ask that answer's question of the sites that it lacks, as of the same instant.")
+  private @Nullable String earlier;
 
-@Parameters(paramLabel = "SQL", arity = "0..1", description = "One SELECT, or - to read it from standard input.")
+  @Parameters(
+      paramLabel = "SQL",
+      arity = "0..1",
+      description = "One SELECT, or - to read it from standard input.")
   private @Nullable String text;
 
   @Override
@@ -80,16 +86,25 @@ private @Nullable String earlier;
       AnswerPrinter.printAll(command, client, answer, format, wholeManifest, withContext);
       return ExitCode.OK;
     } catch (PeerException error) {
-      return report(command, error, question.sql(), format); } }
+      return report(command, error, question.sql(), format);
+    }
+  }
 
-private Question question(MusterClient client) throws IOException {
-if (text != null && earlier == null) { return terms.question(sqlOf(text)); }
-Question blank = terms.question("");
-if (text != null || earlier == null || blank.asOf().isPresent() || !(blank.addressees() instanceof Addressees.All)) {
-throw new ParameterException(spec.commandLine(), "Give either SQL, or --missing-from, which also sets the sites and the time.");
-}
-return blank.forThoseMissingFrom(client.fetch(earlier));
-}
+  private Question question(MusterClient client) throws IOException {
+    if (text != null && earlier == null) {
+      return terms.question(sqlOf(text));
+    }
+    Question blank = terms.question("");
+    if (text != null
+        || earlier == null
+        || blank.asOf().isPresent()
+        || !(blank.addressees() instanceof Addressees.All)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "Give either SQL, or --missing-from, which also sets the sites and the time.");
+    }
+    return blank.forThoseMissingFrom(client.fetch(earlier));
+  }
 
   /** The SQL that an argument stands for. A dash stands for standard input. */
   static String sqlOf(String argument) throws IOException {

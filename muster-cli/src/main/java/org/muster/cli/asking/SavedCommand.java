@@ -82,7 +82,8 @@ public final class SavedCommand {
       throws IOException {
     MusterClient client = peer.client();
     try {
-      AnswerPrinter.printAll(spec.commandLine(), client, client.askSaved(name), format, false, false);
+      AnswerPrinter.printAll(
+          spec.commandLine(), client, client.askSaved(name), format, false, false);
       return ExitCode.OK;
     } catch (PeerException error) {
       return QueryCommand.report(spec.commandLine(), error, sqlOf(client, name), format);

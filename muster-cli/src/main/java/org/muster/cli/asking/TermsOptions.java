@@ -1,17 +1,17 @@
 package org.muster.cli.asking;
 
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Model.CommandSpec;
-import org.muster.client.Addressees;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.Addressees;
 import org.muster.client.Question;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The terms on which questions are asked. */
 final class TermsOptions {
@@ -48,40 +48,68 @@ final class TermsOptions {
       description = "Leave out, as stale, a site whose newest record is older.")
   private @Nullable Duration maxLag;
 
-  @Option(names = "--local", description = "Ask this site's own logs alone: unmasked, with no budget and no limit on rows.")
-private boolean local;
+  @Option(
+      names = "--local",
+      description =
+          "Ask this site's own logs alone: unmasked, with no budget and no limit on rows.")
+  private boolean local;
 
-@Option(names = "--sites", paramLabel = "<site>", split = ",", description = "Ask only these sites.")
-private @Nullable List<String> sites;
+  @Option(
+      names = "--sites",
+      paramLabel = "<site>",
+      split = ",",
+      description = "Ask only these sites.")
+  private @Nullable List<String> sites;
 
-@Option(names = "--kinds", paramLabel = "<kind>", split = ",", description = "Ask only sites of these kinds.")
-private @Nullable List<String> kinds;
+  @Option(
+      names = "--kinds",
+      paramLabel = "<kind>",
+      split = ",",
+      description = "Ask only sites of these kinds.")
+  private @Nullable List<String> kinds;
 
-@Option(names = "--regions", paramLabel = "<region>", split = ",", description = "Ask only sites in these regions.")
-private @Nullable List<String> regions;
+  @Option(
+      names = "--regions",
+      paramLabel = "<region>",
+      split = ",",
+      description = "Ask only sites in these regions.")
+  private @Nullable List<String> regions;
 
-@Spec(Spec.Target.MIXEE) private CommandSpec spec;
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
 
-Question question(String sql) {
+  Question question(String sql) {
     return new Question(
-        sql,
-        minCoverage,
-        deadline,
-        Optional.ofNullable(asOf),
-        requiredSites,
-        Optional.ofNullable(maxLag)).addressedTo(addressees());
+            sql,
+            minCoverage,
+            deadline,
+            Optional.ofNullable(asOf),
+            requiredSites,
+            Optional.ofNullable(maxLag))
+        .addressedTo(addressees());
   }
 
-private Addressees addressees() {
-if (sites == null && kinds == null && regions == null) { return local ? new Addressees.Local() : new Addressees.All(); }
-if (local) { throw new ParameterException(spec.commandLine(), "--local asks no other sites."); }
-return new Addressees.Sites(words(sites), words(kinds), words(regions));
-}
+  private Addressees addressees() {
+    if (sites == null && kinds == null && regions == null) {
+      return local ? new Addressees.Local() : new Addressees.All();
+    }
+    if (local) {
+      throw new ParameterException(spec.commandLine(), "--local asks no other sites.");
+    }
+    return new Addressees.Sites(words(sites), words(kinds), words(regions));
+  }
 
-/** An option without a word, as from an empty variable, must not send the question to everyone. */
-private List<String> words(@Nullable List<String> given) {
-if (given == null) { return List.of(); }
-if (given.stream().allMatch(String::isBlank)) { throw new ParameterException(spec.commandLine(), "A list of sites, kinds or regions is empty."); }
-return given.stream().map(String::strip).toList();
-}
+  /**
+   * An option without a word, as from an empty variable, must not send the question to everyone.
+   */
+  private List<String> words(@Nullable List<String> given) {
+    if (given == null) {
+      return List.of();
+    }
+    if (given.stream().allMatch(String::isBlank)) {
+      throw new ParameterException(
+          spec.commandLine(), "A list of sites, kinds or regions is empty.");
+    }
+    return given.stream().map(String::strip).toList();
+  }
 }

@@ -1,8 +1,5 @@
 package org.muster.cli.asking;
 
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.muster.core.query.Audience;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.HashMultimap;
@@ -22,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.NamedFile;
@@ -33,6 +32,7 @@ import org.muster.core.attestation.Subject.UsedList;
 import org.muster.core.files.DurableFiles;
 import org.muster.core.files.TextInput;
 import org.muster.core.query.Attestation;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Terms;
 import org.muster.core.roster.Charter;
@@ -121,13 +121,18 @@ public final class VerifyCommand implements Callable<Integer> {
       addFormerKeys(roster, accepted);
     }
     Verifier verifier = new Verifier(text, accepted);
-    Audience audience = verifier.answer().subject().audience(); Predicate<String> wasAsked = addressedBy(audience, roster);
-Collection<String> members =
+    Audience audience = verifier.answer().subject().audience();
+    Predicate<String> wasAsked = addressedBy(audience, roster);
+    Collection<String> members =
         allMembers
             ? keys.keySet()
             : roster.path("founders").valueStream().map(JsonNode::asText).toList();
     List<String> problems =
-        new ArrayList<>(verifier.problems(members.stream().filter(wasAsked).toList(), roster.path("cell_size").asInt(), terms()));
+        new ArrayList<>(
+            verifier.problems(
+                members.stream().filter(wasAsked).toList(),
+                roster.path("cell_size").asInt(),
+                terms()));
     if (sql != null && !sql.strip().equals(verifier.answer().subject().sql().strip())) {
       problems.add("It answers another question: " + verifier.answer().subject().sql());
     }
@@ -168,15 +173,23 @@ Collection<String> members =
           "These signers have left or changed their keys: %s. That is right only if they did so after it was asked.%n",
           String.join(", ", formerSigners));
     }
-    if (!audience.isAll()) { out.println(TextTable.harmless("It asked only some sites, and its coverage is of those: " + audience + ".")); }
-for (UsedList list : lists) {
+    if (!audience.isAll()) {
+      out.println(
+          TextTable.harmless(
+              "It asked only some sites, and its coverage is of those: " + audience + "."));
+    }
+    for (UsedList list : lists) {
       out.printf(
           "It read the list %s, of %,d rows, with the SHA-256 %s.%n",
           TextTable.harmless(list.name()), list.rows(), TextTable.harmless(list.sha256()));
     }
     Set<String> named = new HashSet<>(verifier.answer().sites());
     long unnamed =
-        roster.path("keys").propertyStream().filter(site -> wasAsked.test(site.getKey()) && !named.contains(site.getKey())).count();
+        roster
+            .path("keys")
+            .propertyStream()
+            .filter(site -> wasAsked.test(site.getKey()) && !named.contains(site.getKey()))
+            .count();
     if (unnamed > 0) {
       out.printf(
           "It does not name %,d of the present members. That is right only if they joined after it was asked.%n",
@@ -191,13 +204,22 @@ for (UsedList list : lists) {
   }
 
   private static Predicate<String> addressedBy(Audience audience, JsonNode roster) {
-Set<String> addressed = roster.path("members").valueStream()
-.filter(member -> audience.includes(member.path("site").asText(), member.path("kind").asText(), member.path("region").asText()))
-.map(member -> member.path("site").asText()).collect(Collectors.toSet());
-return site -> audience.isAll() || addressed.contains(site);
-}
+    Set<String> addressed =
+        roster
+            .path("members")
+            .valueStream()
+            .filter(
+                member ->
+                    audience.includes(
+                        member.path("site").asText(),
+                        member.path("kind").asText(),
+                        member.path("region").asText()))
+            .map(member -> member.path("site").asText())
+            .collect(Collectors.toSet());
+    return site -> audience.isAll() || addressed.contains(site);
+  }
 
-private static UsedList asList(String name, Path file) throws IOException {
+  private static UsedList asList(String name, Path file) throws IOException {
     ListTable table = IndicatorFile.read(file).table();
     List<AttachedList.Column> columns =
         table.columns().stream()

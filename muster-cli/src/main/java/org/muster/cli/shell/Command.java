@@ -16,8 +16,9 @@ enum Command {
   DETACH("\\detach", "NAME", "stop sending that table"),
   CONTEXT("\\context", "", "switch the owner and country of addresses on or off"),
   LOCAL("\\local", "", "switch between this site's own logs, unmasked, and the pact"),
-ONLY("\\only", "[WORD...]", "ask only sites of these names, kinds or regions; with none, ask all"),
-COVERAGE("\\coverage", "[SHARE]", "refuse answers that cover less, such as 0.95"),
+  ONLY(
+      "\\only", "[WORD...]", "ask only sites of these names, kinds or regions; with none, ask all"),
+  COVERAGE("\\coverage", "[SHARE]", "refuse answers that cover less, such as 0.95"),
   DEADLINE("\\deadline", "[TIME]", "wait no longer, such as 5s"),
   FORMAT("\\format", "[NAME]", "table, vertical, csv or json"),
   EXPANDED("\\x", "", "switch between table and vertical"),

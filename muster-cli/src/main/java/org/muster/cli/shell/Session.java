@@ -1,21 +1,21 @@
 package org.muster.cli.shell;
 
-import com.google.common.base.Splitter;
-import java.util.ArrayList;
-import org.muster.client.Addressees;
 import com.google.common.base.Enums;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.ListOptions;
+import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
@@ -42,8 +42,8 @@ final class Session {
   private @Nullable Answer last;
   private boolean withContext;
 
-/** Whom questions go to when they are no longer local. */
-private Addressees inPact = new Addressees.All();
+  /** Whom questions go to when they are no longer local. */
+  private Addressees inPact = new Addressees.All();
 
   Session(MusterClient client, KnownTables catalogue, Pager pager, Question terms) {
     this.client = client;
@@ -60,9 +60,12 @@ private Addressees inPact = new Addressees.All();
     try {
       Answer answer = ProgressLine.ask(client, terms.withSql(sql), out, pager.isScreen());
       show(answer, String.format(Locale.ROOT, " in %.2f s", (System.nanoTime() - start) / 1e9));
-if (answer.nextPage() != null) {
-out.printf(Locale.ROOT, "Those are the first of %,d rows. `muster query --local` prints them all.%n", answer.totalRows());
-}
+      if (answer.nextPage() != null) {
+        out.printf(
+            Locale.ROOT,
+            "Those are the first of %,d rows. `muster query --local` prints them all.%n",
+            answer.totalRows());
+      }
     } catch (PeerException error) {
       out.print(Errors.explain(error, sql));
       error
@@ -90,9 +93,10 @@ out.printf(Locale.ROOT, "Those are the first of %,d rows. `muster query --local`
         withContext = !withContext;
         out.println("Owners and countries are " + (withContext ? "shown." : "not shown."));
       }
-      case LOCAL -> address(terms.addressees() instanceof Addressees.Local ? inPact : new Addressees.Local());
-case ONLY -> address(argument.isEmpty() ? new Addressees.All() : sitesCalled(argument));
-case COVERAGE -> setCoverage(argument);
+      case LOCAL ->
+          address(terms.addressees() instanceof Addressees.Local ? inPact : new Addressees.Local());
+      case ONLY -> address(argument.isEmpty() ? new Addressees.All() : sitesCalled(argument));
+      case COVERAGE -> setCoverage(argument);
       case DEADLINE -> setDeadline(argument);
       case FORMAT -> setFormat(argument);
       case EXPANDED -> setFormat(format == Format.VERTICAL ? "table" : "vertical");
@@ -159,28 +163,40 @@ case COVERAGE -> setCoverage(argument);
   }
 
   private Addressees sitesCalled(String argument) throws IOException {
-var members = client.members();
-List<String> names = new ArrayList<>(); List<String> kinds = new ArrayList<>(); List<String> regions = new ArrayList<>();
-for (String word : Splitter.onPattern("[,\\s]+").split(argument)) {
-if (members.stream().anyMatch(member -> member.site().equals(word))) { names.add(word); }
-else if (members.stream().anyMatch(member -> member.kind().equals(word))) { kinds.add(word); }
-else if (members.stream().anyMatch(member -> member.region().equals(word))) { regions.add(word); }
-else { throw new IllegalArgumentException("'" + word + "' is no site, kind or region. \\sites lists them."); }
-}
-return new Addressees.Sites(names, kinds, regions);
-}
+    var members = client.members();
+    List<String> names = new ArrayList<>();
+    List<String> kinds = new ArrayList<>();
+    List<String> regions = new ArrayList<>();
+    for (String word : Splitter.onPattern("[,\\s]+").split(argument)) {
+      if (members.stream().anyMatch(member -> member.site().equals(word))) {
+        names.add(word);
+      } else if (members.stream().anyMatch(member -> member.kind().equals(word))) {
+        kinds.add(word);
+      } else if (members.stream().anyMatch(member -> member.region().equals(word))) {
+        regions.add(word);
+      } else {
+        throw new IllegalArgumentException(
+            "'" + word + "' is no site, kind or region. \\sites lists them.");
+      }
+    }
+    return new Addressees.Sites(names, kinds, regions);
+  }
 
-private void address(Addressees addressees) {
-if (!(terms.addressees() instanceof Addressees.Local)) { inPact = terms.addressees(); }
-terms = terms.addressedTo(addressees);
-out.println(switch (addressees) {
-case Addressees.Sites sites -> TextTable.harmless("Questions go only to: " + sites + ".");
-case Addressees.All _ -> "Questions go to every site.";
-case Addressees.Local _ -> "Questions read this site's own logs, unmasked, and go nowhere.";
-});
-}
+  private void address(Addressees addressees) {
+    if (!(terms.addressees() instanceof Addressees.Local)) {
+      inPact = terms.addressees();
+    }
+    terms = terms.addressedTo(addressees);
+    out.println(
+        switch (addressees) {
+          case Addressees.Sites sites -> TextTable.harmless("Questions go only to: " + sites + ".");
+          case Addressees.All _ -> "Questions go to every site.";
+          case Addressees.Local _ ->
+              "Questions read this site's own logs, unmasked, and go nowhere.";
+        });
+  }
 
-private void setCoverage(String argument) {
+  private void setCoverage(String argument) {
     if (!argument.isEmpty()) {
       Double share = Doubles.tryParse(argument);
       if (share == null || !(share >= 0 && share <= 1)) {

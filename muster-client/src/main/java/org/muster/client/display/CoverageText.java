@@ -51,12 +51,14 @@ public final class CoverageText {
   }
 
   /** What an answer covers, of the sites that were asked. */
-public static String share(Answer answer) {
-String share = share(answer.manifest().covered().size(), answer.manifest().members());
-return answer.sites() == null ? share : share + TextTable.harmless(" that were asked (" + answer.sites() + ")");
-}
+  public static String share(Answer answer) {
+    String share = share(answer.manifest().covered().size(), answer.manifest().members());
+    return answer.sites() == null
+        ? share
+        : share + TextTable.harmless(" that were asked (" + answer.sites() + ")");
+  }
 
-/** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
+  /** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
   public static String share(int sites, int members) {
     long thousandths = members == 0 ? 0 : 1000L * sites / members;
     return String.format(

@@ -118,14 +118,18 @@ public record Claim(String purpose, ByteString digest) {
     hasher.putLong(subject.asOfMillis());
     put(hasher, subject.askingSite());
     if (!subject.audience().isAll()) {
-subject.audience().lists().forEach((name, values) -> {
-// Neither a text's length nor the count of lists below can be this.
-hasher.putInt(Integer.MIN_VALUE).putInt(values.size());
-put(hasher, name);
-values.forEach(value -> put(hasher, value));
-});
-}
-if (!subject.lists().isEmpty()) {
+      subject
+          .audience()
+          .lists()
+          .forEach(
+              (name, values) -> {
+                // Neither a text's length nor the count of lists below can be this.
+                hasher.putInt(Integer.MIN_VALUE).putInt(values.size());
+                put(hasher, name);
+                values.forEach(value -> put(hasher, value));
+              });
+    }
+    if (!subject.lists().isEmpty()) {
       // No text has a negative length, so this cannot be taken for a question without lists.
       hasher.putInt(-subject.lists().size());
       for (Subject.UsedList list : subject.lists()) {

@@ -1,9 +1,9 @@
 package org.muster.core.attestation;
 
-import org.muster.core.query.Audience;
 import java.util.HexFormat;
 import java.util.List;
 import org.muster.core.plan.ListReference;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Query;
 
 /**
@@ -11,7 +11,12 @@ import org.muster.core.query.Query;
  * be reused for another question.
  */
 public record Subject(
-    long key, String askingSite, long asOfMillis, String sql, List<UsedList> lists, Audience audience) {
+    long key,
+    String askingSite,
+    long asOfMillis,
+    String sql,
+    List<UsedList> lists,
+    Audience audience) {
   /** An attached list that the question read. */
   public record UsedList(String name, int rows, String sha256) {
     public static UsedList of(ListReference list) {
@@ -27,6 +32,7 @@ public record Subject(
         query.getAskingSite(),
         query.getAsOfMillis(),
         query.getSql(),
-        lists.isEmpty() ? List.of() : lists.stream().map(UsedList::of).toList(), Audience.of(query));
+        lists.isEmpty() ? List.of() : lists.stream().map(UsedList::of).toList(),
+        Audience.of(query));
   }
 }

@@ -1,24 +1,26 @@
 package org.muster.core.query;
 
-import com.google.common.collect.Sets;
-import java.util.Set;
-import org.muster.core.roster.Roster;
-import java.util.Optional;
-import com.google.common.collect.Maps;
-import java.util.Map;
-import java.util.List;
+import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.Collection;
-import com.google.common.base.Ascii;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 
 /** The members that a question addresses. No other is asked, given a role, or used as a relay. */
-public record Audience(ImmutableSet<String> names, ImmutableSet<String> kinds, ImmutableSet<String> regions) {
-  public static final Audience ALL = new Audience(ImmutableSet.of(), ImmutableSet.of(), ImmutableSet.of());
+public record Audience(
+    ImmutableSet<String> names, ImmutableSet<String> kinds, ImmutableSet<String> regions) {
+  public static final Audience ALL =
+      new Audience(ImmutableSet.of(), ImmutableSet.of(), ImmutableSet.of());
 
   public static Audience of(Query query) {
     return of(query.getTerms());
@@ -26,11 +28,15 @@ public record Audience(ImmutableSet<String> names, ImmutableSet<String> kinds, I
 
   public static Audience of(Terms terms) {
     Sites sites = terms.getSites();
-    return terms.hasSites() ? of(sites.getNamesList(), sites.getKindsList(), sites.getRegionsList()) : ALL;
+    return terms.hasSites()
+        ? of(sites.getNamesList(), sites.getKindsList(), sites.getRegionsList())
+        : ALL;
   }
 
-  public static Audience of(Collection<String> names, Collection<String> kinds, Collection<String> regions) {
-    return new Audience(ImmutableSet.copyOf(names), ImmutableSet.copyOf(kinds), ImmutableSet.copyOf(regions));
+  public static Audience of(
+      Collection<String> names, Collection<String> kinds, Collection<String> regions) {
+    return new Audience(
+        ImmutableSet.copyOf(names), ImmutableSet.copyOf(kinds), ImmutableSet.copyOf(regions));
   }
 
   public boolean isAll() {
@@ -39,12 +45,19 @@ public record Audience(ImmutableSet<String> names, ImmutableSet<String> kinds, I
 
   /** The same terms, for these members. */
   public Terms address(Terms terms) {
-    return isAll() ? terms : terms.toBuilder().setSites(Sites.newBuilder().addAllNames(names).addAllKinds(kinds).addAllRegions(regions)).build();
+    return isAll()
+        ? terms
+        : terms.toBuilder()
+            .setSites(
+                Sites.newBuilder().addAllNames(names).addAllKinds(kinds).addAllRegions(regions))
+            .build();
   }
 
   /** The lists that are not empty, by their names in JSON. */
   public Map<String, ImmutableSet<String>> lists() {
-    return Maps.filterValues(ImmutableMap.of("names", names, "kinds", kinds, "regions", regions), list -> !list.isEmpty());
+    return Maps.filterValues(
+        ImmutableMap.of("names", names, "kinds", kinds, "regions", regions),
+        list -> !list.isEmpty());
   }
 
   public boolean includes(Member member) {
@@ -60,7 +73,9 @@ public record Audience(ImmutableSet<String> names, ImmutableSet<String> kinds, I
     return isAll() || roster.find(site).filter(this::includes).isPresent();
   }
 
-  /** Whether it is certain that the site is not addressed. One that has left has no kind or region. */
+  /**
+   * Whether it is certain that the site is not addressed. One that has left has no kind or region.
+   */
   public boolean excludes(String site, Roster roster) {
     return !isAll() && !roster.find(site).map(this::includes).orElse(allows(names, site));
   }
@@ -69,7 +84,10 @@ public record Audience(ImmutableSet<String> names, ImmutableSet<String> kinds, I
     return isAll() ? members : members.stream().filter(this::includes).toList();
   }
 
-  /** Why a question with these terms cannot be asked. A misspelt word must not quietly leave sites out. */
+  /**
+   * Why a question with these terms cannot be asked. A misspelt word must not quietly leave sites
+   * out.
+   */
   public static Optional<String> objection(Terms terms, Roster roster) {
     Audience audience = of(terms);
     if (audience.isAll()) {
@@ -78,19 +96,37 @@ public record Audience(ImmutableSet<String> names, ImmutableSet<String> kinds, I
     return unknown("name", audience.names, Member::site, roster)
         .or(() -> unknown("kind", audience.kinds, Member::kind, roster))
         .or(() -> unknown("region", audience.regions, Member::region, roster))
-        .or(() -> Optional.of("No member matches all the lists of sites at once.").filter(_ -> audience.among(roster.members()).isEmpty()))
-        .or(() -> terms.getRequireSitesList().stream().filter(site -> !audience.includes(site, roster)).findFirst().map(site -> site + " is required, but is not among the sites that are asked."));
+        .or(
+            () ->
+                Optional.of("No member matches all the lists of sites at once.")
+                    .filter(_ -> audience.among(roster.members()).isEmpty()))
+        .or(
+            () ->
+                terms.getRequireSitesList().stream()
+                    .filter(site -> !audience.includes(site, roster))
+                    .findFirst()
+                    .map(
+                        site -> site + " is required, but is not among the sites that are asked."));
   }
 
   /** As in "kinds hospital, isp; regions eu". */
   @Override
   public String toString() {
-    return Joiner.on("; ").withKeyValueSeparator(' ').join(Maps.transformValues(lists(), list -> Ascii.truncate(String.join(", ", list), 120, "...")));
+    return Joiner.on("; ")
+        .withKeyValueSeparator(' ')
+        .join(
+            Maps.transformValues(
+                lists(), list -> Ascii.truncate(String.join(", ", list), 120, "...")));
   }
 
-  private static Optional<String> unknown(String what, Set<String> given, Function<Member, String> property, Roster roster) {
+  private static Optional<String> unknown(
+      String what, Set<String> given, Function<Member, String> property, Roster roster) {
     Set<String> known = roster.members().stream().map(property).collect(Collectors.toSet());
-    return Sets.difference(given, known).stream().findFirst().map(word -> "No member has the %s '%s'. `muster members` lists them.".formatted(what, word));
+    return Sets.difference(given, known).stream()
+        .findFirst()
+        .map(
+            word ->
+                "No member has the %s '%s'. `muster members` lists them.".formatted(what, word));
   }
 
   private static boolean allows(Set<String> list, String value) {

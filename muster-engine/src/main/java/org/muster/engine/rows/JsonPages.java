@@ -1,11 +1,11 @@
 package org.muster.engine.rows;
 
-import org.muster.core.plan.Type;
-import java.util.List;
-import org.muster.core.runtime.Interruption;
-import java.io.IOException;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
+import org.muster.core.plan.Type;
+import org.muster.core.runtime.Interruption;
 
 /** Writes any number of rows as JSON arrays, none of which is larger than an answer may be. */
 public final class JsonPages implements RowSink {
@@ -58,7 +58,9 @@ public final class JsonPages implements RowSink {
     ByteString json = open.finish();
     bytes += json.size();
     if (bytes > MOST_BYTES) {
-      throw new QueryException("the rows take more than %d GB; ask for a shorter window at a time".formatted(MOST_BYTES >> 30));
+      throw new QueryException(
+          "the rows take more than %d GB; ask for a shorter window at a time"
+              .formatted(MOST_BYTES >> 30));
     }
     try {
       pages.add(new Page(rows, shelf.put(json)));

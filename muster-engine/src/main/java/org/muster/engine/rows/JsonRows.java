@@ -58,16 +58,16 @@ public final class JsonRows implements RowSink {
 
   @Override
   public void accept(Rows run) {
-accept(run, 0, run.size());
-}
+    accept(run, 0, run.size());
+  }
 
-/** Whether a further row should begin another table. */
-boolean isFull() {
-return rowCount == MAX_ROWS || bytes.size() > MOST_BYTES / 2;
-}
+  /** Whether a further row should begin another table. */
+  boolean isFull() {
+    return rowCount == MAX_ROWS || bytes.size() > MOST_BYTES / 2;
+  }
 
-void accept(Rows run, int from, int until) {
-rowCount += until - from;
+  void accept(Rows run, int from, int until) {
+    rowCount += until - from;
     if (rowCount > MAX_ROWS) {
       throw new QueryException(
           Problem.TOO_MANY_ROWS_IN_ANSWER,

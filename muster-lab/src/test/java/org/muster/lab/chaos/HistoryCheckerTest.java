@@ -160,7 +160,11 @@ class HistoryCheckerTest {
                 List.of(),
                 rows,
                 List.of(),
-                manifest, null, false, 0, null,
+                manifest,
+                null,
+                false,
+                0,
+                null,
                 "{}"));
     history.add(new Inquiry(QUESTION, AskingTerms.USUAL, 0, 1_000, 2_000, answer), "{}");
     return answer;

@@ -1,6 +1,5 @@
 package org.muster.lab.testpact;
 
-import org.muster.peer.configuration.ConfigurationFile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.muster.peer.configuration.ConfigurationFile;
 
 /**
  * A pact of real processes for the tests of one class, in a static {@code @RegisterExtension}
@@ -21,16 +21,20 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 public final class RunningPact implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
   private final PactDesign design;
-  private @Nullable TestPact pact; private String settings = "";
+  private @Nullable TestPact pact;
+  private String settings = "";
 
   public RunningPact(PactDesign design) {
     this.design = design;
   }
 
   /** Gives every site this network as its own, which the default policy then masks. */
-public RunningPact owning(String network) { settings = "networks = [\"" + network + "\"]\n"; return this; }
+  public RunningPact owning(String network) {
+    settings = "networks = [\"" + network + "\"]\n";
+    return this;
+  }
 
-public TestPact get() {
+  public TestPact get() {
     return requireNonNull(pact, "The field must be static");
   }
 
@@ -55,13 +59,16 @@ public TestPact get() {
   public void beforeAll(ExtensionContext context) throws IOException {
     PeerCommandLine.prepare();
     pact = TestPact.found(Files.createTempDirectory("muster-test-"), design);
-for (PactSite site : settings.isEmpty() ? List.<PactSite>of() : sites()) { Path file = configurationOf(site); Files.writeString(file, settings + Files.readString(file)); }
-pact.start();
-}
+    for (PactSite site : settings.isEmpty() ? List.<PactSite>of() : sites()) {
+      Path file = configurationOf(site);
+      Files.writeString(file, settings + Files.readString(file));
+    }
+    pact.start();
+  }
 
-/** For a site that has a process to itself. */
-public static Path configurationOf(PactSite site) throws IOException {
-return ConfigurationFile.within(Path.of(site.command().getLast())).getFirst();
+  /** For a site that has a process to itself. */
+  public static Path configurationOf(PactSite site) throws IOException {
+    return ConfigurationFile.within(Path.of(site.command().getLast())).getFirst();
   }
 
   @Override

@@ -1,51 +1,57 @@
 package org.muster.peer.api;
 
 import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.muster.peer.access.TokenFile;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import java.sql.SQLException;
-import org.muster.lab.testpact.RunningPact;
-import java.sql.ResultSet;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.nio.file.Path;
-import org.muster.lab.testpact.PactSite;
-import org.muster.lab.testpact.PactDesign;
-import java.util.Optional;
-import org.muster.client.MusterClient;
-import java.util.List;
-import org.muster.lab.testpact.Launcher;
-import java.util.stream.IntStream;
-import java.time.Instant;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
-import java.sql.DriverManager;
-import org.muster.peer.configuration.ConfigurationFile;
 import java.net.http.HttpRequest.BodyPublishers;
-import org.junit.jupiter.api.BeforeAll;
-import org.muster.peer.audit.AuditFiles;
-import org.muster.peer.audit.AuditEntry;
-import java.util.ArrayList;
-import org.muster.client.Addressees;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
-import org.muster.client.Question;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.client.Addressees;
 import org.muster.client.Answer;
+import org.muster.client.MusterClient;
+import org.muster.client.Question;
+import org.muster.lab.testpact.Launcher;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.RunningPact;
+import org.muster.peer.access.TokenFile;
+import org.muster.peer.audit.AuditEntry;
+import org.muster.peer.audit.AuditFiles;
+import org.muster.peer.configuration.ConfigurationFile;
 
 /** A site under the default policy reads its own logs, through each interface. */
 class LocalQuestionsIT {
   private static final int FLOWS = 200_001;
-  private static final String ONE_HOST = "SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '1 hour' AND src_ip = '10.0.9.1'";
+  private static final String ONE_HOST =
+      "SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '1 hour' AND src_ip = '10.0.9.1'";
   private static final String ALL = "SELECT bytes, src_ip FROM flows ORDER BY bytes";
 
   @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(2).withDefaultPolicy(true)).owning("10.0.0.0/8");
+  static final RunningPact pact =
+      new RunningPact(PactDesign.of(2).withDefaultPolicy(true)).owning("10.0.0.0/8");
 
   @BeforeAll
   static void storeFlows() throws IOException {
     String flow = Instant.now() + ",10.0.9.1,203.0.113.9,6,1,";
-    String flows = IntStream.range(0, FLOWS).mapToObj(bytes -> flow + bytes).collect(joining("\n", "ts,src_ip,dst_ip,proto,packets,bytes\n", "\n"));
+    String flows =
+        IntStream.range(0, FLOWS)
+            .mapToObj(bytes -> flow + bytes)
+            .collect(joining("\n", "ts,src_ip,dst_ip,proto,packets,bytes\n", "\n"));
     pact.site(0).client().ingest("flows", BodyPublishers.ofString(flows), "flows");
   }
 
@@ -71,13 +77,24 @@ class LocalQuestionsIT {
       page.get().rows().forEach(row -> sizes.add(row.getFirst().asInt()));
     }
     assertThat(sizes).isEqualTo(IntStream.range(0, FLOWS).boxed().toList());
-    assertThatThrownBy(() -> client.get("/v1/pages/" + first.nextPage() + "0")).hasMessageContaining("no such page");
+    assertThatThrownBy(() -> client.get("/v1/pages/" + first.nextPage() + "0"))
+        .hasMessageContaining("no such page");
   }
 
   @Test
   void theCommandPrintsEveryRowUnderOneHeader() throws Exception {
     PactSite site = pact.site(0);
-    Launcher.Result result = Launcher.muster("query", "--url", site.url(), "--token", site.token(), "--local", "--format", "csv", ALL);
+    Launcher.Result result =
+        Launcher.muster(
+            "query",
+            "--url",
+            site.url(),
+            "--token",
+            site.token(),
+            "--local",
+            "--format",
+            "csv",
+            ALL);
     assertThat(result.out().lines().count()).isEqualTo(FLOWS + 1);
     assertThat(result.out()).endsWith("\n200000,10.0.9.1\n");
     assertThat(result.err()).startsWith("local: the logs of site-0000");
@@ -85,13 +102,16 @@ class LocalQuestionsIT {
 
   @Test
   void theSqlPortGivesEveryRowAndStaysLocalAfterARollback() throws SQLException {
-    try (Connection connection = connect(pact.site(0).token()); Statement statement = connection.createStatement()) {
+    try (Connection connection = connect(pact.site(0).token());
+        Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.execute("SET muster.local = on");
       connection.rollback();
       ResultSet rows = statement.executeQuery(ALL);
       int inOrder = 0;
-      while (rows.next() && rows.getInt(1) == inOrder) { inOrder++; }
+      while (rows.next() && rows.getInt(1) == inOrder) {
+        inOrder++;
+      }
       assertThat(inOrder).isEqualTo(FLOWS);
     }
   }
@@ -101,17 +121,25 @@ class LocalQuestionsIT {
     Path configuration = RunningPact.configurationOf(pact.site(0));
     TokenFile tokens = TokenFile.of(ConfigurationFile.read(configuration));
     String trusted = tokens.add("trusted", Set.of(Caller.Right.ASK, Caller.Right.LOCAL));
-    assertThat(askLocally(new MusterClient(pact.site(0).url(), trusted), ONE_HOST).local()).isTrue();
+    assertThat(askLocally(new MusterClient(pact.site(0).url(), trusted), ONE_HOST).local())
+        .isTrue();
     String guest = tokens.add("guest", Set.of(Caller.Right.ASK));
     MusterClient client = new MusterClient(pact.site(0).url(), guest);
     assertThatThrownBy(() -> askLocally(client, ONE_HOST)).hasMessageContaining("no right");
-    try (Connection connection = connect(guest); Statement statement = connection.createStatement()) {
+    try (Connection connection = connect(guest);
+        Statement statement = connection.createStatement()) {
       statement.execute("SET muster.local = on");
       assertThatThrownBy(() -> statement.execute(ONE_HOST)).hasMessageContaining("no right");
     }
     client.save("ours", "", Question.of(ONE_HOST).addressedTo(new Addressees.Local()));
     assertThatThrownBy(() -> client.askSaved("ours")).hasMessageContaining("no right");
-    assertThatThrownBy(() -> client.call("PUT", "/v1/standing-questions/ours", BodyPublishers.ofString("{\"every_ms\": 60000}"))).hasMessageContaining("cannot be a standing one");
+    assertThatThrownBy(
+            () ->
+                client.call(
+                    "PUT",
+                    "/v1/standing-questions/ours",
+                    BodyPublishers.ofString("{\"every_ms\": 60000}")))
+        .hasMessageContaining("cannot be a standing one");
   }
 
   private static Answer askLocally(MusterClient client, String sql) throws IOException {
@@ -119,13 +147,17 @@ class LocalQuestionsIT {
   }
 
   private static Connection connect(String token) throws SQLException {
-    return DriverManager.getConnection("jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster", "any", token);
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster", "any", token);
   }
 
   /** What the site's audit log says of the questions that hold this text. */
   static List<AuditEntry.Outcome> audited(PactSite site, String text) throws IOException {
     List<AuditEntry> entries = new ArrayList<>();
     AuditFiles.under(Path.of(site.stateDir())).read(Instant.EPOCH, entries::add);
-    return entries.stream().filter(entry -> AuditFiles.format(entry).contains(text)).map(AuditEntry::outcome).toList();
+    return entries.stream()
+        .filter(entry -> AuditFiles.format(entry).contains(text))
+        .map(AuditEntry::outcome)
+        .toList();
   }
 }

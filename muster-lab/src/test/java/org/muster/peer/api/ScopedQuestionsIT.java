@@ -1,46 +1,53 @@
 package org.muster.peer.api;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.sql.SQLException;
-import org.muster.lab.testpact.RunningPact;
-import java.sql.ResultSet;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.muster.client.PeerException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.muster.lab.testpact.PactSite;
-import org.muster.lab.testpact.PactDesign;
-import java.util.Optional;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import org.muster.client.MusterClient;
-import java.util.List;
-import org.muster.lab.testpact.Launcher;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.time.Duration;
-import java.sql.DriverManager;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.net.http.HttpRequest.BodyPublishers;
-import org.muster.client.Addressees;
-import java.sql.Connection;
-import java.sql.Statement;
-import org.muster.client.Question;
-import org.muster.client.Answer;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-/** Questions for some of six sites. The hospitals are site-0001 and site-0004, and the last three sites share a process. */
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.client.Addressees;
+import org.muster.client.Answer;
+import org.muster.client.MusterClient;
+import org.muster.client.PeerException;
+import org.muster.client.Question;
+import org.muster.lab.testpact.Launcher;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.PactSite;
+import org.muster.lab.testpact.RunningPact;
+
+/**
+ * Questions for some of six sites. The hospitals are site-0001 and site-0004, and the last three
+ * sites share a process.
+ */
 class ScopedQuestionsIT {
   private static final String WHO = "SELECT site FROM sites ORDER BY 1";
-  private static final Addressees.Sites HOSPITALS = new Addressees.Sites(List.of(), List.of("hospital"), List.of());
+  private static final Addressees.Sites HOSPITALS =
+      new Addressees.Sites(List.of(), List.of("hospital"), List.of());
 
   @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(6).withSitesPerProcess(3).withDefaultPolicy(true));
+  static final RunningPact pact =
+      new RunningPact(PactDesign.of(6).withSitesPerProcess(3).withDefaultPolicy(true));
 
   private final MusterClient client = pact.site(0).client();
 
   @Test
   void theOthersGetNeitherTheTextNorTheListAndTheAnswerVerifies() throws Exception {
-    String body = """
+    String body =
+        """
         {"sql": "SELECT site FROM sites WHERE site IN (SELECT word FROM secret)", "sites": {"kinds": ["hospital"]},
          "tables": {"secret": {"columns": [{"name": "word", "type": "text"}], "rows": [["site-0004"]]}}}""";
     Answer answer = Answer.parse(post(body).toString());
@@ -50,18 +57,33 @@ class ScopedQuestionsIT {
     String query = new ObjectMapper().readTree(answer.json()).path("query").asText();
     for (PactSite site : pact.sites()) {
       boolean isAsked = site.kind().equals("hospital");
-      assertThat(LocalQuestionsIT.audited(site, query).isEmpty()).as(site.site()).isNotEqualTo(isAsked);
+      assertThat(LocalQuestionsIT.audited(site, query).isEmpty())
+          .as(site.site())
+          .isNotEqualTo(isAsked);
       assertThat(RunningPact.total(List.of(site), "lists_fetched")).isEqualTo(isAsked ? 1 : 0);
     }
     Launcher.Result verified = muster("verify", "--all-members", answer.id());
-    assertThat(verified.out()).as(verified.err()).contains("is sound", "kinds hospital").doesNotContain("does not name");
+    assertThat(verified.out())
+        .as(verified.err())
+        .contains("is sound", "kinds hospital")
+        .doesNotContain("does not name");
   }
 
   @Test
   void theMissingCanBeAskedLaterAsOfTheSameInstant() throws Exception {
-    Answer lacking = client.ask(new Question(WHO, 0, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.of(Duration.ZERO)).addressedTo(HOSPITALS));
+    Answer lacking =
+        client.ask(
+            new Question(
+                    WHO,
+                    0,
+                    Duration.ofSeconds(20),
+                    Optional.empty(),
+                    List.of(),
+                    Optional.of(Duration.ZERO))
+                .addressedTo(HOSPITALS));
     assertThat(lacking.rows()).isEmpty();
-    Answer rest = Answer.parse(muster("query", "--format=json", "--missing-from=" + lacking.id()).out());
+    Answer rest =
+        Answer.parse(muster("query", "--format=json", "--missing-from=" + lacking.id()).out());
     assertThat(rest.rows()).hasToString("[[\"site-0001\"], [\"site-0004\"]]");
     assertThat(rest.asOf()).isEqualTo(lacking.asOf());
   }
@@ -69,18 +91,32 @@ class ScopedQuestionsIT {
   @Test
   void aSiteThatIsDownGivesARefusalAndNotAnEmptyAnswer() throws IOException {
     pact.site(4).process().pause();
-    Question question = Question.of(WHO).withDeadline(Duration.ofSeconds(1)).addressedTo(Addressees.Sites.named(List.of("site-0004")));
-    assertThatThrownBy(() -> client.ask(question)).isInstanceOfSatisfying(PeerException.class,
-        error -> assertThat(error.refusal().orElseThrow().missing()).extracting(Answer.Missing::site).containsExactly("site-0004"));
+    Question question =
+        Question.of(WHO)
+            .withDeadline(Duration.ofSeconds(1))
+            .addressedTo(Addressees.Sites.named(List.of("site-0004")));
+    assertThatThrownBy(() -> client.ask(question))
+        .isInstanceOfSatisfying(
+            PeerException.class,
+            error ->
+                assertThat(error.refusal().orElseThrow().missing())
+                    .extracting(Answer.Missing::site)
+                    .containsExactly("site-0004"));
   }
 
   @Test
   void theSqlPortKeepsItsSitesAfterARollback() throws SQLException {
-    try (Connection connection = DriverManager.getConnection("jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster", "any", pact.site(0).token()); Statement statement = connection.createStatement()) {
+    try (Connection connection =
+            DriverManager.getConnection(
+                "jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster",
+                "any",
+                pact.site(0).token());
+        Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");
       connection.rollback();
-      ResultSet rows = statement.executeQuery("SELECT string_agg(site, ',' ORDER BY site) FROM sites");
+      ResultSet rows =
+          statement.executeQuery("SELECT string_agg(site, ',' ORDER BY site) FROM sites");
       assertThat(rows.next()).isTrue();
       assertThat(rows.getString(1)).isEqualTo("site-0001");
       assertThat(statement.getWarnings().getMessage()).contains("1 of 1 sites", "regions na");
@@ -88,7 +124,10 @@ class ScopedQuestionsIT {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       {"names": ["site-0001", "site-004"]}                    | No member has the name
       {"kinds": ["hospitals"]}                                | No member has the kind
       {"kinds": ["hospital"], "regions": ["eu"]}              | No member matches
@@ -99,15 +138,19 @@ class ScopedQuestionsIT {
       {"kinds": ["isp"]}, "require_sites": ["site-0001"]      | is required
       """)
   void aMistakeAsksNobody(String sites, String message) {
-    assertThatThrownBy(() -> post("{\"sql\": \"SELECT 1\", \"sites\": " + sites + "}")).hasMessageContaining(message)
-        .isInstanceOfSatisfying(PeerException.class, error -> assertThat(error.code()).isEqualTo("invalid_query"));
+    assertThatThrownBy(() -> post("{\"sql\": \"SELECT 1\", \"sites\": " + sites + "}"))
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(
+            PeerException.class, error -> assertThat(error.code()).isEqualTo("invalid_query"));
   }
 
   private JsonNode post(String body) throws IOException {
     return client.call("POST", "/v1/queries", BodyPublishers.ofString(body));
   }
 
-  private static Launcher.Result muster(String command, String option, String argument) throws Exception {
-    return Launcher.muster(command, "--url", pact.site(0).url(), "--token", pact.site(0).token(), option, argument);
+  private static Launcher.Result muster(String command, String option, String argument)
+      throws Exception {
+    return Launcher.muster(
+        command, "--url", pact.site(0).url(), "--token", pact.site(0).token(), option, argument);
   }
 }

@@ -17,7 +17,8 @@ import org.muster.lab.testpact.RunningPact;
 /** The console gives no false all-clear, and says when it shows only a part. */
 class SightingsIT {
   @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(2).withDefaultPolicy(true)).owning("10.0.0.0/8");
+  static final RunningPact pact =
+      new RunningPact(PactDesign.of(2).withDefaultPolicy(true)).owning("10.0.0.0/8");
 
   @RegisterExtension static final SignedIn console = new SignedIn(pact);
 
@@ -78,34 +79,37 @@ class SightingsIT {
   }
 
   @Test
-void oneClickLeadsFromAnOwnPseudonymToItsRecords() throws IOException {
-String flow = "ts,src_ip,dst_ip,proto,packets,bytes\n" + Instant.now() + ",10.0.9.1,192.0.2.77,47,1,4321\n";
-pact.site(0).client().ingest("flows", BodyPublishers.ofString(flow), "own");
-browser.ask("SELECT src_ip FROM flows WHERE proto = 47");
-browser.see("#verdict", "1 row in");
-browser.click("#view tbody .address");
-browser.click("#menu", "Its records in our own logs");
-browser.see("#verdict", "Our own logs, unmasked");
-browser.see("#view tbody", "10.0.9.1");
-browser.screenshot("local");
-browser.click("#export");
-browser.click("#menu", "Blocklist of dst_ip");
-assertThat(browser.downloaded("muster-local.txt")).contains("\n192.0.2.77\n");
-}
+  void oneClickLeadsFromAnOwnPseudonymToItsRecords() throws IOException {
+    String flow =
+        "ts,src_ip,dst_ip,proto,packets,bytes\n"
+            + Instant.now()
+            + ",10.0.9.1,192.0.2.77,47,1,4321\n";
+    pact.site(0).client().ingest("flows", BodyPublishers.ofString(flow), "own");
+    browser.ask("SELECT src_ip FROM flows WHERE proto = 47");
+    browser.see("#verdict", "1 row in");
+    browser.click("#view tbody .address");
+    browser.click("#menu", "Its records in our own logs");
+    browser.see("#verdict", "Our own logs, unmasked");
+    browser.see("#view tbody", "10.0.9.1");
+    browser.screenshot("local");
+    browser.click("#export");
+    browser.click("#menu", "Blocklist of dst_ip");
+    assertThat(browser.downloaded("muster-local.txt")).contains("\n192.0.2.77\n");
+  }
 
-@Test
-void aQuestionForSomeSitesStaysSoAfterAReload() throws IOException {
-browser.click("#whom option[value=some]");
-browser.fill("#site-kinds", "hospital");
-browser.ask("SELECT site FROM sites");
-browser.see("#verdict", "Only the kinds hospital");
-browser.reload();
-browser.see("#verdict", "Covers 1 of 1");
-assertThat(browser.value("#site-kinds")).isEqualTo("hospital");
-browser.screenshot("some-sites");
-}
+  @Test
+  void aQuestionForSomeSitesStaysSoAfterAReload() throws IOException {
+    browser.click("#whom option[value=some]");
+    browser.fill("#site-kinds", "hospital");
+    browser.ask("SELECT site FROM sites");
+    browser.see("#verdict", "Only the kinds hospital");
+    browser.reload();
+    browser.see("#verdict", "Covers 1 of 1");
+    assertThat(browser.value("#site-kinds")).isEqualTo("hospital");
+    browser.screenshot("some-sites");
+  }
 
-@Test
+  @Test
   void anAnswerThatReachesItsLimitSaysSo() {
     browser.ask("SELECT DISTINCT src_ip FROM flows ORDER BY 1 LIMIT 100");
     browser.see("#verdict", "LIMIT of 100 was reached");

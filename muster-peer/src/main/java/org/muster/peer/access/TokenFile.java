@@ -79,8 +79,10 @@ public record TokenFile(Path path) {
       throw new IOException(
           "A token needs a right, and a name other than 'operator' of letters, digits and ._@-");
     }
-    if (rights.contains(Right.LOCAL) && !rights.contains(Right.ASK)) { throw new IOException("The right local needs the right ask. Give --rights ask,local."); }
-String token = Tokens.draw();
+    if (rights.contains(Right.LOCAL) && !rights.contains(Right.ASK)) {
+      throw new IOException("The right local needs the right ask. Give --rights ask,local.");
+    }
+    String token = Tokens.draw();
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     Entry entry = new Entry(new Caller(name, rights), now, Tokens.sha256(token));
     if (!change(entries -> entries.stream().noneMatch(named(name)) && entries.add(entry))) {

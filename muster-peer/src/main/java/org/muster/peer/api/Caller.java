@@ -5,13 +5,14 @@ import java.util.Set;
 
 /** The holder of one of this site's tokens. */
 public record Caller(String name, Set<Right> rights) {
-  public static final String MAY_NOT_ASK_LOCALLY = "This token has no right to ask local questions. The operator can make one with `muster token add --rights ask,local`.";
+  public static final String MAY_NOT_ASK_LOCALLY =
+      "This token has no right to ask local questions. The operator can make one with `muster token add --rights ask,local`.";
 
-/** What a token may be used for. */
+  /** What a token may be used for. */
   public enum Right {
     ASK,
-/** To ask local questions, which show this site's logs unmasked and without limit. */
-LOCAL,
+    /** To ask local questions, which show this site's logs unmasked and without limit. */
+    LOCAL,
     INGEST,
     ADMINISTER
   }

@@ -1,17 +1,17 @@
 package org.muster.peer.api;
 
-import java.io.UncheckedIOException;
-import com.fasterxml.jackson.core.JacksonException;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.base.Enums;
 import com.google.protobuf.ByteString;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
@@ -47,21 +47,36 @@ public final class ExportCalls {
     }
   }
 
-  private interface Source { CompletableFuture<ByteString> answer() throws HttpException; }
+  private interface Source {
+    CompletableFuture<ByteString> answer() throws HttpException;
+  }
 
-private ExportCalls() {}
+  private ExportCalls() {}
 
   public static void addTo(Routes routes, Questions questions, Executor threads) {
-    routes.add("GET /v1/exports/{id}", Right.ASK, call -> export(call, () -> QueryCalls.answerNamedBy(call, questions), threads));
-// A local answer is stored nowhere, so its client sends it back.
-routes.add("POST /v1/exports", Right.LOCAL, MOST_BYTES, call -> export(call, () -> CompletableFuture.supplyAsync(() -> bodyOf(call), threads), threads));
-}
+    routes.add(
+        "GET /v1/exports/{id}",
+        Right.ASK,
+        call -> export(call, () -> QueryCalls.answerNamedBy(call, questions), threads));
+    // A local answer is stored nowhere, so its client sends it back.
+    routes.add(
+        "POST /v1/exports",
+        Right.LOCAL,
+        MOST_BYTES,
+        call ->
+            export(
+                call, () -> CompletableFuture.supplyAsync(() -> bodyOf(call), threads), threads));
+  }
 
-private static ByteString bodyOf(Call call) {
-try { return ByteString.readFrom(call.exchange().body()); } catch (IOException unreadable) { throw new UncheckedIOException(unreadable); }
-}
+  private static ByteString bodyOf(Call call) {
+    try {
+      return ByteString.readFrom(call.exchange().body());
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+  }
 
-private static void export(Call call, Source source, Executor threads) throws HttpException {
+  private static void export(Call call, Source source, Executor threads) throws HttpException {
     Exchange exchange = call.exchange();
     Export format =
         Enums.getIfPresent(
@@ -70,7 +85,8 @@ private static void export(Call call, Source source, Executor threads) throws Ht
             .orElseThrow(() -> HttpException.badRequest("Add ?format=blocklist, stix or csv."));
     String column = exchange.parameter("column").orElse(null);
     Replies.whenDone(
-        exchange, source.answer(),
+        exchange,
+        source.answer(),
         json -> threads.execute(() -> reply(exchange, json, format, column)));
   }
 
@@ -90,8 +106,9 @@ private static void export(Call call, Source source, Executor threads) throws Ht
               "too_large",
               "A peer exports %d MB at most. `muster export` has no such limit."
                   .formatted(MOST_BYTES >> 20)));
-    } catch (JacksonException malformed) { exchange.reply(HttpException.badRequest("The body must be an answer, as the peer gave it."));
-} catch (IllegalArgumentException unfit) {
+    } catch (JacksonException malformed) {
+      exchange.reply(HttpException.badRequest("The body must be an answer, as the peer gave it."));
+    } catch (IllegalArgumentException unfit) {
       exchange.reply(HttpException.badRequest(String.valueOf(unfit.getMessage())));
     } catch (IOException | RuntimeException bug) {
       exchange.fail(bug);

@@ -1,11 +1,11 @@
 package org.muster.peer.api;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import org.muster.core.runtime.SpilledBytes;
 import org.muster.core.query.Query;
+import org.muster.core.runtime.SpilledBytes;
 import org.muster.engine.OwnRows;
 import org.muster.engine.rows.JsonPages;
-import com.google.protobuf.ByteString;
 import org.muster.protocol.answers.AnswerJson;
 
 /** The rows of a local question, in pages. They are of one snapshot, and are stored nowhere. */

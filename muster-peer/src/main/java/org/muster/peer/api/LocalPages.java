@@ -1,17 +1,17 @@
 package org.muster.peer.api;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.muster.engine.rows.JsonPages;
 import org.muster.peer.http.HttpException;
-import java.util.concurrent.Executor;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
-import com.google.protobuf.ByteString;
 
 /** Gives out the pages of local answers, and keeps those that have several for a while. */
 final class LocalPages {
@@ -22,7 +22,9 @@ final class LocalPages {
 
   /** By their handles, which are random. The weights are in kilobytes. */
   private final Cache<String, LocalAnswer> kept =
-      CacheBuilder.newBuilder().concurrencyLevel(1).expireAfterAccess(KEPT)
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .expireAfterAccess(KEPT)
           .maximumWeight(JsonPages.MOST_BYTES >> 10)
           .<String, LocalAnswer>weigher((_, answer) -> (int) (answer.bytes() >> 10))
           .build();
@@ -45,15 +47,21 @@ final class LocalPages {
     Matcher name = NAME.matcher(call.parameter());
     LocalAnswer answer = name.matches() ? kept.getIfPresent(name.group(1)) : null;
     if (answer == null || Integer.parseInt(name.group(2)) >= answer.pageCount()) {
-      throw new HttpException(404, "not_found",
+      throw new HttpException(
+          404,
+          "not_found",
           "There is no such page. Pages go ten minutes after their last use, or when newer ones need their room. Ask again.");
     }
-    Replies.whenDone(call.exchange(), read(name.group(1), answer, Integer.parseInt(name.group(2))), call.exchange()::replyJson);
+    Replies.whenDone(
+        call.exchange(),
+        read(name.group(1), answer, Integer.parseInt(name.group(2))),
+        call.exchange()::replyJson);
   }
 
   private CompletableFuture<ByteString> read(String handle, LocalAnswer answer, int page) {
     // The cache drops nothing unless it is used.
-    CompletableFuture.delayedExecutor(KEPT.toSeconds() + 1, TimeUnit.SECONDS).execute(kept::cleanUp);
+    CompletableFuture.delayedExecutor(KEPT.toSeconds() + 1, TimeUnit.SECONDS)
+        .execute(kept::cleanUp);
     return CompletableFuture.supplyAsync(() -> text(handle, answer, page), threads);
   }
 

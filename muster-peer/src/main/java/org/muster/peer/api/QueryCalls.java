@@ -1,6 +1,5 @@
 package org.muster.peer.api;
 
-import java.util.concurrent.Executor;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.peer.api.Caller.Right;
@@ -25,7 +25,8 @@ import org.muster.sql.explain.TooExpensive;
 public final class QueryCalls {
 
   private final Questions questions;
-  private final LargeRequests large; private final LocalPages pages;
+  private final LargeRequests large;
+  private final LocalPages pages;
 
   /**
    * The streamed queries, by their handles. A handle is random, so only the client that was given
@@ -33,15 +34,19 @@ public final class QueryCalls {
    */
   private final Map<String, CompletableFuture<Verdict>> watched = new ConcurrentHashMap<>();
 
-  private QueryCalls(Questions questions, LargeRequests large, LocalPages pages) { this.pages = pages;
+  private QueryCalls(Questions questions, LargeRequests large, LocalPages pages) {
+    this.pages = pages;
     this.large = large;
     this.questions = questions;
   }
 
-  public static void addTo(Routes routes, Questions questions, LargeRequests large, Executor pageThreads) { QueryCalls calls = new QueryCalls(questions, large, new LocalPages(pageThreads));
+  public static void addTo(
+      Routes routes, Questions questions, LargeRequests large, Executor pageThreads) {
+    QueryCalls calls = new QueryCalls(questions, large, new LocalPages(pageThreads));
     routes.add("POST /v1/queries", Right.ASK, LargeRequests.MAX_BYTES, calls::ask);
     routes.add("DELETE /v1/queries/{handle}", Right.ASK, calls::cancel);
-    routes.add("GET /v1/answers/{id}", Right.ASK, calls::fetch); routes.add("GET /v1/pages/{page}", Right.LOCAL, calls.pages::serve);
+    routes.add("GET /v1/answers/{id}", Right.ASK, calls::fetch);
+    routes.add("GET /v1/pages/{page}", Right.LOCAL, calls.pages::serve);
   }
 
   private void ask(Call call) throws HttpException, IOException {
@@ -53,7 +58,10 @@ public final class QueryCalls {
     large.serve(
         call,
         _ -> {
-          Question question = QuestionReader.read(call.caller().name(), call.exchange().body()); if (question.isLocal() && !call.caller().rights().contains(Right.LOCAL)) { throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY); }
+          Question question = QuestionReader.read(call.caller().name(), call.exchange().body());
+          if (question.isLocal() && !call.caller().rights().contains(Right.LOCAL)) {
+            throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
+          }
           ask(call.exchange(), after(question, Duration.ofNanos(System.nanoTime() - arrivedAt)));
         });
   }
@@ -68,7 +76,8 @@ public final class QueryCalls {
             question.sql(),
             question.asOfMillis(),
             question.terms().toBuilder().setDeadlineMillis(left).build(),
-            question.lists(), question.isLocal());
+            question.lists(),
+            question.isLocal());
   }
 
   private void ask(Exchange exchange, Question question) {
@@ -98,8 +107,9 @@ public final class QueryCalls {
         ending -> {
           switch (ending) {
             case Verdict.Answered(ByteString json) -> sendAnswer.accept(json);
-            case Verdict.Local(LocalAnswer answer) -> whenDone(exchange, pages.first(answer), sendAnswer);
-case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
+            case Verdict.Local(LocalAnswer answer) ->
+                whenDone(exchange, pages.first(answer), sendAnswer);
+            case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
             case Verdict.Refused(Refusal refusal) -> exchange.reply(refused(refusal));
             case Verdict.Invalid(InvalidQueryException problem) -> exchange.reply(invalid(problem));
             case Verdict.Failed(String message) ->

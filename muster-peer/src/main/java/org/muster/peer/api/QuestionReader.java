@@ -1,8 +1,5 @@
 package org.muster.peer.api;
 
-import java.util.Set;
-import java.util.Map;
-import org.muster.core.query.Audience;
 import static org.muster.peer.api.Questions.DEFAULT_DEADLINE_MILLIS;
 import static org.muster.peer.api.Questions.DEFAULT_MIN_COVERAGE;
 import static org.muster.peer.api.Questions.MAX_DEADLINE_MILLIS;
@@ -15,6 +12,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Questions.Question;
@@ -26,7 +26,15 @@ public final class QuestionReader {
 
   private static final List<String> FIELDS =
       List.of(
-          "sql", "min_coverage", "deadline_ms", "as_of", "require_sites", "max_lag_ms", "tables", "local", "sites");
+          "sql",
+          "min_coverage",
+          "deadline_ms",
+          "as_of",
+          "require_sites",
+          "max_lag_ms",
+          "tables",
+          "local",
+          "sites");
 
   /**
    * Of a request without its tables. Like the parser's limit, it has room for 10,000 IPv6
@@ -122,34 +130,53 @@ public final class QuestionReader {
     if (body.hasNonNull("max_lag_ms")) {
       terms.setMaxLagMillis(millis("max_lag_ms", 0, 1L << 53));
     }
-    return new Question(analyst, body.path("sql").asText(), asOfMillis(), audience().address(terms.build()), lists, isLocal()); }
+    return new Question(
+        analyst,
+        body.path("sql").asText(),
+        asOfMillis(),
+        audience().address(terms.build()),
+        lists,
+        isLocal());
+  }
 
-private Audience audience() throws HttpException {
-if (!body.hasNonNull("sites")) { return Audience.ALL; }
-JsonNode sites = body.path("sites");
-if (!sites.isObject() || !sites.propertyStream().map(Map.Entry::getKey).allMatch(Set.of("names", "kinds", "regions")::contains)) {
-throw invalid("sites must be an object with any of names, kinds and regions.");
-}
-Audience audience = Audience.of(addressed("names"), addressed("kinds"), addressed("regions"));
-if (isLocal() && !audience.isAll()) { throw invalid("A local question is for this site alone, so it cannot have sites."); }
-return audience;
-}
+  private Audience audience() throws HttpException {
+    if (!body.hasNonNull("sites")) {
+      return Audience.ALL;
+    }
+    JsonNode sites = body.path("sites");
+    if (!sites.isObject()
+        || !sites
+            .propertyStream()
+            .map(Map.Entry::getKey)
+            .allMatch(Set.of("names", "kinds", "regions")::contains)) {
+      throw invalid("sites must be an object with any of names, kinds and regions.");
+    }
+    Audience audience = Audience.of(addressed("names"), addressed("kinds"), addressed("regions"));
+    if (isLocal() && !audience.isAll()) {
+      throw invalid("A local question is for this site alone, so it cannot have sites.");
+    }
+    return audience;
+  }
 
-/** An empty list matches no site, and must not be taken for one that was not given. */
-private List<String> addressed(String field) throws HttpException {
-JsonNode list = body.path("sites").path(field);
-if (body.path("sites").hasNonNull(field) && (!isArrayOfTexts(list) || list.isEmpty())) {
-throw invalid("sites." + field + " must be an array of at least one text.");
-}
-return list.valueStream().map(JsonNode::asText).toList();
-}
+  /** An empty list matches no site, and must not be taken for one that was not given. */
+  private List<String> addressed(String field) throws HttpException {
+    JsonNode list = body.path("sites").path(field);
+    if (body.path("sites").hasNonNull(field) && (!isArrayOfTexts(list) || list.isEmpty())) {
+      throw invalid("sites." + field + " must be an array of at least one text.");
+    }
+    return list.valueStream().map(JsonNode::asText).toList();
+  }
 
-private static boolean isArrayOfTexts(JsonNode value) { return value.isArray() && value.valueStream().allMatch(JsonNode::isTextual); }
+  private static boolean isArrayOfTexts(JsonNode value) {
+    return value.isArray() && value.valueStream().allMatch(JsonNode::isTextual);
+  }
 
-private boolean isLocal() throws HttpException {
-if (body.hasNonNull("local") && !body.path("local").isBoolean()) { throw invalid("local must be true or false."); }
-return body.path("local").asBoolean();
-}
+  private boolean isLocal() throws HttpException {
+    if (body.hasNonNull("local") && !body.path("local").isBoolean()) {
+      throw invalid("local must be true or false.");
+    }
+    return body.path("local").asBoolean();
+  }
 
   private double minCoverage() throws HttpException {
     if (!body.hasNonNull("min_coverage")) {
@@ -173,8 +200,7 @@ return body.path("local").asBoolean();
 
   private List<String> requiredSites() throws HttpException {
     JsonNode sites = body.path("require_sites");
-    if (body.hasNonNull("require_sites")
-        && !isArrayOfTexts(sites)) {
+    if (body.hasNonNull("require_sites") && !isArrayOfTexts(sites)) {
       throw invalid("require_sites must be an array of sites' names.");
     }
     return sites.valueStream().map(JsonNode::asText).toList();

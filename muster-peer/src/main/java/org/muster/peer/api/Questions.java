@@ -14,15 +14,24 @@ import org.muster.sql.lists.AttachedList;
 public interface Questions {
   double DEFAULT_MIN_COVERAGE = 0.9;
   long DEFAULT_DEADLINE_MILLIS = 20_000;
-  long MAX_DEADLINE_MILLIS = 600_000; String LOCAL_CANNOT_STAND = "A local question cannot be a standing one, since its rows are never stored or sent on.";
+  long MAX_DEADLINE_MILLIS = 600_000;
+  String LOCAL_CANNOT_STAND =
+      "A local question cannot be a standing one, since its rows are never stored or sent on.";
 
   /**
    * An analyst's question. The deadline in {@code terms} counts from the call to {@link #ask}, and
    * includes planning.
    *
-   * @param isLocal whether it is for this site's own logs alone. Whoever passes such a question on must have checked the analyst's right
+   * @param isLocal whether it is for this site's own logs alone. Whoever passes such a question on
+   *     must have checked the analyst's right
    */
-record Question(String analyst, String sql, long asOfMillis, Terms terms, List<AttachedList> lists, boolean isLocal) {
+  record Question(
+      String analyst,
+      String sql,
+      long asOfMillis,
+      Terms terms,
+      List<AttachedList> lists,
+      boolean isLocal) {
     public Question(String analyst, String sql, long asOfMillis, Terms terms) {
       this(analyst, sql, asOfMillis, terms, List.of(), false);
     }

@@ -47,7 +47,8 @@ public final class SiteCalls {
         .put("members", status.roster().members().size());
   }
 
-  private static JsonNode keys(SiteView.Status status) { ObjectNode reply = members(status);
+  private static JsonNode keys(SiteView.Status status) {
+    ObjectNode reply = members(status);
     ObjectNode keys = reply.putObject("keys");
     for (Member member : status.roster().members()) {
       keys.put(member.site(), member.publicKey().toByteArray());

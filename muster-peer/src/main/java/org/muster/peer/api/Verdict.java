@@ -16,9 +16,9 @@ public sealed interface Verdict {
   record Unstored() implements Verdict {}
 
   /** Answered from this site's own logs. Only a local question gives this. */
-record Local(LocalAnswer answer) implements Verdict {}
+  record Local(LocalAnswer answer) implements Verdict {}
 
-/** Too few sites took part, or the answer could not be stored in time. */
+  /** Too few sites took part, or the answer could not be stored in time. */
   record Refused(Outcome.Refusal refusal) implements Verdict {}
 
   /** The SQL is wrong, or is not supported. */

@@ -106,7 +106,7 @@ final class QueryLog implements Questions {
               "refused",
               coverage(refusal.getReached(), refusal.getReached() + refusal.getMissingCount()));
       case Verdict.Local _ -> new Ending("local", "");
-case Verdict.Unstored _ -> new Ending("unchanged", "");
+      case Verdict.Unstored _ -> new Ending("unchanged", "");
       case Verdict.Invalid _ -> new Ending("invalid", "");
       case Verdict.Failed _ -> new Ending("failed", "");
       case Verdict.TurnedAway _ -> new Ending("too_expensive", "");

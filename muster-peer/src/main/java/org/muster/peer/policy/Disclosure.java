@@ -56,7 +56,9 @@ final class Disclosure {
     rows = announced > 0 ? Math.min(rows, announced) : rows;
     result = inOrder(rowOf(bounds.result()), rows, sortedValues(query.getPlan())).times(rows);
     // An asker that picks the sites can subtract two answers, and so has one site's own totals.
-showsNoRecords = bounds.isStatistics() || (!query.getTerms().hasSites() && WidespreadKeys.areAllThatShow(query.getPlan()));
+    showsNoRecords =
+        bounds.isStatistics()
+            || (!query.getTerms().hasSites() && WidespreadKeys.areAllThatShow(query.getPlan()));
     boolean analysed = query.getPlan().getExplanationsCount() > 0;
     outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
   }

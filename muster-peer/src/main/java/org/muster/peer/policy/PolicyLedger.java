@@ -131,14 +131,14 @@ public final class PolicyLedger implements AutoCloseable {
   }
 
   /** Logs that one of this site's own analysts has read its logs. That costs nothing. */
-public void recordLocal(Query query) {
-// A site must be able to look at its logs even while its disk is full.
-if (log.hasRoom()) {
-log.add(new AuditEntry(now(), asked(query), Outcome.LOCAL, null, null, null, null, null));
-}
-}
+  public void recordLocal(Query query) {
+    // A site must be able to look at its logs even while its disk is full.
+    if (log.hasRoom()) {
+      log.add(new AuditEntry(now(), asked(query), Outcome.LOCAL, null, null, null, null, null));
+    }
+  }
 
-/** The share of its hourly budgets for disclosure that an asking site has left here. */
+  /** The share of its hourly budgets for disclosure that an asking site has left here. */
   public double disclosureLeft(String asker) {
     return Math.min(
         budgets().shareLeft(asker, Resource.DISCLOSED_ROWS),

@@ -158,7 +158,8 @@ final class PostgresConnection {
             services.questions(),
             services.local(),
             StartupSettings.of(parameters),
-            caller, database);
+            caller,
+            database);
     interpreter = session;
     output.authenticated(cancelKey);
     for (Map.Entry<String, String> setting : Settings.FIXED.entrySet()) {

@@ -1,38 +1,40 @@
 package org.muster.peer.process;
 
-import org.muster.core.query.Warnings;
-import org.muster.peer.api.Verdict;
-import java.util.concurrent.TimeUnit;
+import java.time.Instant;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.muster.sql.cost.SiteStatistics;
-import org.muster.core.query.Query;
-import org.muster.core.query.Precedence;
-import org.muster.sql.PlannerBusyException;
 import org.muster.core.plan.Plan;
-import org.muster.sql.passes.PassPlanner;
-import org.muster.engine.OwnRows;
-import org.muster.sql.lists.NetworkDirectory;
+import org.muster.core.query.Precedence;
+import org.muster.core.query.Query;
+import org.muster.core.query.Warning;
+import org.muster.core.query.Warnings;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.engine.LocalEngine;
-import org.muster.peer.api.LocalAnswer;
+import org.muster.engine.OwnRows;
 import org.muster.engine.lanes.Lanes;
-import org.muster.sql.InvalidQueryException;
-import java.time.Instant;
-import org.muster.sql.cost.CostEstimator;
-import java.util.function.Consumer;
-import org.muster.protocol.dataflow.engine.Computed;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CancellationException;
-import org.muster.core.runtime.Cancellable;
-import java.util.function.BooleanSupplier;
-import org.muster.sql.lists.Attachments;
+import org.muster.peer.api.LocalAnswer;
 import org.muster.peer.api.Questions.Question;
-import org.muster.core.query.Warning;
+import org.muster.peer.api.Verdict;
+import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.sql.InvalidQueryException;
+import org.muster.sql.PlannerBusyException;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.cost.SiteStatistics;
+import org.muster.sql.lists.Attachments;
+import org.muster.sql.lists.NetworkDirectory;
 
 /** Answers one local question from this site's own logs. It needs no other peer, and no budget. */
 final class LocalInquiry implements Lanes.Work {
-  private static final Warning RECOVERING = Warnings.of("recovering", "This site has lost some of its logs. The rows are of those that it still has.");
+  private static final Warning RECOVERING =
+      Warnings.of(
+          "recovering",
+          "This site has lost some of its logs. The rows are of those that it still has.");
 
   /**
    * What all the local questions of a site use.
@@ -40,8 +42,15 @@ final class LocalInquiry implements Lanes.Work {
    * @param hasLostLogs is read on the loop
    * @param audit is told of each query, on the loop
    */
-  record Site(String name, Loop loop, SharedResources resources, LocalEngine engine, NetworkDirectory networks,
-      Supplier<SiteStatistics> statistics, BooleanSupplier hasLostLogs, Consumer<Query> audit) {
+  record Site(
+      String name,
+      Loop loop,
+      SharedResources resources,
+      LocalEngine engine,
+      NetworkDirectory networks,
+      Supplier<SiteStatistics> statistics,
+      BooleanSupplier hasLostLogs,
+      Consumer<Query> audit) {
     CompletableFuture<Verdict> ask(Question question) {
       return new LocalInquiry(this, question).start();
     }
@@ -55,16 +64,27 @@ final class LocalInquiry implements Lanes.Work {
   private LocalInquiry(Site site, Question question) {
     this.site = site;
     this.question = question;
-    this.query = Query.newBuilder().setKey(ThreadLocalRandom.current().nextLong()).setAskingSite(site.name())
-        .setAnalyst(question.analyst()).setIssuedAtMillis(site.loop().wallClock()).setSql(question.sql())
-        .setAsOfMillis(question.asOfMillis()).setTerms(question.terms());
+    this.query =
+        Query.newBuilder()
+            .setKey(ThreadLocalRandom.current().nextLong())
+            .setAskingSite(site.name())
+            .setAnalyst(question.analyst())
+            .setIssuedAtMillis(site.loop().wallClock())
+            .setSql(question.sql())
+            .setAsOfMillis(question.asOfMillis())
+            .setTerms(question.terms());
   }
 
   private CompletableFuture<Verdict> start() {
     long allowed = question.terms().getDeadlineMillis();
-    Cancellable planning = site.resources().planningThreads.submit(Precedence.at(site.loop().now(), allowed), query.getKey(), this);
+    Cancellable planning =
+        site.resources()
+            .planningThreads
+            .submit(Precedence.at(site.loop().now(), allowed), query.getKey(), this);
     var _ = verdict.whenComplete((_, _) -> planning.cancel());
-    Verdict late = new Verdict.Failed("This site could not finish the question by its deadline. Allow more time, or shorten the window.");
+    Verdict late =
+        new Verdict.Failed(
+            "This site could not finish the question by its deadline. Allow more time, or shorten the window.");
     return verdict.completeOnTimeout(late, allowed, TimeUnit.MILLISECONDS);
   }
 
@@ -77,9 +97,20 @@ final class LocalInquiry implements Lanes.Work {
   public void run() {
     try {
       Attachments attachments = new Attachments(question.lists(), site.networks());
-      Plan plan = site.resources().planner.planLocally(question.sql(), attachments, Instant.ofEpochMilli(question.asOfMillis()),
-          new CostEstimator(site.statistics().get(), 1));
-      Query planned = query.clone().setPlan(plan).addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList()).build();
+      Plan plan =
+          site.resources()
+              .planner
+              .planLocally(
+                  question.sql(),
+                  attachments,
+                  Instant.ofEpochMilli(question.asOfMillis()),
+                  new CostEstimator(site.statistics().get(), 1));
+      Query planned =
+          query
+              .clone()
+              .setPlan(plan)
+              .addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList())
+              .build();
       site.loop().execute(() -> compute(planned));
     } catch (InvalidQueryException problem) {
       verdict.complete(new Verdict.Invalid(problem));
@@ -93,7 +124,10 @@ final class LocalInquiry implements Lanes.Work {
   }
 
   private void compute(Query planned) {
-    Query asked = site.hasLostLogs().getAsBoolean() ? planned.toBuilder().addWarnings(RECOVERING).build() : planned;
+    Query asked =
+        site.hasLostLogs().getAsBoolean()
+            ? planned.toBuilder().addWarnings(RECOVERING).build()
+            : planned;
     site.audit().accept(asked);
     CompletableFuture<Computed<OwnRows>> work = site.engine().readOwnLogs(asked);
     var _ = work.thenAccept(computed -> verdict.complete(verdictOf(asked, computed)));
@@ -102,9 +136,11 @@ final class LocalInquiry implements Lanes.Work {
 
   private static Verdict verdictOf(Query asked, Computed<OwnRows> computed) {
     return switch (computed) {
-      case Computed.Value(OwnRows rows) -> new Verdict.Local(new LocalAnswer(asked.toBuilder().clearListContents().build(), rows));
+      case Computed.Value(OwnRows rows) ->
+          new Verdict.Local(new LocalAnswer(asked.toBuilder().clearListContents().build(), rows));
       case Computed.QueryFault(String why, _) -> new Verdict.Failed(why);
-      case Computed.PeerFault(String why) -> new Verdict.Overloaded("This peer could not compute the question: " + why);
+      case Computed.PeerFault(String why) ->
+          new Verdict.Overloaded("This peer could not compute the question: " + why);
     };
   }
 }

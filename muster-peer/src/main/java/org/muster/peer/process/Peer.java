@@ -1,6 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.protocol.recovery.Standing;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -65,6 +64,7 @@ import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.membership.Census;
+import org.muster.protocol.recovery.Standing;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.files.Tripwire;
@@ -185,7 +185,9 @@ final class Peer implements Closeable {
       PseudonymCalls.addTo(routes, identity.pseudonyms());
       AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
       history.addTo(routes);
-      Questions routed = new RoutedQuestions(ownLogs(stack, statistics), questions); Questions logged = new RecordedQuestions(metrics.measure(routed, configuration.site()), history);
+      Questions routed = new RoutedQuestions(ownLogs(stack, statistics), questions);
+      Questions logged =
+          new RecordedQuestions(metrics.measure(routed, configuration.site()), history);
       LargeRequests large = new LargeRequests(resources.listThreads);
       QueryCalls.addTo(routes, logged, large, resources.exportThreads);
       ListCalls.addTo(routes, large);
@@ -211,11 +213,18 @@ final class Peer implements Closeable {
   }
 
   private LocalInquiry.Site ownLogs(ProtocolStack stack, StatisticsCache statistics) {
-return new LocalInquiry.Site(configuration.site(), loop, resources, engine, networks, statistics,
-() -> store.hasLostLogs() || stack.recovery().standing() == Standing.RECOVERING, ledger::recordLocal);
-}
+    return new LocalInquiry.Site(
+        configuration.site(),
+        loop,
+        resources,
+        engine,
+        networks,
+        statistics,
+        () -> store.hasLostLogs() || stack.recovery().standing() == Standing.RECOVERING,
+        ledger::recordLocal);
+  }
 
-private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
+  private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
     transport.afterDisplacement(stack.recovery()::wasDisplaced);
     transport.yieldToTwin(
         stack.overlay()::neighbours,

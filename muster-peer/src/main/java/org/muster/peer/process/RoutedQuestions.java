@@ -1,14 +1,14 @@
 package org.muster.peer.process;
 
-import org.muster.peer.api.Verdict;
-import org.muster.peer.api.Questions;
-import org.muster.core.query.Progress;
-import java.util.function.Predicate;
-import java.util.Optional;
-import org.muster.sql.InvalidQueryException;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.muster.core.query.Progress;
+import org.muster.peer.api.Questions;
+import org.muster.peer.api.Verdict;
+import org.muster.sql.InvalidQueryException;
 
 /** Keeps a local question at this site, and sends any other to the pact. */
 record RoutedQuestions(LocalInquiry.Site site, Questions pact) implements Questions {
@@ -25,7 +25,8 @@ record RoutedQuestions(LocalInquiry.Site site, Questions pact) implements Questi
   @Override
   public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
     return question.isLocal()
-        ? CompletableFuture.completedFuture(new Verdict.Invalid(new InvalidQueryException(LOCAL_CANNOT_STAND)))
+        ? CompletableFuture.completedFuture(
+            new Verdict.Invalid(new InvalidQueryException(LOCAL_CANNOT_STAND)))
         : pact.askAndStoreIf(question, test);
   }
 

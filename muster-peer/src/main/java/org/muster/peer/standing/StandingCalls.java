@@ -1,7 +1,5 @@
 package org.muster.peer.standing;
 
-import org.muster.peer.saved.SavedQuestion;
-import org.muster.peer.api.Questions;
 import static java.util.Objects.requireNonNullElse;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
@@ -15,11 +13,13 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.api.BlockingCalls;
+import org.muster.peer.api.Questions;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
+import org.muster.peer.saved.SavedQuestion;
 import org.muster.peer.saved.SavedQuestions;
 
 /** The HTTP calls that start, list, renew and stop standing questions. */
@@ -81,7 +81,11 @@ public final class StandingCalls {
       standing.check(settings);
       return JSON.createObjectNode().put("dry_run", true);
     }
-    SavedQuestion entry = saved.brief(call.name()); entry.checkMayChange(call.caller()); if (entry.question().path("local").asBoolean()) { throw HttpException.badRequest(Questions.LOCAL_CANNOT_STAND); }
+    SavedQuestion entry = saved.brief(call.name());
+    entry.checkMayChange(call.caller());
+    if (entry.question().path("local").asBoolean()) {
+      throw HttpException.badRequest(Questions.LOCAL_CANNOT_STAND);
+    }
     standing.put(settings);
     return standing.describe(call.name());
   }

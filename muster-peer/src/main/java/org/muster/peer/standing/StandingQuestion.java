@@ -302,7 +302,7 @@ final class StandingQuestion {
     switch (result.verdict()) {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
       case Verdict.Local _ -> throw new IllegalStateException("It was for the pact");
-case Verdict.Unstored _ -> answered(tick, null);
+      case Verdict.Unstored _ -> answered(tick, null);
       case Verdict.Refused(Refusal refusal) -> fail(tick, events().refused(refusal));
       case Verdict.Invalid(var problem) ->
           fail(tick, events().unanswered("invalid_query", String.valueOf(problem.getMessage())));

@@ -1,7 +1,5 @@
 package org.muster.protocol.answers;
 
-import org.muster.core.query.Audience;
-import org.muster.core.query.Warning;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.primitives.Ints;
@@ -14,11 +12,13 @@ import java.util.Map;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSites;
 import org.muster.core.query.Query;
+import org.muster.core.query.Warning;
 import org.muster.core.schema.Timestamps;
 
 /** Writes an answer as clients see it, except for its ID and salt. */
@@ -28,15 +28,16 @@ public final class AnswerJson {
   private AnswerJson() {}
 
   static ByteString write(Query query, Manifest manifest, ByteString rows) {
-return write(query, manifest, rows, true);
-}
+    return write(query, manifest, rows, true);
+  }
 
-/** Writes rows that never leave their own site, and so bear no signatures. */
-public static ByteString writeUnsigned(Query query, CoveredSite snapshot, ByteString rows) {
-return write(query, Manifest.newBuilder().addCovered(snapshot).build(), rows, false);
-}
+  /** Writes rows that never leave their own site, and so bear no signatures. */
+  public static ByteString writeUnsigned(Query query, CoveredSite snapshot, ByteString rows) {
+    return write(query, Manifest.newBuilder().addCovered(snapshot).build(), rows, false);
+  }
 
-private static ByteString write(Query query, Manifest manifest, ByteString rows, boolean isSigned) {
+  private static ByteString write(
+      Query query, Manifest manifest, ByteString rows, boolean isSigned) {
     ByteString.Output output = ByteString.newOutput(160 * manifest.getCoveredCount() + 2_048);
     int rowsAt;
     try (JsonGenerator json = JSON.createGenerator(output)) {
@@ -45,7 +46,8 @@ private static ByteString write(Query query, Manifest manifest, ByteString rows,
       json.writeStringField("as_of", Timestamps.format(query.getAsOfMillis()));
       json.writeStringField("query", HexFormat.of().toHexDigits(query.getKey()));
       json.writeStringField("asked_by", query.getAskingSite());
-      writeLists(Subject.of(query).lists(), json); writeAudience(Audience.of(query), json);
+      writeLists(Subject.of(query).lists(), json);
+      writeAudience(Audience.of(query), json);
       json.writeArrayFieldStart("columns");
       for (Column column : query.getPlan().getColumnsList()) {
         json.writeStartObject();
@@ -67,7 +69,12 @@ private static ByteString write(Query query, Manifest manifest, ByteString rows,
         json.writeEndObject();
       }
       json.writeEndArray();
-      json.writeObjectFieldStart("manifest"); writeSites(manifest, json); if (isSigned) { writeSignatures(manifest, json); } json.writeEndObject();
+      json.writeObjectFieldStart("manifest");
+      writeSites(manifest, json);
+      if (isSigned) {
+        writeSignatures(manifest, json);
+      }
+      json.writeEndObject();
       json.writeEndObject();
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
@@ -77,16 +84,18 @@ private static ByteString write(Query query, Manifest manifest, ByteString rows,
   }
 
   private static void writeAudience(Audience audience, JsonGenerator json) throws IOException {
-if (audience.isAll()) { return; }
-json.writeObjectFieldStart("sites");
-for (var list : audience.lists().entrySet()) {
-json.writeFieldName(list.getKey());
-json.writeArray(list.getValue().toArray(String[]::new), 0, list.getValue().size());
-}
-json.writeEndObject();
-}
+    if (audience.isAll()) {
+      return;
+    }
+    json.writeObjectFieldStart("sites");
+    for (var list : audience.lists().entrySet()) {
+      json.writeFieldName(list.getKey());
+      json.writeArray(list.getValue().toArray(String[]::new), 0, list.getValue().size());
+    }
+    json.writeEndObject();
+  }
 
-private static void writeGaps(List<CoveredSite.Gap> gaps, JsonGenerator json) throws IOException {
+  private static void writeGaps(List<CoveredSite.Gap> gaps, JsonGenerator json) throws IOException {
     if (gaps.isEmpty()) {
       return;
     }
@@ -156,10 +165,10 @@ private static void writeGaps(List<CoveredSite.Gap> gaps, JsonGenerator json) th
       json.writeEndObject();
     }
     json.writeEndArray();
-    }
+  }
 
-private static void writeSignatures(Manifest manifest, JsonGenerator json) throws IOException {
-json.writeArrayFieldStart("seals");
+  private static void writeSignatures(Manifest manifest, JsonGenerator json) throws IOException {
+    json.writeArrayFieldStart("seals");
     for (Attestation seal : manifest.getSealsList()) {
       write(seal, json);
     }

@@ -1,8 +1,5 @@
 package org.muster.protocol.answers;
 
-import org.muster.core.query.Warnings;
-import org.muster.core.query.Query;
-import org.muster.core.query.Warning;
 import java.util.List;
 import java.util.stream.Stream;
 import org.muster.core.masking.Pseudonyms;
@@ -13,15 +10,21 @@ import org.muster.core.plan.RelationTrees;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.Query;
+import org.muster.core.query.Warning;
+import org.muster.core.query.Warnings;
 import org.muster.core.schema.Schema;
 
 /** What a reader should know about an answer, besides its manifest. */
 final class AnswerWarnings {
-  
 
   private AnswerWarnings() {}
 
-  static List<Warning> of(Query query, Manifest manifest) { return Stream.of(query.getWarningsList(), ofMasking(query.getPlan(), manifest), ofGaps(manifest)).flatMap(List::stream).toList();
+  static List<Warning> of(Query query, Manifest manifest) {
+    return Stream.of(
+            query.getWarningsList(), ofMasking(query.getPlan(), manifest), ofGaps(manifest))
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static List<Warning> ofGaps(Manifest manifest) {

@@ -1,7 +1,5 @@
 package org.muster.protocol.dht;
 
-import org.muster.core.query.Query;
-import org.muster.core.query.Audience;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
@@ -13,6 +11,8 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
+import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Cells;
@@ -40,11 +40,15 @@ public final class Dht {
   private static final int COMPARED = 6;
 
   private final Overlay overlay;
-  private final Reputation reputation; private final Audience audience;
+  private final Reputation reputation;
+  private final Audience audience;
 
-  public Dht(Overlay overlay, Reputation reputation) { this(overlay, reputation, Audience.ALL); }
+  public Dht(Overlay overlay, Reputation reputation) {
+    this(overlay, reputation, Audience.ALL);
+  }
 
-private Dht(Overlay overlay, Reputation reputation, Audience audience) { this.audience = audience;
+  private Dht(Overlay overlay, Reputation reputation, Audience audience) {
+    this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
   }
@@ -55,16 +59,17 @@ private Dht(Overlay overlay, Reputation reputation, Audience audience) { this.au
   }
 
   /** The table as one query uses it: only the members that it addresses own keys, or relay. */
-public Dht confinedTo(Query query) {
-return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
-}
+  public Dht confinedTo(Query query) {
+    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
+  }
 
-/** Whether the only known way to the site is through a member that may not relay. */
-public boolean hasNoWayTo(String site) {
-return !audience.isAll() && overlay.calls().relayTo(site).filter(relay -> !mayRelay(relay)).isPresent();
-}
+  /** Whether the only known way to the site is through a member that may not relay. */
+  public boolean hasNoWayTo(String site) {
+    return !audience.isAll()
+        && overlay.calls().relayTo(site).filter(relay -> !mayRelay(relay)).isPresent();
+  }
 
-/** The first owners of a point among the members' IDs: those that are nearest to it. */
+  /** The first owners of a point among the members' IDs: those that are nearest to it. */
   public List<String> owners(long point, int count) {
     return Lists.transform(overlay.nearest(point, count), Member::site);
   }
@@ -87,13 +92,16 @@ return !audience.isAll() && overlay.calls().relayTo(site).filter(relay -> !mayRe
     int slot = cells.slotOf(key.slot());
     FluentIterable<Integer> inTurn =
         FluentIterable.from(ContiguousSet.closedOpen(0, key.mayLeaveCell() ? cells.count() : 1))
-            .transform(step -> (key.cell() + step) % cells.count()).filter(cell -> audience.isAll() || Iterables.any(cells.members(cell), audience::includes));
+            .transform(step -> (key.cell() + step) % cells.count())
+            .filter(
+                cell -> audience.isAll() || Iterables.any(cells.members(cell), audience::includes));
     return inTurn
         .transformAndConcat(cell -> cells.holders(slot, cell))
         .append(
             inTurn.transformAndConcat(
                 cell -> Iterables.skip(cells.ranked(slot, cell), cells.holders(slot, cell).size())))
-        .filter(audience::includes).transform(Member::site);
+        .filter(audience::includes)
+        .transform(Member::site);
   }
 
   /**
@@ -159,9 +167,11 @@ return !audience.isAll() && overlay.calls().relayTo(site).filter(relay -> !mayRe
     return penalty;
   }
 
-  private boolean mayRelay(String site) { return audience.includes(site, overlay.roster()); }
+  private boolean mayRelay(String site) {
+    return audience.includes(site, overlay.roster());
+  }
 
-Overlay overlay() {
+  Overlay overlay() {
     return overlay;
   }
 }

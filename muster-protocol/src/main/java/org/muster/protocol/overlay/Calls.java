@@ -1,6 +1,5 @@
 package org.muster.protocol.overlay;
 
-import java.util.function.Predicate;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -69,18 +69,38 @@ public final class Calls {
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site, Procedure<Q, R> procedure, Q request, long order, ReplyListener<R> listener) {
-    return call(site, procedure, request, order, _ -> true, listener); }
+    return call(site, procedure, request, order, _ -> true, listener);
+  }
 
-/** The same, through none but these relays. While only another leads to the site, it counts as silent. */
-public <Q extends MessageLite, R extends MessageLite> Cancellable call(String site, Procedure<Q, R> procedure, Q request, long order, Predicate<String> mayRelay, ReplyListener<R> listener) {
-return outgoingTo(site).call(procedure, request, request(procedure, order), mayRelay, listener); }
+  /**
+   * The same, through none but these relays. While only another leads to the site, it counts as
+   * silent.
+   */
+  public <Q extends MessageLite, R extends MessageLite> Cancellable call(
+      String site,
+      Procedure<Q, R> procedure,
+      Q request,
+      long order,
+      Predicate<String> mayRelay,
+      ReplyListener<R> listener) {
+    return outgoingTo(site).call(procedure, request, request(procedure, order), mayRelay, listener);
+  }
 
   /** Opens a session with a site, which may be this one. The order is as for {@link #call}. */
-public <Q extends MessageLite, R extends MessageLite> Session<Q> open(String site, Procedure<Q, R> procedure, Q request, long order, Session.Listener<R> listener) { return open(site, procedure, request, order, _ -> true, listener); }
-
-/** The same, through none but these relays. */
   public <Q extends MessageLite, R extends MessageLite> Session<Q> open(
-      String site, Procedure<Q, R> procedure, Q request, long order, Predicate<String> mayRelay, Session.Listener<R> listener) { return outgoingTo(site).open(procedure, request, request(procedure, order), mayRelay, listener);
+      String site, Procedure<Q, R> procedure, Q request, long order, Session.Listener<R> listener) {
+    return open(site, procedure, request, order, _ -> true, listener);
+  }
+
+  /** The same, through none but these relays. */
+  public <Q extends MessageLite, R extends MessageLite> Session<Q> open(
+      String site,
+      Procedure<Q, R> procedure,
+      Q request,
+      long order,
+      Predicate<String> mayRelay,
+      Session.Listener<R> listener) {
+    return outgoingTo(site).open(procedure, request, request(procedure, order), mayRelay, listener);
   }
 
   /** Sends a request once, unless the site is suspected. It may be lost, and gets no reply. */

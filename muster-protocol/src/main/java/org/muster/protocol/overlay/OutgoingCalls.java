@@ -1,6 +1,5 @@
 package org.muster.protocol.overlay;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -42,17 +42,23 @@ final class OutgoingCalls {
   }
 
   <Q extends MessageLite, R extends MessageLite> Cancellable call(
-      Procedure<Q, R> procedure, Q body, Frame.Request.Builder request, Predicate<String> mayRelay, ReplyListener<R> listener) {
+      Procedure<Q, R> procedure,
+      Q body,
+      Frame.Request.Builder request,
+      Predicate<String> mayRelay,
+      ReplyListener<R> listener) {
     return start(new Call<>(procedure, body, request, mayRelay, listener, null));
   }
 
   <Q extends MessageLite, R extends MessageLite> Session<Q> open(
       Procedure<Q, R> procedure,
       Q body,
-      Frame.Request.Builder request, Predicate<String> mayRelay,
+      Frame.Request.Builder request,
+      Predicate<String> mayRelay,
       Session.Listener<R> listener) {
     return start(
-        new Call<>(procedure, body, request.setVersion(1).setOpens(true), mayRelay, listener, listener));
+        new Call<>(
+            procedure, body, request.setVersion(1).setOpens(true), mayRelay, listener, listener));
   }
 
   static boolean hasWaitedItsTurn(Frame.ProbeReply reply) {
@@ -94,8 +100,11 @@ final class OutgoingCalls {
 
   void reconnected() {
     for (Call<?, ?> call : List.copyOf(calls.values())) {
-      if (call.hasForbiddenRoute()) { call.setSilent(true); continue; }
-call.setSilent(false);
+      if (call.hasForbiddenRoute()) {
+        call.setSilent(true);
+        continue;
+      }
+      call.setSilent(false);
       if (call.isOpen() && (call.stage == Stage.HELD_BACK || call.isQueuedOnOldRoute())) {
         call.send();
       } else if (call.isOpen() && call.stage == Stage.SENT) {
@@ -106,7 +115,8 @@ call.setSilent(false);
 
   private <Q extends MessageLite> Session<Q> start(Call<Q, ?> call) {
     calls.put(call.request.getCall(), call);
-    if (detector.suspects(site)) { loop.execute(call::reviewSilence);
+    if (detector.suspects(site)) {
+      loop.execute(call::reviewSilence);
     } else {
       call.send();
     }
@@ -133,11 +143,11 @@ call.setSilent(false);
     for (Call<?, ?> call : calls.values()) {
       gap = Math.min(gap, call.gapMillis(usualMillis));
       if (call.hasForbiddenRoute()) {
-// The callee would send its reply back by the way that a renewal came.
-loop.execute(call::reviewSilence);
-continue;
-}
-// A probe would overtake a request that is still queued, and find it unknown.
+        // The callee would send its reply back by the way that a renewal came.
+        loop.execute(call::reviewSilence);
+        continue;
+      }
+      // A probe would overtake a request that is still queued, and find it unknown.
       call.probed |= probing && call.stage == Stage.SENT;
       if (probing && (call.stage == Stage.SENT || call.hasOpenedSession())) {
         sent.add(call.request.getCall());
@@ -169,7 +179,8 @@ continue;
   private final class Call<Q extends MessageLite, R extends MessageLite> implements Session<Q> {
     final Procedure<Q, R> procedure;
     final Frame.Request.Builder request;
-    final Predicate<String> mayRelay; final ReplyListener<R> listener;
+    final Predicate<String> mayRelay;
+    final ReplyListener<R> listener;
 
     /** The same listener for a session, and null for a plain call. */
     final Session.@Nullable Listener<R> session;
@@ -187,12 +198,14 @@ continue;
     Call(
         Procedure<Q, R> procedure,
         Q body,
-        Frame.Request.Builder request, Predicate<String> mayRelay,
+        Frame.Request.Builder request,
+        Predicate<String> mayRelay,
         ReplyListener<R> listener,
         Session.@Nullable Listener<R> session) {
       this.procedure = procedure;
       this.request = request.setBody(Messages.serialize(body));
-      this.mayRelay = mayRelay; this.listener = listener;
+      this.mayRelay = mayRelay;
+      this.listener = listener;
       this.session = session;
     }
 
@@ -201,7 +214,9 @@ continue;
       ByteString bytes = Messages.serialize(body);
       if (isOpen() && !bytes.equals(request.getBody())) {
         request.setBody(bytes).setVersion(request.getVersion() + 1);
-        if (detector.suspects(site)) { holdBack(); } else {
+        if (detector.suspects(site)) {
+          holdBack();
+        } else {
           send();
         }
       }
@@ -265,7 +280,10 @@ continue;
      * reply overtake the rows that wait at a relay, and so prove nothing. The call is then asked
      * about again, by a probe that waits its turn behind them in both directions.
      */
-    boolean confirmsLoss(Frame.ProbeReply reply) { if (hasForbiddenRoute()) { return false; }
+    boolean confirmsLoss(Frame.ProbeReply reply) {
+      if (hasForbiddenRoute()) {
+        return false;
+      }
       if (hasWaitedItsTurn(reply)) {
         return reply.getProbeSentAt() == IN_TURN + sendings;
       }
@@ -285,16 +303,27 @@ continue;
     }
 
     boolean hasForbiddenRoute() {
-String relay = detector.routeTo(site).relay();
-return relay != null && !mayRelay.test(relay);
-}
+      String relay = detector.routeTo(site).relay();
+      return relay != null && !mayRelay.test(relay);
+    }
 
-void reviewSilence() { setSilent(isOpen() && (detector.suspects(site) || hasForbiddenRoute())); }
+    void reviewSilence() {
+      setSilent(isOpen() && (detector.suspects(site) || hasForbiddenRoute()));
+    }
 
-private void holdBack() { queued.cancel(); sendings++; stage = Stage.HELD_BACK; probed = false; }
+    private void holdBack() {
+      queued.cancel();
+      sendings++;
+      stage = Stage.HELD_BACK;
+      probed = false;
+    }
 
-void send() {
-if (hasForbiddenRoute()) { holdBack(); loop.execute(this::reviewSilence); return; }
+    void send() {
+      if (hasForbiddenRoute()) {
+        holdBack();
+        loop.execute(this::reviewSilence);
+        return;
+      }
       queued.cancel();
       stage = Stage.QUEUED;
       probed = false;

@@ -1,6 +1,5 @@
 package org.muster.protocol.verification;
 
-import org.muster.core.query.Audience;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
+import org.muster.core.query.Audience;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
@@ -76,8 +76,11 @@ public final class AnswerInspector {
       return List.of("It names a site that was never admitted.");
     }
     Audience audience = Audience.of(query);
-if (!audience.isAll() && answer.sites().stream().anyMatch(site -> audience.excludes(site, roster))) { return List.of("It names a site that was not asked."); }
-List<String> unmet = ManifestRules.unmetTerms(answer, query.getTerms());
+    if (!audience.isAll()
+        && answer.sites().stream().anyMatch(site -> audience.excludes(site, roster))) {
+      return List.of("It names a site that was not asked.");
+    }
+    List<String> unmet = ManifestRules.unmetTerms(answer, query.getTerms());
     if (!unmet.isEmpty()) {
       return unmet;
     }
@@ -86,7 +89,9 @@ List<String> unmet = ManifestRules.unmetTerms(answer, query.getTerms());
         (site, key) -> key.equals(overlay.keyOf(site)),
         (claim, key, signature) -> claim.isSigned(overlay.notary(), key, signature),
         query.getCellBits(),
-        audience.among(asked.members()).stream().map(Member::site).filter(site -> !roster.hasDeparted(site)));
+        audience.among(asked.members()).stream()
+            .map(Member::site)
+            .filter(site -> !roster.hasDeparted(site)));
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.muster.protocol.verification;
 
-import org.muster.core.query.Audience;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
@@ -65,7 +65,11 @@ public record SignedAnswer(
               fields.required("asked_by").asText(),
               Timestamps.parse(fields.required("as_of").asText()),
               fields.required("sql").asText(),
-              lists(fields.path("lists")), Audience.of(texts(fields.at("/sites/names")), texts(fields.at("/sites/kinds")), texts(fields.at("/sites/regions"))));
+              lists(fields.path("lists")),
+              Audience.of(
+                  texts(fields.at("/sites/names")),
+                  texts(fields.at("/sites/kinds")),
+                  texts(fields.at("/sites/regions"))));
       return new SignedAnswer(
           fields.required("id").asText(),
           subject,
@@ -105,9 +109,11 @@ public record SignedAnswer(
         .toList();
   }
 
-  private static List<String> texts(JsonNode json) { return json.valueStream().map(JsonNode::asText).toList(); }
+  private static List<String> texts(JsonNode json) {
+    return json.valueStream().map(JsonNode::asText).toList();
+  }
 
-private static List<Column> columns(JsonNode json) {
+  private static List<Column> columns(JsonNode json) {
     return json.valueStream()
         .map(
             column ->

@@ -27,11 +27,13 @@ final class Placer {
   /** One more than an answer may have, so that too long an answer still fails as such. */
   private static final long ENOUGH_TO_FAIL = 100_001;
 
-  private final Shipping shipping; private final boolean mayBeLong;
+  private final Shipping shipping;
+  private final boolean mayBeLong;
   private final Map<Computation, Node> computed;
   private final Map<Computation, Node.Exchange> sent = new HashMap<>();
 
-  private Placer(Shipping shipping, Map<Computation, Node> computed, boolean mayBeLong) { this.mayBeLong = mayBeLong;
+  private Placer(Shipping shipping, Map<Computation, Node> computed, boolean mayBeLong) {
+    this.mayBeLong = mayBeLong;
     this.shipping = shipping;
     this.computed = computed;
   }

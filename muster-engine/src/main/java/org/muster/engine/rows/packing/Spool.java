@@ -59,7 +59,7 @@ public final class Spool {
   }
 
   /** The same bytes, on disk. */
-public ByteString spill(ByteString data) throws IOException {
+  public ByteString spill(ByteString data) throws IOException {
     int size = data.size();
     if (size == 0) {
       return data;

@@ -5,10 +5,15 @@ import org.muster.lab.simulation.model.Shape;
 
 /** What a client asked, of whom, and when by the world's clock. */
 public record AskedQuestion(int number, Shape shape, Terms terms, Site asker, long sentAt) {
-  /** Worked out here, so that the checkers do not rest on the code that they check. Simulated sites differ only by name. */
-public boolean addresses(String site) { return !terms.hasSites() || terms.getSites().getNamesList().contains(site); }
+  /**
+   * Worked out here, so that the checkers do not rest on the code that they check. Simulated sites
+   * differ only by name.
+   */
+  public boolean addresses(String site) {
+    return !terms.hasSites() || terms.getSites().getNamesList().contains(site);
+  }
 
-public String sql() {
+  public String sql() {
     return shape.sql(number);
   }
 

@@ -58,7 +58,9 @@ final class CompleteManifest implements Auditor {
     if (question.terms().hasSites() || 2 * answer.covered().size() > answer.members()) {
       for (Site site : pact.sites()) {
         BrokenPromise.unless(
-            named.contains(site.name()) || !question.addresses(site.name()) || !site.wasMemberSince(question.sentAt()),
+            named.contains(site.name())
+                || !question.addresses(site.name())
+                || !site.wasMemberSince(question.sentAt()),
             NAME,
             "%s does not name %s",
             question,
@@ -70,7 +72,7 @@ final class CompleteManifest implements Auditor {
   private void checkName(AskedQuestion question, String site, Set<String> named) {
     BrokenPromise.unless(pact.has(site), NAME, "%s names the stranger %s", question, site);
     BrokenPromise.unless(question.addresses(site), NAME, "%s was not for %s", question, site);
-BrokenPromise.unless(named.add(site), NAME, "%s names %s twice", question, site);
+    BrokenPromise.unless(named.add(site), NAME, "%s names %s twice", question, site);
   }
 
   private void checkSnapshot(AskedQuestion question, CoveredSite covered) {

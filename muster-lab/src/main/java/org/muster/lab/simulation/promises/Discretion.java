@@ -1,28 +1,39 @@
 package org.muster.lab.simulation.promises;
 
-import java.io.UncheckedIOException;
-import org.muster.protocol.dataflow.wire.SignedQuery;
-import org.muster.protocol.dataflow.wire.RunRequest;
-import org.muster.protocol.dataflow.wire.ReduceRequest;
-import org.muster.core.query.Query;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import org.muster.core.query.Query;
 import org.muster.core.transport.Frame;
-import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.AggregateRequest;
+import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.ReduceRequest;
+import org.muster.protocol.dataflow.wire.RunRequest;
+import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.testkit.world.Network;
 
-/** Reads every frame, relayed or not, and checks that a question's text reaches only the sites that it is for. */
+/**
+ * Reads every frame, relayed or not, and checks that a question's text reaches only the sites that
+ * it is for.
+ */
 public final class Discretion implements Network.Observer {
   private static final String NAME = "only the addressed sites";
 
   @Override
   public void delivering(String from, String to, Frame frame) {
     try {
-      Frame inner = frame.hasToRelay() ? Frame.parseFrom(frame.getToRelay().getFrame())
-          : frame.hasFromRelay() ? Frame.parseFrom(frame.getFromRelay().getFrame()) : frame;
+      Frame inner =
+          frame.hasToRelay()
+              ? Frame.parseFrom(frame.getToRelay().getFrame())
+              : frame.hasFromRelay() ? Frame.parseFrom(frame.getFromRelay().getFrame()) : frame;
       Query query = Query.parseFrom(queryIn(inner.getRequest()).getQuery());
-      BrokenPromise.unless(!query.getTerms().hasSites() || query.getTerms().getSites().getNamesList().contains(to),
-          NAME, "%s sent %s to %s, in a frame of the kind %s", from, query.getSql(), to, frame.getKindCase());
+      BrokenPromise.unless(
+          !query.getTerms().hasSites() || query.getTerms().getSites().getNamesList().contains(to),
+          NAME,
+          "%s sent %s to %s, in a frame of the kind %s",
+          from,
+          query.getSql(),
+          to,
+          frame.getKindCase());
     } catch (InvalidProtocolBufferException malformed) {
       throw new UncheckedIOException(malformed);
     }

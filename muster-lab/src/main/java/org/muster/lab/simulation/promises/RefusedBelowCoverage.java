@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.promises;
 
-import org.muster.lab.simulation.pact.Site;
 import java.util.List;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
@@ -10,6 +9,7 @@ import org.muster.lab.simulation.pact.Auditor;
 import org.muster.lab.simulation.pact.Pact;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
+import org.muster.lab.simulation.pact.Site;
 
 /** Promise 4: an answer meets the client's terms; otherwise a refusal comes by the deadline. */
 final class RefusedBelowCoverage implements Auditor {
@@ -58,13 +58,18 @@ final class RefusedBelowCoverage implements Auditor {
   private void checkNames(AskedQuestion question, Outcome.Refusal refusal) {
     List<String> missing = refusal.getMissingList().stream().map(MissingSite::getSite).toList();
     BrokenPromise.unless(
-        missing.stream().filter(pact::has).filter(question::addresses).distinct().count() == missing.size(),
+        missing.stream().filter(pact::has).filter(question::addresses).distinct().count()
+            == missing.size(),
         NAME,
         "the refusal of %s names a site twice, or a stranger",
         question);
-    List<Site> addressed = pact.sites().stream().filter(site -> question.addresses(site.name())).toList();
-long fewest = question.terms().hasSites() ? addressed.stream().filter(site -> site.wasMemberSince(question.sentAt())).count() : pact.foundersLeft();
-int members = refusal.getReached() + missing.size();
+    List<Site> addressed =
+        pact.sites().stream().filter(site -> question.addresses(site.name())).toList();
+    long fewest =
+        question.terms().hasSites()
+            ? addressed.stream().filter(site -> site.wasMemberSince(question.sentAt())).count()
+            : pact.foundersLeft();
+    int members = refusal.getReached() + missing.size();
     BrokenPromise.unless(
         members >= fewest && members <= addressed.size(),
         NAME,

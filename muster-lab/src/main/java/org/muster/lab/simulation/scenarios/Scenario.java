@@ -21,7 +21,7 @@ public enum Scenario {
   LOST_REPLICAS(LostDisks::ofReplicas),
   OUTBOUND_ONLY(OutboundOnly::run),
   SCOPES(Scopes::run),
-HOSTILE_MEMBER(Compromise::run);
+  HOSTILE_MEMBER(Compromise::run);
 
   /** A run broke a promise, or threw. The message ends with the command that replays it. */
   public static final class Failure extends AssertionError {

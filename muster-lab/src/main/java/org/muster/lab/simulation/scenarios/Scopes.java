@@ -1,24 +1,25 @@
 package org.muster.lab.simulation.scenarios;
 
-import java.util.stream.Stream;
-import org.muster.lab.simulation.pact.SimulatedChurn;
-import org.muster.lab.simulation.pact.SeenAnswer;
-import java.util.random.RandomGenerator;
 import com.google.common.collect.Lists;
 import java.util.List;
-import org.muster.lab.simulation.pact.FramePurposes;
-import org.muster.lab.testpact.Enrolment;
-import org.muster.lab.simulation.promises.Discretion;
-import org.muster.core.runtime.Cancellable;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.muster.core.query.Audience;
-import org.muster.lab.simulation.pact.Reply;
-import org.muster.lab.simulation.model.Shape;
-import org.muster.lab.simulation.pact.Site;
 import org.muster.core.query.Terms;
+import org.muster.core.runtime.Cancellable;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.FramePurposes;
+import org.muster.lab.simulation.pact.Reply;
+import org.muster.lab.simulation.pact.SeenAnswer;
+import org.muster.lab.simulation.pact.SimulatedChurn;
+import org.muster.lab.simulation.pact.Site;
+import org.muster.lab.simulation.promises.Discretion;
+import org.muster.lab.testpact.Enrolment;
 
 /**
- * Questions for a few sites. In a healthy pact each must cover all of its sites. Under churn, and then under a storm of
- * faults, each must keep every promise, and reach no other site. With an even seed, a quarter of the sites cannot be dialled.
+ * Questions for a few sites. In a healthy pact each must cover all of its sites. Under churn, and
+ * then under a storm of faults, each must keep every promise, and reach no other site. With an even
+ * seed, a quarter of the sites cannot be dialled.
  */
 final class Scopes {
   private static final String NAME = "scopes";
@@ -38,24 +39,46 @@ final class Scopes {
   static ScenarioReport run(Run run) {
     int size = run.sites(run.random().nextInt(6, 81));
     boolean hasFirewalls = run.setup().seed() % 2 == 0;
-    Trial trial = run.found(size, 0.05, 1, pact -> Enrolment.withFewFounders(size).firewalledHalf().limit(hasFirewalls ? size / 4 : 0).forEach(number -> pact.sites().get(number).host().setBlocksInbound(true)));
+    Trial trial =
+        run.found(
+            size,
+            0.05,
+            1,
+            pact ->
+                Enrolment.withFewFounders(size)
+                    .firewalledHalf()
+                    .limit(hasFirewalls ? size / 4 : 0)
+                    .forEach(number -> pact.sites().get(number).host().setBlocksInbound(true)));
     trial.world.runFor(SETTLING_MILLIS);
     var _ = trial.world.network().observe(new Discretion());
     Scopes scopes = new Scopes(trial);
     scopes.askWhileHealthy();
-    scopes.askDuring(new SimulatedChurn(trial.pact, trial.faults).start(0.05), run.millis(30), "churn");
+    scopes.askDuring(
+        new SimulatedChurn(trial.pact, trial.faults).start(0.05), run.millis(30), "churn");
     scopes.askDuring(new Storm(trial).start(), run.millis(30), "a storm");
     return trial.healAndFinish();
   }
 
   private void askWhileHealthy() {
-    Cancellable counting = trial.world.network().observe(new FramePurposes((_, _, purpose, _) -> frames += FramePurposes.belongsToAQuery(purpose) ? 1 : 0));
+    Cancellable counting =
+        trial
+            .world
+            .network()
+            .observe(
+                new FramePurposes(
+                    (_, _, purpose, _) ->
+                        frames += FramePurposes.belongsToAQuery(purpose) ? 1 : 0));
     Site asker = sites.stream().filter(site -> !site.host().blocksInbound()).toList().getLast();
     demandAll(asker, Trial.TERMS);
     demandAll(asker, termsFor(List.of(asker)));
     for (int size : SIZES) {
       demandAll(asker, termsFor(draw(size, trial.random)));
-      demandAll(asker, termsFor(Stream.concat(Stream.of(asker), draw(size, trial.random).stream()).distinct().toList()));
+      demandAll(
+          asker,
+          termsFor(
+              Stream.concat(Stream.of(asker), draw(size, trial.random).stream())
+                  .distinct()
+                  .toList()));
     }
     counting.cancel();
   }
@@ -64,13 +87,27 @@ final class Scopes {
     long framesBefore = frames;
     long start = trial.world.now();
     // Two sites that cannot be dialled need a relay between them, which may not be addressed.
-    boolean mayLackRelay = terms.getSites().getNamesList().stream().filter(name -> trial.pact.site(name).host().blocksInbound()).count() > 1;
+    boolean mayLackRelay =
+        terms.getSites().getNamesList().stream()
+                .filter(name -> trial.pact.site(name).host().blocksInbound())
+                .count()
+            > 1;
     Terms strict = terms.toBuilder().setMinCoverage(mayLackRelay ? 0 : 1).build();
-    Reply reply = trial.world.await(2 * terms.getDeadlineMillis(), done -> trial.clients.ask(asker, Shape.REGROUPED, strict, done));
+    Reply reply =
+        trial.world.await(
+            2 * terms.getDeadlineMillis(),
+            done -> trial.clients.ask(asker, Shape.REGROUPED, strict, done));
     if (!(reply instanceof Reply.Answered(SeenAnswer answer))) {
-      throw new AssertionError("%s: %s asked %s, and got %s".formatted(NAME, asker, terms.getSites().getNamesList(), reply));
+      throw new AssertionError(
+          "%s: %s asked %s, and got %s"
+              .formatted(NAME, asker, terms.getSites().getNamesList(), reply));
     }
-    trial.note("%d of %d sites: %d ms, %d frames", answer.covered().size(), answer.members(), trial.world.now() - start, frames - framesBefore);
+    trial.note(
+        "%d of %d sites: %d ms, %d frames",
+        answer.covered().size(),
+        answer.members(),
+        trial.world.now() - start,
+        frames - framesBefore);
   }
 
   private void askDuring(Cancellable faults, long millis, String what) {
@@ -81,20 +118,34 @@ final class Scopes {
     asking.cancel();
     faults.cancel();
     trial.awaitReplies();
-    trial.note("Under %s, %d of %d were answered", what, trial.clients.answerIds().size() - answered, trial.clients.asked() - asked);
+    trial.note(
+        "Under %s, %d of %d were answered",
+        what, trial.clients.answerIds().size() - answered, trial.clients.asked() - asked);
   }
 
   private void ask(RandomGenerator random) {
-    Terms terms = termsFor(draw(SIZES[random.nextInt(SIZES.length)], random)).toBuilder().setMinCoverage(random.nextInt(5) / 4.0).build();
+    Terms terms =
+        termsFor(draw(SIZES[random.nextInt(SIZES.length)], random)).toBuilder()
+            .setMinCoverage(random.nextInt(5) / 4.0)
+            .build();
     Shape shape = List.of(Shape.values()).get(random.nextInt(Shape.values().length));
-    trial.pact.anyServing(random).ifPresent(asker -> trial.clients.ask(asker, shape, terms, _ -> {}));
+    trial
+        .pact
+        .anyServing(random)
+        .ifPresent(asker -> trial.clients.ask(asker, shape, terms, _ -> {}));
   }
 
   private List<Site> draw(int count, RandomGenerator random) {
-    return random.ints(0, sites.size()).distinct().limit(Math.min(count, sites.size())).mapToObj(sites::get).toList();
+    return random
+        .ints(0, sites.size())
+        .distinct()
+        .limit(Math.min(count, sites.size()))
+        .mapToObj(sites::get)
+        .toList();
   }
 
   private static Terms termsFor(List<Site> addressed) {
-    return Audience.of(Lists.transform(addressed, Site::name), List.of(), List.of()).address(Trial.TERMS);
+    return Audience.of(Lists.transform(addressed, Site::name), List.of(), List.of())
+        .address(Trial.TERMS);
   }
 }

@@ -78,7 +78,8 @@ class ScenariosTest {
     "ATTACK, 40, 10",
     "GROWTH, 40, 5",
     "OUTBOUND_ONLY, 32, 15",
-    "GROUP_LOSSES, 60, 10", "SCOPES, 40, 15"
+    "GROUP_LOSSES, 60, 10",
+    "SCOPES, 40, 15"
   })
   void holds(Scenario scenario, int sites, int seconds) {
     ScenarioReport report =

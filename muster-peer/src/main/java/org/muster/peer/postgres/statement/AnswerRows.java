@@ -72,8 +72,10 @@ final class AnswerRows extends AbstractList<List<@Nullable String>> {
   }
 
   private static String coverage(Answer answer) {
-    if (answer.local()) { return CoverageText.ofLocal(answer); }
-Answer.Manifest manifest = answer.manifest();
+    if (answer.local()) {
+      return CoverageText.ofLocal(answer);
+    }
+    Answer.Manifest manifest = answer.manifest();
 
     return String.format(
         Locale.ROOT,

@@ -1,10 +1,10 @@
 package org.muster.peer.postgres.statement;
 
-import org.muster.peer.api.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.muster.peer.api.Caller;
 import org.muster.peer.api.Questions;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;

@@ -56,15 +56,18 @@ record PackedRows(Answer answer, ByteString json, ImmutableIntArray starts) impl
     return starts.build();
   }
 
-  @Override public int count() {
+  @Override
+  public int count() {
     return starts.length() - 1;
   }
 
-  @Override public long bytes() {
+  @Override
+  public long bytes() {
     return json.size() + (long) Integer.BYTES * starts.length();
   }
 
-  @Override public JsonNode row(int index) {
+  @Override
+  public JsonNode row(int index) {
     try {
       return JsonFiles.JSON.readTree(
           json.substring(starts.get(index), starts.get(index + 1)).toByteArray());

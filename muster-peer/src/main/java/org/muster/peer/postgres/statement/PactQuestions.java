@@ -1,7 +1,5 @@
 package org.muster.peer.postgres.statement;
 
-import org.muster.peer.api.LocalAnswer;
-import org.muster.peer.api.Caller;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
@@ -20,6 +18,8 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Interruption;
+import org.muster.peer.api.Caller;
+import org.muster.peer.api.LocalAnswer;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
@@ -132,27 +132,36 @@ final class PactQuestions {
     String sql = coverage.question().toString();
     // After a refusal, an older answer's manifest must not pass for this question's.
     lastAnswerId = null;
-    if (settings.isLocal() && !analyst.rights().contains(Caller.Right.LOCAL)) { throw new SqlError(State.NOT_AUTHORIZED, Caller.MAY_NOT_ASK_LOCALLY); }
-Question question = new Question(analyst.name(), sql, settings.asOfMillis(), settings.terms(), lists, settings.isLocal());
-return switch (await(questions.ask(question))) {
-case Verdict.Answered(ByteString json) -> {
-PackedRows rows = parse(json);
-lastAnswerId = rows.answer().id();
-yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
-}
-case Verdict.Local(LocalAnswer answer) -> {
-PagedRows rows = new PagedRows(answer);
-yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
-}
-          case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
-          case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
-          case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
-          case Verdict.Failed(String message) -> throw new SqlError(State.QUERY_FAILED, message);
-          case Verdict.TurnedAway(TooExpensive why) ->
-              throw new SqlError(State.TOO_EXPENSIVE, "too expensive: " + why.reason())
-                  .withHint(why.advice());
-          case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
-        };
+    if (settings.isLocal() && !analyst.rights().contains(Caller.Right.LOCAL)) {
+      throw new SqlError(State.NOT_AUTHORIZED, Caller.MAY_NOT_ASK_LOCALLY);
+    }
+    Question question =
+        new Question(
+            analyst.name(),
+            sql,
+            settings.asOfMillis(),
+            settings.terms(),
+            lists,
+            settings.isLocal());
+    return switch (await(questions.ask(question))) {
+      case Verdict.Answered(ByteString json) -> {
+        PackedRows rows = parse(json);
+        lastAnswerId = rows.answer().id();
+        yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
+      }
+      case Verdict.Local(LocalAnswer answer) -> {
+        PagedRows rows = new PagedRows(answer);
+        yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
+      }
+      case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
+      case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
+      case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
+      case Verdict.Failed(String message) -> throw new SqlError(State.QUERY_FAILED, message);
+      case Verdict.TurnedAway(TooExpensive why) ->
+          throw new SqlError(State.TOO_EXPENSIVE, "too expensive: " + why.reason())
+              .withHint(why.advice());
+      case Verdict.Overloaded(String message) -> throw new SqlError(State.OVERLOADED, message);
+    };
   }
 
   /**
@@ -271,8 +280,10 @@ yield AnswerRows.of(rows, coverage.fields(), coverage.values(rows.answer()));
   }
 
   private static SqlError invalid(InvalidQueryException problem, String sql) {
-    if (problem.line() == 0) { return new SqlError(State.INVALID_VALUE, String.valueOf(problem.getMessage())); }
-int lineStart = 0;
+    if (problem.line() == 0) {
+      return new SqlError(State.INVALID_VALUE, String.valueOf(problem.getMessage()));
+    }
+    int lineStart = 0;
     for (int line = 1; line < problem.line(); line++) {
       lineStart = sql.indexOf('\n', lineStart) + 1;
     }

@@ -1,11 +1,11 @@
 package org.muster.peer.postgres.statement;
 
-import java.io.UncheckedIOException;
-import java.util.Objects;
-import org.muster.peer.api.LocalAnswer;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
 import org.muster.client.Answer;
+import org.muster.peer.api.LocalAnswer;
 
 /** All the pages of a local answer as one table. Only one page is in memory at a time. */
 final class PagedRows implements JsonTable {
@@ -23,20 +23,28 @@ final class PagedRows implements JsonTable {
   }
 
   @Override
-  public Answer answer() { return page.answer(); }
+  public Answer answer() {
+    return page.answer();
+  }
 
   @Override
-  public int count() { return count; }
+  public int count() {
+    return count;
+  }
 
   @Override
-  public long bytes() { return bytes; }
+  public long bytes() {
+    return bytes;
+  }
 
   @Override
   public JsonNode row(int index) {
     if (index < firstOfPage || index >= firstOfPage + page.count()) {
       Objects.checkIndex(index, count);
       int number = 0;
-      while (pages.rowsBefore(number + 1) <= index) { number++; }
+      while (pages.rowsBefore(number + 1) <= index) {
+        number++;
+      }
       page = read(pages, number);
       firstOfPage = (int) pages.rowsBefore(number);
     }

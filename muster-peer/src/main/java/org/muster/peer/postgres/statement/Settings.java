@@ -1,17 +1,17 @@
 package org.muster.peer.postgres.statement;
 
-import java.util.List;
-import org.muster.core.query.Audience;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Questions;
@@ -38,12 +38,28 @@ public final class Settings {
   private static final String MAX_LAG = "muster.max_lag";
   private static final String AS_OF = "muster.as_of";
   private static final String LOCAL = "muster.local";
-private static final String SITES = "muster.sites"; private static final String KINDS = "muster.kinds"; private static final String REGIONS = "muster.regions";
-private static final String TIMEOUT = "statement_timeout";
+  private static final String SITES = "muster.sites";
+  private static final String KINDS = "muster.kinds";
+  private static final String REGIONS = "muster.regions";
+  private static final String TIMEOUT = "statement_timeout";
 
-  private static final ImmutableMap<String, String> DEFAULTS = ImmutableMap.<String, String>builder().put(MIN_COVERAGE, Double.toString(Questions.DEFAULT_MIN_COVERAGE))
-.put(REQUIRE_SITES, "").put(MAX_LAG, "").put(AS_OF, "").put(LOCAL, "off").put(SITES, "").put(KINDS, "").put(REGIONS, "").put(TIMEOUT, Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s")
-.put("search_path", "public").put("application_name", "").put("transaction_isolation", "read committed").put("transaction_read_only", "on").put("max_identifier_length", "63").buildOrThrow();
+  private static final ImmutableMap<String, String> DEFAULTS =
+      ImmutableMap.<String, String>builder()
+          .put(MIN_COVERAGE, Double.toString(Questions.DEFAULT_MIN_COVERAGE))
+          .put(REQUIRE_SITES, "")
+          .put(MAX_LAG, "")
+          .put(AS_OF, "")
+          .put(LOCAL, "off")
+          .put(SITES, "")
+          .put(KINDS, "")
+          .put(REGIONS, "")
+          .put(TIMEOUT, Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s")
+          .put("search_path", "public")
+          .put("application_name", "")
+          .put("transaction_isolation", "read committed")
+          .put("transaction_read_only", "on")
+          .put("max_identifier_length", "63")
+          .buildOrThrow();
 
   private static final int MOST_SETTINGS = 100;
   private static final int MOST_CHARACTERS = 1 << 18;
@@ -146,9 +162,15 @@ private static final String TIMEOUT = "statement_timeout";
                 ? before
                 : String.join(",", sites(before + "," + after)));
     // Nor may the next try go to sites that were not meant to see it.
-merged.merge(LOCAL, later.getOrDefault(LOCAL, "off"), (before, after) -> isOn(after) ? after : before);
-for (String list : List.of(SITES, KINDS, REGIONS)) { merged.merge(list, later.getOrDefault(list, ""), (before, after) -> sites(after).isEmpty() ? before : after); }
-return merged;
+    merged.merge(
+        LOCAL, later.getOrDefault(LOCAL, "off"), (before, after) -> isOn(after) ? after : before);
+    for (String list : List.of(SITES, KINDS, REGIONS)) {
+      merged.merge(
+          list,
+          later.getOrDefault(list, ""),
+          (before, after) -> sites(after).isEmpty() ? before : after);
+    }
+    return merged;
   }
 
   /** Whether the setting is one of the terms on which questions are asked. */
@@ -181,12 +203,17 @@ return merged;
     if (!show(MAX_LAG).isEmpty()) {
       terms.setMaxLagMillis(millis(show(MAX_LAG)));
     }
-    return isLocal() ? terms.build() : Audience.of(sites(show(SITES)), sites(show(KINDS)), sites(show(REGIONS))).address(terms.build());
+    return isLocal()
+        ? terms.build()
+        : Audience.of(sites(show(SITES)), sites(show(KINDS)), sites(show(REGIONS)))
+            .address(terms.build());
   }
 
-  boolean isLocal() throws SqlError { return isOn(show(LOCAL)); }
+  boolean isLocal() throws SqlError {
+    return isOn(show(LOCAL));
+  }
 
-long asOfMillis() throws SqlError {
+  long asOfMillis() throws SqlError {
     return show(AS_OF).isEmpty() ? System.currentTimeMillis() : Timestamps.parse(show(AS_OF));
   }
 
@@ -209,7 +236,9 @@ long asOfMillis() throws SqlError {
     try {
       if (key.equals(MIN_COVERAGE)) {
         share(value);
-      } else if (key.equals(LOCAL)) { isOn(value); } else if (key.equals(TIMEOUT) || (key.equals(MAX_LAG) && !value.isEmpty())) {
+      } else if (key.equals(LOCAL)) {
+        isOn(value);
+      } else if (key.equals(TIMEOUT) || (key.equals(MAX_LAG) && !value.isEmpty())) {
         millis(value);
       } else if (key.equals(AS_OF) && !value.isEmpty()) {
         Timestamps.parse(value);
@@ -226,10 +255,14 @@ long asOfMillis() throws SqlError {
   }
 
   private static boolean isOn(String text) {
-return switch (key(text)) { case "on", "true", "yes", "1" -> true; case "off", "false", "no", "0" -> false; default -> throw new IllegalArgumentException(text); };
-}
+    return switch (key(text)) {
+      case "on", "true", "yes", "1" -> true;
+      case "off", "false", "no", "0" -> false;
+      default -> throw new IllegalArgumentException(text);
+    };
+  }
 
-private static double share(String text) {
+  private static double share(String text) {
     double share = Double.parseDouble(text);
     if (!(share >= 0 && share <= 1)) {
       throw new IllegalArgumentException(text);

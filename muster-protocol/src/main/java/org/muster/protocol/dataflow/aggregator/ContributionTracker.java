@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.aggregator;
 
-import org.muster.core.query.Audience;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
 import org.muster.core.query.Decline;

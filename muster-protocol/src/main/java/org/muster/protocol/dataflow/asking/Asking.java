@@ -1,7 +1,5 @@
 package org.muster.protocol.dataflow.asking;
 
-import org.muster.core.query.Audience;
-import org.muster.core.query.Terms;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -18,12 +16,14 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
@@ -411,7 +411,9 @@ public final class Asking implements Cancellable {
             .orElseGet(
                 () ->
                     Outcome.newBuilder()
-                        .setRefusal(refusal(overlay.roster(), query.getTerms(), overlay.detector()::isLinked))
+                        .setRefusal(
+                            refusal(
+                                overlay.roster(), query.getTerms(), overlay.detector()::isLinked))
                         .build()));
   }
 

@@ -79,7 +79,8 @@ final class DeltaQueue {
             .toList();
     precedenceOnLink = Precedence.of(group.getFirst().query());
     // The policy must be asked about a relay, which a delivery does for itself.
-    if (group.size() == 1 || group.stream().anyMatch(each -> each.query().getTerms().hasSites())
+    if (group.size() == 1
+        || group.stream().anyMatch(each -> each.query().getTerms().hasSites())
         || context.overlay().calls().relayTo(group.getFirst().aggregator()).isPresent()) {
       send(group, List.of());
       return;

@@ -29,9 +29,11 @@ final class HeldList {
     /** The peers that have not yet failed to supply the list, in the order in which to ask. */
     final Deque<String> sources;
 
-    final long order; final Dht dht;
+    final long order;
+    final Dht dht;
 
-Lease(Dht dht, List<String> sources, long order) { this.dht = dht;
+    Lease(Dht dht, List<String> sources, long order) {
+      this.dht = dht;
       this.sources = new ArrayDeque<>(sources);
       this.order = order;
     }
@@ -41,7 +43,6 @@ Lease(Dht dht, List<String> sources, long order) { this.dht = dht;
     }
   }
 
-  
   private final Loop loop;
   private final ListName name;
   private final String asker;
@@ -58,7 +59,7 @@ Lease(Dht dht, List<String> sources, long order) { this.dht = dht;
 
   /** The list counts against the share of this asker, which was the first to use it. */
   HeldList(Loop loop, ListName name, String asker, Runnable onFetched) {
-    
+
     this.loop = loop;
     this.name = name;
     this.asker = asker;

@@ -87,7 +87,8 @@ public final class ListStore {
     Scope leases = new Scope();
     for (ListReference reference : query.getPlan().getListsList()) {
       findOrAdd(reference, query.getAskingSite())
-          .ifPresent(list -> leases.add(list.lease(dht.confinedTo(query), sources, Precedence.of(query))));
+          .ifPresent(
+              list -> leases.add(list.lease(dht.confinedTo(query), sources, Precedence.of(query))));
     }
     return leases;
   }

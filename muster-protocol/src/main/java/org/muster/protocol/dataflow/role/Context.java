@@ -1,8 +1,8 @@
 package org.muster.protocol.dataflow.role;
 
-import org.muster.core.query.Query;
 import java.util.List;
 import org.muster.core.query.Audience;
+import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.admission.Admission;
@@ -43,6 +43,8 @@ public record Context(
     return overlay.self();
   }
 
-/** The members that the query addresses. */
-public List<Member> addressed(Query query) { return Audience.of(query).among(overlay.roster().members()); }
+  /** The members that the query addresses. */
+  public List<Member> addressed(Query query) {
+    return Audience.of(query).among(overlay.roster().members());
+  }
 }

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.role;
 
-import org.muster.protocol.dht.Dht;
 import com.google.protobuf.ByteString;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.wire.Ending;
+import org.muster.protocol.dht.Dht;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +29,8 @@ public final class Job implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
   private final Context context;
-  private final Query query; private final Dht dht;
+  private final Query query;
+  private final Dht dht;
   private final Runnable review;
   private final Consumer<Ending> onFault;
   private final Scope scope = new Scope();
@@ -39,7 +40,8 @@ public final class Job implements Cancellable {
 
   public Job(Context context, Query query, Runnable review, Consumer<Ending> onFault) {
     this.context = context;
-    this.query = query; this.dht = context.dht().confinedTo(query);
+    this.query = query;
+    this.dht = context.dht().confinedTo(query);
     this.review = review;
     this.onFault = onFault;
     scope.add(() -> alarm.cancel());
@@ -49,9 +51,11 @@ public final class Job implements Cancellable {
     return context;
   }
 
-  public Dht dht() { return dht; }
+  public Dht dht() {
+    return dht;
+  }
 
-public Query query() {
+  public Query query() {
     return query;
   }
 

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.root;
 
-import org.muster.core.query.Audience;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Decline;
 import org.muster.core.query.Manifest;
@@ -37,7 +37,8 @@ record Choice(List<Offer> offers, Manifest manifest) {
    *
    * @param unsealed gives the reason for a missing member that no report names
    */
-  static Choice of(Roster roster, Audience audience, List<Offer> offered, Function<Member, Reason> unsealed) {
+  static Choice of(
+      Roster roster, Audience audience, List<Offer> offered, Function<Member, Reason> unsealed) {
     Map<String, CoveredSite> covered = new HashMap<>();
     Map<String, Reason> missing = new HashMap<>();
     Map<String, Decline> declines = new HashMap<>();
@@ -62,7 +63,13 @@ record Choice(List<Offer> offers, Manifest manifest) {
         missing.computeIfAbsent(member.site(), _ -> unsealed.apply(member));
       }
     }
-    missing.keySet().removeIf(site -> covered.containsKey(site) || roster.hasDeparted(site) || audience.excludes(site, roster));
+    missing
+        .keySet()
+        .removeIf(
+            site ->
+                covered.containsKey(site)
+                    || roster.hasDeparted(site)
+                    || audience.excludes(site, roster));
 
     var manifest = Manifest.newBuilder();
     covered.values().stream()

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.root;
 
-import org.muster.core.query.Audience;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
@@ -388,10 +388,15 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       }
     }
     Set<String> named = new HashSet<>();
-    Audience audience = Audience.of(job.query()); Roster roster = job.context().overlay().roster();
-return report.getSealsCount() >= before.size()
+    Audience audience = Audience.of(job.query());
+    Roster roster = job.context().overlay().roster();
+    return report.getSealsCount() >= before.size()
         && sitesOf(report)
-            .allMatch(site -> named.add(site) && !audience.excludes(site, roster) && Groups.contains(group, Member.idOf(site)));
+            .allMatch(
+                site ->
+                    named.add(site)
+                        && !audience.excludes(site, roster)
+                        && Groups.contains(group, Member.idOf(site)));
   }
 
   private static Stream<String> sitesOf(AggregateReport report) {

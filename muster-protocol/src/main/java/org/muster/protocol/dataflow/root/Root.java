@@ -1,7 +1,5 @@
 package org.muster.protocol.dataflow.root;
 
-import org.muster.core.roster.Roster;
-import org.muster.core.query.Audience;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
@@ -19,6 +18,7 @@ import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
@@ -307,7 +307,8 @@ final class Root implements Cancellable {
 
   private Choice choiceOf(List<Choice.Offer> offers) {
     return Choice.of(
-        context.overlay().roster(), Audience.of(query),
+        context.overlay().roster(),
+        Audience.of(query),
         offers,
         member -> groupOf(member.id()).reasonFor(member.site()));
   }
@@ -335,13 +336,17 @@ final class Root implements Cancellable {
 
   private boolean isCutOff() {
     long silent = groups.stream().filter(GroupTracker::hasMetSilence).count();
-    return silent > 2 && silent >= CUT_OFF_SHARE * (groupsAsked() - 1); }
+    return silent > 2 && silent >= CUT_OFF_SHARE * (groupsAsked() - 1);
+  }
 
-private long groupsAsked() {
-Audience audience = Audience.of(query);
-Roster roster = context.overlay().roster();
-return groups.stream().filter(group -> audience.isAll() || !Groups.members(group.group(), roster, audience).isEmpty()).count();
-}
+  private long groupsAsked() {
+    Audience audience = Audience.of(query);
+    Roster roster = context.overlay().roster();
+    return groups.stream()
+        .filter(
+            group -> audience.isAll() || !Groups.members(group.group(), roster, audience).isEmpty())
+        .count();
+  }
 
   private void pack(RoundTracker.Result result) {
     Choice choice = result.choice();

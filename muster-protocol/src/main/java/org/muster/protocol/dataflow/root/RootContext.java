@@ -82,8 +82,7 @@ final class RootContext {
       Key key, Procedure<Q, R> namespace, Put.Listener<Q, R> listener) {
     Query query = job.query();
     return job.own(
-        job.dht()
-            .put(key, namespace, Precedence.of(query), query.getAskingSite(), listener));
+        job.dht().put(key, namespace, Precedence.of(query), query.getAskingSite(), listener));
   }
 
   AggregateRequest.Builder forAggregator(Holder holder) {

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.transfer;
 
-import org.muster.core.query.Query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Empty;
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.MemoryBudget;
@@ -41,7 +41,11 @@ final class Push implements Cancellable {
    * @param furtherChunks the room for more, which a block does without if it is taken
    */
   record Means(
-      Loop loop, Dht dht, Spills spills, MemoryBudget firstChunks, MemoryBudget furtherChunks) { Means confinedTo(Query query) { return new Means(loop, dht.confinedTo(query), spills, firstChunks, furtherChunks); } }
+      Loop loop, Dht dht, Spills spills, MemoryBudget firstChunks, MemoryBudget furtherChunks) {
+    Means confinedTo(Query query) {
+      return new Means(loop, dht.confinedTo(query), spills, firstChunks, furtherChunks);
+    }
+  }
 
   private final Means means;
   private final String site;

@@ -151,7 +151,14 @@ public final class Transfers {
             .setCount(chunks.size())
             .build();
     Push push =
-        new Push(means.confinedTo(query), to.getSite(), header, chunks, Precedence.of(query), delivered, failed);
+        new Push(
+            means.confinedTo(query),
+            to.getSite(),
+            header,
+            chunks,
+            Precedence.of(query),
+            delivered,
+            failed);
     push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
     return push;
   }

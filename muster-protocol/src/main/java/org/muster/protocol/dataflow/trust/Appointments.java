@@ -1,9 +1,9 @@
 package org.muster.protocol.dataflow.trust;
 
-import org.muster.core.query.Audience;
-import org.muster.core.query.Terms;
 import com.google.protobuf.ByteString;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.protocol.overlay.Cells;
@@ -38,7 +38,10 @@ public final class Appointments {
   }
 
   /** It goes by the whole pact's size, so that no asker gains a role by addressing few others. */
-public boolean mayLeadOwn(Terms terms) { return members() < SMALLEST_DELEGATING_PACT || Audience.of(terms).among(overlay.roster().members()).stream().allMatch(member -> member.site().equals(overlay.self()));
+  public boolean mayLeadOwn(Terms terms) {
+    return members() < SMALLEST_DELEGATING_PACT
+        || Audience.of(terms).among(overlay.roster().members()).stream()
+            .allMatch(member -> member.site().equals(overlay.self()));
   }
 
   public Appointment ofRoot(SignedQuery query, String root) {

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.trust;
 
-import org.muster.core.query.Audience;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import org.muster.core.plan.checks.InvalidPlanException;
 import org.muster.core.plan.checks.PlanChecker;
 import org.muster.core.plan.checks.PlanParts;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.transport.Messages;
@@ -75,7 +75,8 @@ public final class QuerySignatures {
     // The version comes first, because a later release's plan may look malformed to this one.
     if (!version.canCompute(sound.get().query(), sound.get().parts())) {
       responder.reply(outdated);
-    } else if (!sound.get().wellFormed() || Audience.of(sound.get().query()).excludes(overlay.self(), overlay.roster())) {
+    } else if (!sound.get().wellFormed()
+        || Audience.of(sound.get().query()).excludes(overlay.self(), overlay.roster())) {
       responder.reply(rejection);
     } else {
       return Optional.of(sound.get().query());

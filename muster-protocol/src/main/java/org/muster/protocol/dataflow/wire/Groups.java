@@ -1,9 +1,9 @@
 package org.muster.protocol.dataflow.wire;
 
-import org.muster.core.query.Audience;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.muster.core.query.Audience;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.protocol.overlay.Cells;
@@ -21,7 +21,8 @@ public final class Groups {
 
   public static List<String> members(Group group, Roster roster, Audience audience) {
     return Lists.transform(
-        audience.among(new Cells(roster, group.getBits()).members(group.getPrefix())), Member::site);
+        audience.among(new Cells(roster, group.getBits()).members(group.getPrefix())),
+        Member::site);
   }
 
   /** A site's group follows from its name, so this needs no roster. */

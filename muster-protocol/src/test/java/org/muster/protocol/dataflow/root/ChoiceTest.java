@@ -1,10 +1,10 @@
 package org.muster.protocol.dataflow.root;
 
-import org.muster.core.query.Audience;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
@@ -54,7 +54,8 @@ class ChoiceTest {
   @SuppressWarnings("NullAway") // A choice reads only the reports.
   private Choice choose(AggregateReport.Builder... seals) {
     return Choice.of(
-        roster, Audience.ALL,
+        roster,
+        Audience.ALL,
         List.of(seals).stream().map(seal -> new Choice.Offer(null, null, seal.build())).toList(),
         _ -> MissingSite.Reason.UNREACHABLE);
   }
