@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.muster.core.plan.checks.PlanVersion;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
@@ -120,8 +121,19 @@ public final class LocalEngine implements Engine {
    * from any thread, and cancelling the future stops the work.
    */
   public CompletableFuture<Computed<ByteString>> computeAlone(Query query) {
-    CompletableFuture<Computed<ByteString>> rows = new CompletableFuture<>();
-    Cancellable work = finish(query, List.of(), rows::complete);
+    return asFuture(done -> finish(query, List.of(), done));
+  }
+
+  /** Like {@link #computeAlone}, but answers any plan, from this site's own logs. */
+  public CompletableFuture<Computed<OwnRows>> readOwnLogs(Query query) {
+    Step<OwnRows> step =
+        computation -> contributions.ofOwnLogs(query, computation, workers.spool()::spill);
+    return asFuture(done -> submit(query, step, done));
+  }
+
+  private <T> CompletableFuture<T> asFuture(Function<Consumer<T>, Cancellable> start) {
+    CompletableFuture<T> rows = new CompletableFuture<>();
+    Cancellable work = start.apply(rows::complete);
     var _ = rows.whenComplete((_, _) -> loop.execute(work::cancel));
     return rows;
   }

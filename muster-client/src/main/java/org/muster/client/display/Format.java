@@ -39,6 +39,11 @@ public enum Format {
     };
   }
 
+  /** Writes a page that follows another. */
+  public String renderFurther(Answer page) {
+    return this == CSV ? csv(List.of(), page.rows()) : render(page);
+  }
+
   private static String table(List<String> names, List<List<JsonNode>> rows) {
     List<Boolean> numeric =
         IntStream.range(0, names.size())
@@ -70,7 +75,9 @@ public enum Format {
             .quoteStrategy(QuoteStrategies.EMPTY)
             .lineDelimiter(LineDelimiter.LF)
             .build(text)) {
-      csv.writeRecord(names);
+      if (!names.isEmpty()) {
+        csv.writeRecord(names);
+      }
       for (List<JsonNode> row : rows) {
         csv.writeRecord(row.stream().map(value -> value.isNull() ? null : text(value)).toList());
       }

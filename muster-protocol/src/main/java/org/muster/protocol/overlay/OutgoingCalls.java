@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
@@ -41,17 +42,23 @@ final class OutgoingCalls {
   }
 
   <Q extends MessageLite, R extends MessageLite> Cancellable call(
-      Procedure<Q, R> procedure, Q body, Frame.Request.Builder request, ReplyListener<R> listener) {
-    return start(new Call<>(procedure, body, request, listener, null));
+      Procedure<Q, R> procedure,
+      Q body,
+      Frame.Request.Builder request,
+      Predicate<String> mayRelay,
+      ReplyListener<R> listener) {
+    return start(new Call<>(procedure, body, request, mayRelay, listener, null));
   }
 
   <Q extends MessageLite, R extends MessageLite> Session<Q> open(
       Procedure<Q, R> procedure,
       Q body,
       Frame.Request.Builder request,
+      Predicate<String> mayRelay,
       Session.Listener<R> listener) {
     return start(
-        new Call<>(procedure, body, request.setVersion(1).setOpens(true), listener, listener));
+        new Call<>(
+            procedure, body, request.setVersion(1).setOpens(true), mayRelay, listener, listener));
   }
 
   static boolean hasWaitedItsTurn(Frame.ProbeReply reply) {
@@ -93,6 +100,10 @@ final class OutgoingCalls {
 
   void reconnected() {
     for (Call<?, ?> call : List.copyOf(calls.values())) {
+      if (call.hasForbiddenRoute()) {
+        call.setSilent(true);
+        continue;
+      }
       call.setSilent(false);
       if (call.isOpen() && (call.stage == Stage.HELD_BACK || call.isQueuedOnOldRoute())) {
         call.send();
@@ -105,7 +116,7 @@ final class OutgoingCalls {
   private <Q extends MessageLite> Session<Q> start(Call<Q, ?> call) {
     calls.put(call.request.getCall(), call);
     if (detector.suspects(site)) {
-      loop.execute(() -> call.setSilent(detector.suspects(site)));
+      loop.execute(call::reviewSilence);
     } else {
       call.send();
     }
@@ -131,6 +142,11 @@ final class OutgoingCalls {
     long usualMillis = detector.usualMillis(site);
     for (Call<?, ?> call : calls.values()) {
       gap = Math.min(gap, call.gapMillis(usualMillis));
+      if (call.hasForbiddenRoute()) {
+        // The callee would send its reply back by the way that a renewal came.
+        loop.execute(call::reviewSilence);
+        continue;
+      }
       // A probe would overtake a request that is still queued, and find it unknown.
       call.probed |= probing && call.stage == Stage.SENT;
       if (probing && (call.stage == Stage.SENT || call.hasOpenedSession())) {
@@ -163,6 +179,7 @@ final class OutgoingCalls {
   private final class Call<Q extends MessageLite, R extends MessageLite> implements Session<Q> {
     final Procedure<Q, R> procedure;
     final Frame.Request.Builder request;
+    final Predicate<String> mayRelay;
     final ReplyListener<R> listener;
 
     /** The same listener for a session, and null for a plain call. */
@@ -182,10 +199,12 @@ final class OutgoingCalls {
         Procedure<Q, R> procedure,
         Q body,
         Frame.Request.Builder request,
+        Predicate<String> mayRelay,
         ReplyListener<R> listener,
         Session.@Nullable Listener<R> session) {
       this.procedure = procedure;
       this.request = request.setBody(Messages.serialize(body));
+      this.mayRelay = mayRelay;
       this.listener = listener;
       this.session = session;
     }
@@ -196,10 +215,7 @@ final class OutgoingCalls {
       if (isOpen() && !bytes.equals(request.getBody())) {
         request.setBody(bytes).setVersion(request.getVersion() + 1);
         if (detector.suspects(site)) {
-          queued.cancel();
-          sendings++;
-          stage = Stage.HELD_BACK;
-          probed = false;
+          holdBack();
         } else {
           send();
         }
@@ -265,6 +281,9 @@ final class OutgoingCalls {
      * about again, by a probe that waits its turn behind them in both directions.
      */
     boolean confirmsLoss(Frame.ProbeReply reply) {
+      if (hasForbiddenRoute()) {
+        return false;
+      }
       if (hasWaitedItsTurn(reply)) {
         return reply.getProbeSentAt() == IN_TURN + sendings;
       }
@@ -283,7 +302,28 @@ final class OutgoingCalls {
       return false;
     }
 
+    boolean hasForbiddenRoute() {
+      String relay = detector.routeTo(site).relay();
+      return relay != null && !mayRelay.test(relay);
+    }
+
+    void reviewSilence() {
+      setSilent(isOpen() && (detector.suspects(site) || hasForbiddenRoute()));
+    }
+
+    private void holdBack() {
+      queued.cancel();
+      sendings++;
+      stage = Stage.HELD_BACK;
+      probed = false;
+    }
+
     void send() {
+      if (hasForbiddenRoute()) {
+        holdBack();
+        loop.execute(this::reviewSilence);
+        return;
+      }
       queued.cancel();
       stage = Stage.QUEUED;
       probed = false;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.muster.peer.api.Caller;
 import org.muster.peer.api.Questions;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
@@ -25,10 +26,10 @@ public final class Interpreter {
 
   /** The analyst is the token's holder; the database is whatever the client called it. */
   public Interpreter(
-      Questions questions, LocalPlans local, Settings settings, String analyst, String database) {
+      Questions questions, LocalPlans local, Settings settings, Caller analyst, String database) {
     this.session = new SessionCommands(settings);
     this.pact = new PactQuestions(questions, local, settings, analyst);
-    this.catalogue = new Catalogue(settings, analyst, database);
+    this.catalogue = new Catalogue(settings, analyst.name(), database);
   }
 
   public Result run(SqlText given, List<AttachedList> lists) throws SqlError {

@@ -2,8 +2,12 @@
 
 import { byId } from "../dom.js";
 import { chip } from "../widgets.js";
+import { currentAddressees, setAddressees } from "./addressees.js";
 
-/** @typedef {{min_coverage?: number | null, deadline_ms?: number | null} & Record<string, unknown>} Terms */
+/**
+ * @typedef {{min_coverage?: number | null, deadline_ms?: number | null} & import("./addressees.js").Addressees
+ *   & Record<string, unknown>} Terms
+ */
 
 /** @type {Record<string, unknown>} */
 let others = {};
@@ -13,6 +17,7 @@ const input = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (byI
 /** @returns {Terms} */
 export const currentTerms = () => ({
   ...others,
+  ...currentAddressees(),
   min_coverage: input("coverage").valueAsNumber / 100,
   deadline_ms: Math.round(input("deadline").valueAsNumber * 1000),
 });
@@ -22,7 +27,8 @@ export const currentTerms = () => ({
  *
  * @param {Terms} terms
  */
-export function setTerms({ min_coverage, deadline_ms, ...rest }) {
+export function setTerms({ min_coverage, deadline_ms, local, sites, ...rest }) {
+  setAddressees({ local, sites });
   input("coverage").valueAsNumber = Number((100 * (min_coverage ?? 0.9)).toPrecision(12));
   input("deadline").valueAsNumber = (deadline_ms ?? 20_000) / 1000;
   setOthers(rest);
