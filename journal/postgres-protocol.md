@@ -43,3 +43,27 @@ added to the rows afterwards. Only the end, because anywhere else would shift `G
 
 Muster's timestamps are UTC, without a zone. Sent so, JDBC and node-postgres would read them in the
 client's local zone, and silently show another instant. They go out as `timestamptz`.
+
+## A catalogue with PostgreSQL's shape
+
+The first catalogue had just the columns that psql, JDBC and Grafana read. SQLAlchemy could not connect, and DBeaver could not list the tables.
+Each new client failed on the next missing column, so the fault was the method.
+
+| option | why not, or why |
+| --- | --- |
+| Recognise each client's statements, and send canned rows | It breaks with each release of each client. SQLAlchemy builds its statements from the caller's arguments |
+| Use DuckDB's own `pg_catalog` | It describes DuckDB's types and the helper tables, and has no `inet` |
+| **Give the common tables all of PostgreSQL 15's columns, and translate constructs** | Chosen. `catalogue-tables.txt` holds the shapes, and a query's database gets only the tables that it names or that have rows |
+
+A catalogue query takes 60 to 100 ms, with four peers on two cores. `regclass` has no counterpart in DuckDB, so a literal that is cast to it becomes a number, and anything else a name.
+
+Three guesses were wrong:
+
+- Integer arrays in the catalogue were sent as `int4[]`. asyncpg looks up such a type with a query that itself gives one, and recursed for a minute. They are `oid[]` now.
+- A statement that read an empty table such as `pg_index` was never run, so `count(*)` of it gave no row. That shortcut is now taken only when DuckDB cannot read the statement.
+- `current_setting` was taken to get a bare literal. SQLAlchemy casts each parameter.
+
+Parameters are now described with the planner's types. Only binary values are read by them, so a client that sends text is bound as before.
+
+**Rows to pandas.** With four peers and the client on the same two cores, a stored answer of 100,000 whole flows reaches psql in 0.74 to 0.81 s, of which fetching it is 0.21 s.
+It reaches psycopg in 0.7 to 1.1 s, and a data frame in 1.9 to 3.0 s. So the aim of one second to pandas is missed, and the larger part is the client's making of Python objects.

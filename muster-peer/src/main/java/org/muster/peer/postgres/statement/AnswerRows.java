@@ -102,7 +102,12 @@ final class AnswerRows extends AbstractList<List<@Nullable String>> {
 
   /** From {@code 2027-01-04T13:00:00.120Z} to {@code 2027-01-04 13:00:00.12+00}. */
   static String timestamp(String iso) {
-    return iso.replace('T', ' ').replaceFirst("(?:\\.0*|(\\.\\d*[1-9])0*)?Z$", "$1+00");
+    int end = iso.length() - 1;
+    int point = iso.indexOf('.');
+    while (point >= 0 && end > point && (iso.charAt(end - 1) == '0' || end - 1 == point)) {
+      end--;
+    }
+    return iso.endsWith("Z") ? iso.substring(0, end).replace('T', ' ') + "+00" : iso;
   }
 
   private static @Nullable String text(JsonNode value, ValueType type) {

@@ -33,7 +33,7 @@ final class Catalogue {
           "current_database",
           "current_catalog",
           "current_user",
-          "session_user");
+          "regclass", "regtype", "to_regclass", "to_regtype", "has_table_privilege", "session_user");
 
   /**
    * Catalogue tables for features that Muster lacks. Clients read them for every table, often with SQL that DuckDB cannot read.

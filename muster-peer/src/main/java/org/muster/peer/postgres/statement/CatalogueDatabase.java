@@ -161,7 +161,8 @@ final class CatalogueDatabase {
             case "DOUBLE" -> ValueType.DOUBLE;
             case "TIMESTAMP" -> ValueType.INSTANT;
             case "VARCHAR[]" -> ValueType.TEXT_ARRAY;
-case "INTEGER[]" -> ValueType.INTEGER_ARRAY;
+// asyncpg would look up any other array type, with the very query that gave this one.
+case "INTEGER[]" -> ValueType.OID_ARRAY;
 case "BIGINT[]" -> ValueType.BIGINT_ARRAY;
 default -> ValueType.TEXT;
           };

@@ -59,8 +59,8 @@ final class CatalogueDialect {
       return new Replacement(1, "standard");
     } else if (statement.has(index, "json_build_object", "(")) {
       return new Replacement(1, "json_object");
-    } else if (statement.has(index, "current_setting", "(") && statement.has(index + 3, ")")) {
-      return new Replacement(4, quote(settings.show(statement.value(index + 2))));
+    } else if (statement.has(index, "current_setting", "(") && isLoneLiteral(index + 2)) {
+return new Replacement(1 + statement.bracketed(index + 1), quote(settings.show(statement.value(index + 2))));
     } else if (statement.has(index, "(", "select", "case", "when", "trim", "(", "s", "[")) {
       // Grafana's way of listing the search path, with set-returning functions in FROM.
       return new Replacement(statement.bracketed(index), "('public')");
@@ -103,6 +103,11 @@ final class CatalogueDialect {
     } catch (Rejection | IllegalArgumentException malformed) {
       throw new SqlError(State.INVALID_VALUE, "An array is malformed: " + malformed.getMessage());
     }
+  }
+
+  /** Whether a call's only argument is a literal, which a driver may have cast. */
+  private boolean isLoneLiteral(int index) {
+    return statement.has(index + 1, ")") || (statement.has(index + 1, ":", ":") && statement.has(index + 4, ")"));
   }
 
   private boolean isObjectCast(int index) {

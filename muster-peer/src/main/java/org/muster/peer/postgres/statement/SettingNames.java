@@ -41,7 +41,8 @@ final class SettingNames {
 /** The values of those unused settings that drivers read. */
   static Optional<String> valueWhenUnset(String key) {
     return switch (key) {
-      case "jit" -> Optional.of("off");
+      case "default_table_access_method" -> Optional.of("heap");
+case "jit" -> Optional.of("off");
       case "default_transaction_read_only" -> Optional.of("on");
       case "default_transaction_isolation" -> Optional.of("read committed");
       default -> Optional.empty();

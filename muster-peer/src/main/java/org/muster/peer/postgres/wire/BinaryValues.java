@@ -49,7 +49,7 @@ public final class BinaryValues {
       case BOOLEAN -> new byte[] {(byte) (text.equals("t") ? 1 : 0)};
       case SMALLINT -> Shorts.toByteArray(Short.parseShort(text));
       case INTEGER -> Ints.toByteArray(Integer.parseInt(text));
-      case OID -> Ints.toByteArray(Integer.parseUnsignedInt(text));
+      case OID -> Ints.toByteArray((int) Long.parseLong(text));
 case BIGINT -> Longs.toByteArray(Long.parseLong(text));
       case REAL -> Ints.toByteArray(Float.floatToIntBits(Float.parseFloat(text)));
       case DOUBLE -> Longs.toByteArray(Double.doubleToLongBits(Double.parseDouble(text)));

@@ -36,7 +36,7 @@ COPY_DONE('c'),
   private final DataOutputStream output;
 
   public Outgoing(OutputStream output) {
-    this.output = new DataOutputStream(new BufferedOutputStream(output));
+    this.output = new DataOutputStream(new BufferedOutputStream(output, 32 << 10));
   }
 
   public void signal(Signal signal) throws IOException {
@@ -96,8 +96,7 @@ COPY_DONE('c'),
 
   public void row(List<@Nullable String> values, List<ResultColumn> fields, Formats formats)
       throws IOException {
-    ByteArrayDataOutput body = ByteStreams.newDataOutput();
-    body.writeShort(values.size());
+ByteArrayDataOutput body = ByteStreams.newDataOutput(16 * values.size()); body.writeShort(values.size());
     for (int index = 0; index < values.size(); index++) {
       String value = values.get(index);
       if (value == null) {

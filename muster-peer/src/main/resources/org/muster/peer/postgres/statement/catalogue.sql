@@ -14,6 +14,9 @@ CREATE TYPE name AS TEXT;
 -- These take the place of DuckDB's own, and call the engine's functions, which take linear time.
 CREATE MACRO replace(text, old, new) AS text_replace(text::TEXT, old::TEXT, new::TEXT);
 CREATE MACRO like_escape(text, pattern, mark) AS text_like(text::TEXT, pattern::TEXT, mark::TEXT);
+CREATE MACRO not_like_escape(text, pattern, mark) AS NOT like_escape(text, pattern, mark);
+CREATE MACRO ilike_escape(text, pattern, mark) AS like_escape(lower(text), lower(pattern), mark);
+CREATE MACRO not_ilike_escape(text, pattern, mark) AS NOT ilike_escape(text, pattern, mark);
 CREATE MACRO "~~"(text, pattern) AS like_escape(text, pattern, '\');
 CREATE MACRO "!~~"(text, pattern) AS NOT like_escape(text, pattern, '\');
 CREATE MACRO "~~*"(text, pattern) AS like_escape(lower(text), lower(pattern), '\');
@@ -78,6 +81,7 @@ INSERT INTO pg_namespace (oid, nspname, nspowner) VALUES (11, 'pg_catalog', 10),
 INSERT INTO pg_roles (oid, rolname, rolconnlimit) VALUES (10, 'muster', -1);
 INSERT INTO pg_tablespace (oid, spcname, spcowner) VALUES (1663, 'pg_default', 10);
 INSERT INTO pg_settings BY NAME SELECT name, setting, setting AS reset_val FROM settings;
+INSERT INTO pg_settings (name, setting) VALUES ('max_index_keys', '32');
 
 INSERT INTO pg_database BY NAME
 SELECT 1 AS oid, database_name AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate, 'C' AS datctype,
@@ -119,17 +123,20 @@ SELECT database_name AS table_catalog, 'public' AS table_schema, table_name, nam
   'pg_catalog' AS udt_schema, short_name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM fields JOIN types ON types.oid = fields.type, session ORDER BY relation, number;
 
--- What regclass, regtype and regnamespace name. A macro's argument is bound inside its subquery,
--- so no column here has the name of one in the catalogue.
-CREATE VIEW objects (object_kind, object_id, object_schema, object_name, object_shown) AS
-SELECT 'regclass', oid, 'public', relname, relname FROM pg_class
-UNION ALL SELECT 'regtype', oid, 'pg_catalog', short_name, sql_name FROM types
-UNION ALL SELECT 'regnamespace', oid, NULL, nspname, nspname FROM pg_namespace;
+-- What regclass, regtype and regnamespace name, under each way to write it. It is a constant,
+-- because DuckDB takes no subquery in the condition of an outer join.
+SET VARIABLE objects = (
+  SELECT map(list(kind || ' ' || written), list({'number': oid, 'shown': shown}))
+  FROM (
+    SELECT DISTINCT kind, oid, shown, unnest([oid::TEXT, name, shown, prefix || name]) AS written
+    FROM (
+      SELECT 'regclass', oid, 'public.', relname, relname FROM pg_class
+      UNION ALL SELECT 'regtype', oid, 'pg_catalog.', short_name, sql_name FROM types
+      UNION ALL SELECT 'regnamespace', oid, '', nspname, nspname FROM pg_namespace) t (kind, oid, prefix, name, shown)));
 
-CREATE MACRO is_object(kind, given) AS object_kind = kind
-  AND list_contains([object_id::TEXT, object_name, object_shown, object_schema || '.' || object_name], lower(replace(given, '"', '')));
-CREATE MACRO number_of_object(kind, given) AS (SELECT min(object_id) FROM objects WHERE is_object(kind, given));
-CREATE MACRO name_of_object(given, kind) AS (SELECT min(object_shown) FROM objects WHERE is_object(kind, given));
+CREATE MACRO find_object(kind, given) AS getvariable('objects')[kind || ' ' || lower(translate(given::TEXT, '"', ''))];
+CREATE MACRO number_of_object(kind, given) AS find_object(kind, given)['number'];
+CREATE MACRO name_of_object(given, kind) AS find_object(kind, given)['shown'];
 CREATE MACRO to_regclass(given) AS number_of_object('regclass', given);
 CREATE MACRO to_regtype(given) AS number_of_object('regtype', given);
 CREATE MACRO to_regnamespace(given) AS number_of_object('regnamespace', given);
