@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.scenarios;
 
+import org.muster.core.query.MissingSite;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
@@ -21,13 +22,15 @@ import org.muster.lab.simulation.pact.Site;
  * Waits, misses and coverage of the questions that are sent from its creation until it is closed.
  */
 final class Tally implements Auditor {
-  private final Trial trial;
+  static final long PROMPT_MILLIS = 1_000;
+
+private final Trial trial;
   private final long from;
   private final Map<Shape, List<Long>> waitsByShape = new EnumMap<>(Shape.class);
   private final List<Long> waits = new ArrayList<>();
   private final Multiset<String> misses = TreeMultiset.create();
   private long until = Long.MAX_VALUE;
-  private long healthy;
+  private int slowMisses;private long healthy;
   private long healthyCovered;
   private double worstCoverage = 1;
   private String worstAnswer = "";
@@ -56,7 +59,8 @@ final class Tally implements Auditor {
         || !question.asker().running().wasGood(question.sentAt(), now)) {
       return;
     }
-    switch (reply) {
+    if (!(reply instanceof Reply.Answered) && now - question.sentAt() > PROMPT_MILLIS) {slowMisses++;}
+switch (reply) {
       case Reply.Answered(SeenAnswer answer) -> {
         waits.add(now - question.sentAt());
         waitsByShape.computeIfAbsent(question.shape(), _ -> new ArrayList<>()).add(waits.getLast());
@@ -68,7 +72,7 @@ final class Tally implements Auditor {
       }
       case Reply.Refused(Outcome.Refusal refusal) ->
           misses.add(refusal.getMessage().replaceAll("[0-9][0-9.]*", "N"));
-      case Reply.Overloaded _ -> misses.add("429");
+      case Reply.Overloaded _ -> misses.add(now - question.sentAt() > PROMPT_MILLIS ? "slow 429" : "429");
       case Reply.Failed _, Reply.TimedOut _ -> misses.add(reply.toString());
     }
   }
@@ -81,7 +85,14 @@ final class Tally implements Auditor {
     return misses.size();
   }
 
-  String reasonsForMisses() {
+  int slowMisses() {return slowMisses;}
+
+List<Long> waitsOf(Shape shape) {return waitsByShape.getOrDefault(shape, List.of());}
+
+/** Returns the share of the healthy sites that the answers covered. */
+double coverage() {return (double) healthyCovered / Math.max(1, healthy);}
+
+String reasonsForMisses() {
     return misses.isEmpty() ? "" : misses.toString();
   }
 
@@ -100,7 +111,7 @@ final class Tally implements Auditor {
         phase, answers(), misses(), reasonsForMisses(), describe(waits) + slowest);
     trial.note(
         "  healthy sites covered: %.3f%% in all, %.3f%% at worst %s",
-        100.0 * healthyCovered / Math.max(1, healthy), 100 * worstCoverage, worstAnswer);
+        100 * coverage(), 100 * worstCoverage, worstAnswer);
   }
 
   void reportShapes() {
@@ -143,7 +154,7 @@ final class Tally implements Auditor {
     if (coverage < worstCoverage) {
       worstCoverage = coverage;
       worstAnswer =
-          "(%s leaves out %s and %d more)".formatted(question, holes.getFirst(), holes.size() - 1);
+          "(%s leaves out %s and %d more; the missing are %s)".formatted(question, holes.getFirst(), holes.size() - 1, answer.missing().stream().map(MissingSite::getReason).distinct().toList());
     }
   }
 }

@@ -1,0 +1,119 @@
+package org.muster.lab.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Site;
+
+/** Admission in a pact whose rate is set exactly, by the time that its slowest sites take. */
+@Execution(CONCURRENT)
+class SlowestSiteTest {
+  private static final int ANALYSTS = 200;
+
+  private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(16, 0.001);
+  private final Load load = new Load(trial, List.of(Shape.HISTOGRAM));
+
+  /** They hold no roles, so each has one job for a question. */
+  private final List<Site> thin = List.of(2, 7, 12).stream().map(trial.pact.sites()::get).toList();
+
+  @ParameterizedTest
+  @CsvSource({"1, 12, 0", "3, 12, 0", "3, 12, 6000", "3, 15, 10000"})
+  void analystsWhomThePactCanJustCarryAreAllAnsweredInFull(int slowSites, int perSecond, long arrivalMillis) {
+    slowDown(slowSites, perSecond);
+
+    Tally tally = tally(() -> load.closedLoop(ANALYSTS, arrivalMillis, 40_000));
+
+    assertThat(tally.reasonsForMisses()).isEmpty();
+    assertThat(tally.coverage()).isEqualTo(1);
+  }
+
+  @Test
+  void aColdPactTurnsNothingOfTheSteadyLoadAway() {
+    slowDown(3, 1);
+    trial.world.schedule(8_000, () -> slowDown(3, 5));
+    trial.world.schedule(12_000, () -> slowDown(3, 15));
+
+    Tally tally = tally(() -> load.openLoop(7, 40_000));
+
+    assertThat(tally.reasonsForMisses()).isEmpty();
+    assertThat(tally.coverage()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aFloodThatMeetsAnIdlePactLosesOnlyItsExcessAndAtOnce(int slowSites) {
+    slowDown(slowSites, 20);
+
+    Tally tally = tally(() -> load.openLoop(60, 30_000));
+
+    assertThat(tally.answers()).isGreaterThan(20 * 35);
+    assertThat(tally.slowMisses()).isZero();
+    assertThat(tally.coverage()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10", "3, 8", "3, 2"})
+  void aSlowPactSoonGivesItsFullRateWithFullCoverage(int slowSites, int perSecond) {
+    slowDown(slowSites, perSecond);
+    load.openLoop(3 * perSecond, 35_000);
+
+    Tally tally = tally(() -> load.openLoop(3 * perSecond, 50_000));
+
+    assertThat(tally.answers()).isGreaterThan(perSecond * 45);
+    assertThat(tally.slowMisses()).isZero();
+    assertThat(tally.coverage()).isGreaterThan(0.999);
+  }
+
+  @Test
+  void lookUpsGetThroughAPactThatTurnsOthersAway() {
+    slowDown(3, 4);
+    Load mixed = new Load(trial, List.of(Shape.LOOKUP, Shape.HISTOGRAM, Shape.HISTOGRAM, Shape.HISTOGRAM));
+    mixed.openLoop(7, 48_000);
+
+    Tally tally = tally(() -> mixed.openLoop(7, 40_000));
+
+    assertThat(tally.misses()).isPositive();
+    assertThat(tally.waitsOf(Shape.LOOKUP)).hasSize(70).allMatch(millis -> millis < 3_000);
+  }
+
+  @Test
+  void aHopelesslySlowSiteCostsNoAnswerOfTheSteadyLoad() {
+    slowDown(1, 1);
+
+    Tally tally = tally(() -> load.openLoop(7, 80_000));
+
+    assertThat(tally.reasonsForMisses()).isEmpty();
+    assertThat(tally.worstCoverage()).isEqualTo(15 / 16.0);
+  }
+
+  @Test
+  void analystsAreLetBackInOnceThePactCanCarryThem() {
+    slowDown(3, 3);
+    trial.world.schedule(25_000, () -> slowDown(3, 14));
+    Tally[] later = new Tally[1];
+    trial.world.schedule(55_000, () -> later[0] = new Tally(trial));
+
+    Tally all = tally(() -> load.closedLoop(ANALYSTS, 75_000));
+
+    assertThat(all.misses()).isPositive();
+    assertThat(later[0].reasonsForMisses()).isEmpty();
+  }
+
+  private void slowDown(int sites, int perSecond) {
+    thin.stream().limit(sites).forEach(site -> site.model().delayEachJob(1_000 / perSecond - 1));
+  }
+
+  private Tally tally(Runnable asking) {
+    Tally tally = new Tally(trial);
+    asking.run();
+    tally.close();
+    return tally;
+  }
+}
