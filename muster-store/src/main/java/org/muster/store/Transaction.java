@@ -92,6 +92,15 @@ public final class Transaction {
     return receipt;
   }
 
+  /**
+   * Withdraws batches whose records this transaction stores anew. A restored backup must not repeat
+   * that, since it lacks the new rows.
+   */
+  Receipt supersede(Collection<Long> batches) throws SQLException {
+    return add(
+        new Withdrawing(open.ledger(), connection(), head).run(Withdrawal.ofBatches(batches)));
+  }
+
   /** Carries out a withdrawal that another copy of this store has made. */
   void repeat(SavedWithdrawal saved) throws SQLException {
     Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
@@ -126,6 +135,18 @@ public final class Transaction {
                 most);
     countHeld(-taken.size());
     return taken;
+  }
+
+  /** Returns how many records are held for a cause by now. */
+  public long heldAs(HoldCause cause) throws SQLException {
+    return Database.number(
+            connection(), "SELECT count(*) FROM held WHERE cause = '" + cause.name() + "'")
+        .orElse(0);
+  }
+
+  /** The snapshot that this has made so far. */
+  Head head() {
+    return head;
   }
 
   /** The snapshot that this began with. */
