@@ -115,7 +115,7 @@ public final class ProtocolStack {
             new AnswerInspector(overlay, membership::learnFrom)::check,
             membership::learnFrom,
             () -> membership.isReady() && overlay.isSettled());
-    dataflow.countBacklog(answers::backlogMillis);
+    dataflow.countStoring(answers::backlogMillis);
     recovery.countCopiesWith(answers::copies);
     directory.onChange(() -> loop.execute(recovery::rosterChanged));
   }
@@ -197,17 +197,22 @@ public final class ProtocolStack {
     recovery.accept(done);
   }
 
-  /** To be asked once for each question, before it is planned. See {@link Dataflow#turnAway}. */
-  public Optional<Outcome> turnAway(long remainingMillis) {
+  /** See {@link Dataflow#takesOnlyLookUps}. */
+public boolean takesOnlyLookUps(long remainingMillis) {
+return dataflow.takesOnlyLookUps(remainingMillis);
+}
+
+/** To be asked once for each question. See {@link Dataflow#turnAway}. */
+  public Optional<Outcome> turnAway(long remainingMillis, boolean isLookUp) {
     return answers
         .quotaObjection()
         .map(message -> Outcome.newBuilder().setOverloaded(message).build())
-        .or(() -> dataflow.turnAway(remainingMillis));
+        .or(() -> dataflow.turnAway(remainingMillis, isLookUp));
   }
 
   /** Counts a question as part of the pact's queue, until the result is cancelled. */
-  public Cancellable countPlanning(Terms terms) {
-    return dataflow.countPlanning(terms);
+  public Cancellable countPlanning() {
+    return dataflow.countPlanning();
   }
 
   public Asking ask(PlannedQuestion question, long remainingMillis, Consumer<Outcome> done) {

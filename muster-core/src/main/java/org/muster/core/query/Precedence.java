@@ -44,7 +44,12 @@ public final class Precedence {
     return nowMillis + Math.clamp(remainingMillis, 0, LONGEST_DEADLINE_MILLIS);
   }
 
-  public static Query assign(Query query, long precedence) {
+  /** Whether a question with this much time left goes well ahead of the usual ones. */
+public static boolean isHurried(long remainingMillis) {
+return remainingMillis < LONGEST_DEADLINE_MILLIS - LOOK_UP_MILLIS;
+}
+
+public static Query assign(Query query, long precedence) {
     return query.toBuilder().setPrecedence(precedence).build();
   }
 }

@@ -103,11 +103,9 @@ public final class Dataflow {
     dht.subscribe(Procedures.PROGRESS, roots::progress);
   }
 
-  /**
-   * Counts a queue outside the dataflow, which queries also wait in, as part of this peer's load.
-   */
-  public void countBacklog(LongSupplier millis) {
-    context.admission().watch(millis);
+  /** See {@link Admission#watchStoring}. */
+public void countStoring(LongSupplier millis) {
+context.admission().watchStoring(millis);
   }
 
   /** See {@link IssueDates#bound}. */
@@ -124,9 +122,14 @@ public final class Dataflow {
     return context.lists();
   }
 
-  /** The outcome of a question that is not worth planning, since the pact is flooded. */
-  public Optional<Outcome> turnAway(long remainingMillis) {
-    if (context.admission().hasRoom(remainingMillis)) {
+  /** Whether a question must be planned to tell if it is turned away, since a look-up would not be. */
+public boolean takesOnlyLookUps(long remainingMillis) {
+return !context.admission().hasRoom(remainingMillis) && context.admission().hasRoomForALookUp();
+}
+
+/** The outcome of a question for which the pact has no time. */
+public Optional<Outcome> turnAway(long remainingMillis, boolean isLookUp) {
+if (context.admission().hasRoom(remainingMillis) || (isLookUp && context.admission().hasRoomForALookUp())) {
       return Optional.empty();
     }
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
@@ -134,8 +137,8 @@ public final class Dataflow {
   }
 
   /** Counts a question as part of the pact's queue while it is being planned. */
-  public Cancellable countPlanning(Terms terms) {
-    return context.admission().atAskingPeer(terms);
+  public Cancellable countPlanning() {
+    return context.admission().planning();
   }
 
   /**

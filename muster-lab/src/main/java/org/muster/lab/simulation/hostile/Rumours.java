@@ -12,19 +12,14 @@ import org.muster.protocol.overlay.Overlay;
 
 /** False reports of overload, which would have roots turn queries away. */
 record Rumours(Overlay overlay, Transport transport) {
-  /** Ten minutes of work, in a queue that grows fast and whose queries all miss their deadlines. */
+  /** Ten minutes of work, in a queue whose queries all miss their deadlines. */
   private static final Frame FLOODED =
       Frame.newBuilder()
           .setProbe(Frame.Probe.newBuilder().setSentAt(Long.MIN_VALUE))
           .setLoad(
               LoadReport.newBuilder()
                   .setBacklogMillis(600_000)
-                  .setOpen(100_000)
-                  .addAllGrowth(List.of(20_000, 20_000, 20_000))
-                  .setEnded(100)
-                  .setLate(100)
-                  .setWaitMillis(2_000_000)
-                  .setDeadlineMillis(2_000_000))
+                  .setStoringMillis(600_000).setQueued(100_000).addPlaces(0).setLookUps(100_000).setMissed(100_000).setMissedByMany(100_000))
           .build();
 
   /** Returns how many it sent. */

@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.pact;
 
+import org.muster.core.query.LookUps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,12 +52,13 @@ public final class SimulatedClients {
     waiting++;
     world.schedule(
         terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
-    Optional<Outcome> turnedAway = asker.stack().turnAway(terms.getDeadlineMillis());
+    Plan plan = shape.plan();
+Optional<Outcome> turnedAway = asker.stack().turnAway(terms.getDeadlineMillis(), LookUps.isLookUp(plan));
     if (turnedAway.isPresent()) {
       world.schedule(0, () -> ending.accept(read(turnedAway.get())));
       return;
     }
-    Plan plan = shape.plan();
+    
     asker
         .stack()
         .ask(

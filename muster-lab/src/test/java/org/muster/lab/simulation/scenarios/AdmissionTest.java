@@ -52,7 +52,7 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedFailure("flood-outlasted-itself-behind-a-cut")
+  
   void questionsThatPileUpBehindACutDoNotProlongAFlood() {
     new Load(trial).openLoop(60, 15_000);
     trial.awaitReplies();

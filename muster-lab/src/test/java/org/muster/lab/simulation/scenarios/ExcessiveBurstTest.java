@@ -70,7 +70,7 @@ class ExcessiveBurstTest {
   }
 
   @Test
-  @ExpectedFailure("burst-on-an-idle-pact-got-no-429")
+  
   void theFewAnswersOfAVeryShortBurstCoverTheSitesToo() {
     Terms terms = Terms.newBuilder().setDeadlineMillis(4_000).setMinCoverage(0.5).build();
     checkBurst(trial::anyServing, 40, terms, 1);

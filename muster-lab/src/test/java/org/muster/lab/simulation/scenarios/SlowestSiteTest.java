@@ -1,5 +1,7 @@
 package org.muster.lab.simulation.scenarios;
 
+import org.muster.lab.simulation.model.ModelSite;
+import org.muster.lab.simulation.model.Machine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -36,9 +38,11 @@ class SlowestSiteTest {
 
   @Test
   void aColdPactTurnsNothingOfTheSteadyLoadAway() {
-    slowDown(3, 1);
-    trial.world.schedule(8_000, () -> slowDown(3, 5));
-    trial.world.schedule(12_000, () -> slowDown(3, 15));
+    slowDown(3, 15);
+List<ModelSite> cold = thin.stream().map(Site::model).toList();
+new Machine(cold, 3, 1 / 15.0).moveIn();
+trial.world.schedule(8_000, new Machine(cold, 3, 1 / 3.0)::moveIn);
+trial.world.schedule(12_000, new Machine(cold, 3, 1)::moveIn);
 
     Tally tally = tally(() -> load.openLoop(7, 40_000));
 

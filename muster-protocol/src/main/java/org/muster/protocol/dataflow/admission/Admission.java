@@ -2,77 +2,79 @@ package org.muster.protocol.dataflow.admission;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.muster.core.query.LookUps;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
-import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.runtime.Scope;
+import org.muster.core.runtime.Loop;
 import org.muster.core.transport.LoadReport;
-import org.muster.protocol.dataflow.wire.Timetable;
+import org.muster.protocol.dataflow.admission.OwnLoad.Kind;
+import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
 
 /**
- * One peer's view of the pact's load, and its decisions on new queries.
+ * One peer's view of the pact's load, and its decisions on queries.
  *
  * <p>Every site serves every query in one order, so a query that is taken on too late is not merely
  * lost: it uses up the time of those behind it. The asking peer therefore applies the {@link
- * FloodRule} before it spends anything on a question.
+ * Window} before it spends anything on a question. A burst is in before it has been counted, so the
+ * root goes on applying it while the query waits. Nobody else drops work.
  */
 public final class Admission {
   /** A peer with this much work waiting is behind. */
   private static final long BEHIND_MILLIS = 500;
 
-  private static final long REVIEW_GAP_MILLIS = 500;
+  private static final long REVIEW_GAP_MILLIS = 250;
 
   /** The pact is busy if more than this share of the neighbours are behind. */
   private static final double BUSY_SHARE = 0.1;
-
-  /** It is crowded if more than this share are, which a few slow sites cannot bring about. */
-  private static final double CROWDED_SHARE = 1 / 3.0;
 
   private static final long BUSY_MEMORY_MILLIS = 3_000;
 
   /** A peer stands out if at most this share of the neighbours are half as far behind. */
   private static final double OUTLIER_SHARE = 1 / 3.0;
 
-  /** A shorter deadline counts as this, or a few hopeless questions could pass for a flood. */
-  private static final long SHORTEST_DEADLINE_MILLIS = 10_000;
+  /** Many frames carry a report, so one is used for this long, or until a query begins. */
+  private static final long REUSE_MILLIS = 100;
 
-  /**
-   * The linked peers of other cells mostly aggregate the same few queries as this peer, so together
-   * they count for little. They matter where a cell has hardly any members.
-   */
-  private static final double OTHER_CELLS_WEIGHT = 0.25;
+  /** An aggregator whose queries wait reports by itself, if no new query has done so for this long. */
+  private static final long REMINDER_MILLIS = PactLoad.FRESH_MILLIS / 3;
 
-  /** One question never counts as more than this many, or it alone could fill the queue. */
-  private static final int MOST_WEIGHT = 8;
+  /** So many look-ups may pass in each of a report's periods, however few others are served. */
+  private static final int LEAST_LOOK_UPS = 35;
+
+  /** The queries of a burst can share a precedence, and are then served in the order of their keys. */
+private static final int KEY_BITS = 8;
+
+private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Overlay overlay;
+  private final Loop loop;
   private final List<LongSupplier> queues = new ArrayList<>();
   private final LongSupplier standstillMillis;
   private final OwnLoad own;
   private final PactLoad pact;
-  private final FloodRule rule;
-  private long busyUntil = Long.MIN_VALUE;
-  private long crowdedUntil = Long.MIN_VALUE;
-  private long reviewedAt = Long.MIN_VALUE / 2;
+  private final Window window;
+  private LongSupplier storingMillis = () -> 0;
+  private LoadReport report = LoadReport.getDefaultInstance();
+  private Cancellable reminder = Cancellable.NOTHING;
+  private int unplanned;
+  private long busyUntil = NEVER;
+  private long reportedAt = NEVER;
+  private long reviewedAt = NEVER;
 
   public Admission(Overlay overlay, LongSupplier standstillMillis) {
     this.overlay = overlay;
+    this.loop = overlay.loop();
     this.standstillMillis = standstillMillis;
-    this.rule = new FloodRule(overlay.loop());
-    this.own = new OwnLoad(overlay.loop(), this::backlogMillis, rule::isFlooded);
-    this.pact = new PactLoad(overlay.loop(), own);
+    this.own = new OwnLoad(loop);
+    this.pact = new PactLoad(loop, this::report);
+    this.window = new Window(loop, pact);
     queues.add(overlay.links()::backlogMillis);
-    overlay
-        .links()
-        .shareLoad(
-            () ->
-                own.report().toBuilder().setStandstillMillis(standstillMillis.getAsLong()).build(),
-            this::heard);
+    overlay.links().shareLoad(this::report, this::heard);
   }
 
   /** Adds a queue of this peer that queries wait in, such as the engine's. */
@@ -80,55 +82,51 @@ public final class Admission {
     queues.add(backlogMillis);
   }
 
-  /**
-   * Counts a query that this peer aggregates, until the result is cancelled. A look-up goes past
-   * the queue and would make it seem shorter than it is, so it counts only once it is overdue.
-   */
-  public Cancellable aggregating(Query query) {
-    long deadline = deadlineOf(query.getTerms());
-    // A question in several passes ends only once, and its wait includes the earlier passes.
-    if (query.getScout()) {
-      return own.hold(1, deadline);
-    }
-    if (!LookUps.isLookUp(query.getPlan())) {
-      return own.begin(deadline, Math.clamp(query.getWaitedMillis(), 0, deadline / 2));
-    }
-    Scope counted = new Scope();
-    counted.add(
-        overlay
-            .loop()
-            .schedule(
-                Precedence.LOOK_UP_MILLIS,
-                () -> counted.add(own.begin(deadline - Precedence.LOOK_UP_MILLIS, 0))));
-    return counted;
+  /** Adds the queue of answers' copies, in which a question waits after its aggregators are gone. */
+  public void watchStoring(LongSupplier backlogMillis) {
+    storingMillis = backlogMillis;
+    watch(backlogMillis);
   }
 
-  /**
-   * Notes that a query which this peer aggregates has been turned away by its root. If its early
-   * end passed for service, a lasting flood would never be turned away at the asking peers.
-   */
-  public void turnedAway(Query query) {
-    if (query.getScout()) {
-      // Its question ends with it.
-      own.begin(deadlineOf(query.getTerms()), 0).cancel();
-    }
-    own.noteTurnedAway();
+  /** Counts a query that this peer aggregates, until the result is told how it has left the queue. */
+  public Consumer<Standing> aggregating(Query query) {
+    reportedAt = NEVER;
+    remindAfter(own.longestWaitMillis() < REMINDER_MILLIS ? 2 * REMINDER_MILLIS : REMINDER_MILLIS);
+    Kind pass = query.getScout() ? Kind.SCOUT : Kind.LAST_PASS;
+    return own.begin(LookUps.isLookUp(query.getPlan()) ? Kind.LOOK_UP : pass, placeOf(query));
   }
 
-  /**
-   * Counts a question that this peer is planning, or whose answer it is storing, until the result
-   * is cancelled. It has no aggregators just then, and only this cell hears of it, so it stands for
-   * one of each cell.
-   */
-  public Cancellable atAskingPeer(Terms terms) {
-    int cells = Cells.of(overlay.roster()).count();
-    return own.hold(Math.min(cells, MOST_WEIGHT), deadlineOf(terms));
+  /** Counts a question that this peer is planning, until the result is cancelled, which must happen once. */
+  public Cancellable planning() {
+    unplanned++;
+    return () -> unplanned--;
   }
 
   /** For the asking peer: whether a question with this much time left is worth planning. */
   public boolean hasRoom(long remainingMillis) {
     review();
-    return rule.admits(pact::views, remainingMillis);
+    // Places are by the roots' clocks, so this peer's is relied on only where it must be.
+    long place = Precedence.isHurried(remainingMillis) ? Precedence.at(loop.wallClock(), remainingMillis) << KEY_BITS : Long.MAX_VALUE;
+    return window.admits(pact.ahead(place) + unplanned, remainingMillis);
+  }
+
+  /**
+   * Whether a look-up may go past a queue that has no room. They get half of the answers at most,
+   * or a flood of them would leave no time for the queue.
+   */
+  public boolean hasRoomForALookUp() {
+    return pact.count(LoadReport::getLookUps) + pact.count(LoadReport::getLookUpsServed) < Math.max(LEAST_LOOK_UPS, pact.count(LoadReport::getServed));
+  }
+
+  /** For the root: whether its query's turn may yet come in time. */
+  public boolean mayBeReached(Query query, long waitedMillis, long leftMillis, boolean areManyLate) {
+    return window.keeps(pact.ahead(placeOf(query)), waitedMillis, leftMillis, areManyLate);
+  }
+
+  /** Whether a query that began at that moment has been in a long queue. */
+  public boolean wasQueueLongSince(long moment) {
+    review();
+    return window.wasLongSince(moment);
   }
 
   /**
@@ -136,68 +134,69 @@ public final class Admission {
    * a queue, and a backup would only lengthen the queues.
    */
   public boolean isBusy() {
-    return wasBusySince(overlay.loop().now());
+    return wasBusySince(loop.now());
   }
 
   public boolean wasBusySince(long moment) {
     return moment < busyUntil;
   }
 
-  /** Whether so many peers have been behind that the cause must be the number of queries. */
-  public boolean wasCrowdedSince(long moment) {
-    return moment < crowdedUntil;
-  }
-
   /** Whether the site has much more work waiting than most of this peer's neighbours. */
   public boolean isBehindOthers(String site) {
     long millis = pact.reportOf(site).getBacklogMillis();
-    return millis >= BEHIND_MILLIS
-        && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
+    return millis >= BEHIND_MILLIS && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
   }
 
-  /**
-   * For how long the site's engine has finished nothing that its roles wait for, by its own word.
-   */
+  /** For how long the site's engine has finished nothing that its roles wait for, by its own word. */
   public long standstillMillisOf(String site) {
-    return site.equals(overlay.self())
-        ? standstillMillis.getAsLong()
-        : pact.reportOf(site).getStandstillMillis();
+    return (site.equals(overlay.self()) ? report() : pact.reportOf(site)).getStandstillMillis();
   }
 
-  private void heard(String site, LoadReport report) {
+private static long placeOf(Query query) {
+return (Precedence.of(query) << KEY_BITS) + (query.getKey() >> (Long.SIZE - KEY_BITS));
+}
+
+private LoadReport report() {
+    if (loop.now() - reportedAt >= REUSE_MILLIS) {
+      reportedAt = loop.now();
+      report = own.report()
+              .setBacklogMillis(queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow())
+              .setStandstillMillis(standstillMillis.getAsLong())
+              .setStoringMillis(storingMillis.getAsLong())
+              .build();
+    }
+    return report;
+  }
+
+  private void remindAfter(long millis) {
+    reminder.cancel();
+    reminder = loop.schedule(millis, this::remind);
+  }
+
+  private void remind() {
+    if (own.longestWaitMillis() > 0) {
+      Cells cells = Cells.of(overlay.roster());
+      cells.members(cells.cellOf(overlay.self())).forEach(mate -> overlay.links().tellLoad(mate.site()));
+      remindAfter(REMINDER_MILLIS);
+    }
+  }
+
+  private void heard(String site, LoadReport heard) {
     Cells cells = Cells.of(overlay.roster());
-    boolean isMate = cells.cellOf(site) == cells.cellOf(overlay.self());
-    pact.heard(site, report, isMate ? 1 : OTHER_CELLS_WEIGHT / cells.count());
+    pact.heard(site, heard, cells.cellOf(site) == cells.cellOf(overlay.self()));
     review();
   }
 
   private void review() {
-    if (overlay.loop().now() - reviewedAt < REVIEW_GAP_MILLIS) {
+    if (loop.now() - reviewedAt < REVIEW_GAP_MILLIS) {
       return;
     }
-    reviewedAt = overlay.loop().now();
-    boolean isItselfBehind = own.report().getBacklogMillis() >= BEHIND_MILLIS;
-    long behind = pact.countBehindBy(BEHIND_MILLIS) + (isItselfBehind ? 1 : 0);
+    reviewedAt = loop.now();
+    long behind = pact.countBehindBy(BEHIND_MILLIS) + (report().getBacklogMillis() >= BEHIND_MILLIS ? 1 : 0);
     if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size())) {
-      busyUntil = overlay.loop().now() + BUSY_MEMORY_MILLIS;
+      busyUntil = loop.now() + BUSY_MEMORY_MILLIS;
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }
-    if (behind > Math.max(1, CROWDED_SHARE * overlay.neighbours().size())) {
-      crowdedUntil = overlay.loop().now() + BUSY_MEMORY_MILLIS;
-    }
-    boolean othersSeeAFlood = pact.doOthersSeeAFlood();
-    // Queries also pile up behind a partition, and there a refusal tells the analyst more.
-    if (rule.isFlooded() || othersSeeAFlood || behind > 1 || isItselfBehind) {
-      rule.review(pact.views(), othersSeeAFlood);
-    }
-  }
-
-  private static long deadlineOf(Terms terms) {
-    return Math.clamp(
-        terms.getDeadlineMillis(), SHORTEST_DEADLINE_MILLIS, Timetable.LONGEST_MILLIS);
-  }
-
-  private long backlogMillis() {
-    return queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow();
+    window.review();
   }
 }

@@ -1,79 +1,129 @@
 package org.muster.protocol.dataflow.admission;
 
-import java.util.ArrayList;
+import static org.muster.protocol.dataflow.admission.OwnLoad.PERIOD_MILLIS;
+import static org.muster.protocol.dataflow.admission.OwnLoad.RECENT_MILLIS;
+
+import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.LoadReport;
 
 /**
- * The newest report of each peer that this one has heard from lately.
+ * The pact's queue, from the newest report of each peer that this one has heard from lately.
  *
- * <p>Every query has an aggregator in every cell, so the reports of this peer's cell-mates add up
- * to the whole pact's queue. They ride on the requests for contributions, and cost no frames.
+ * <p>Every query has an aggregator in every cell, which keeps it until the slowest site of any cell
+ * has contributed. So the reports of this peer's cell-mates add up to the whole pact's queue. They
+ * ride on the requests for contributions.
  */
 final class PactLoad {
-  private static final long REPORT_LIFETIME_MILLIS = 5_000;
+  /** A peer whose queries are still open says so again within this time. */
+  static final long FRESH_MILLIS = 4_500;
 
-  private static final double CONVINCING_SHARE = 1 / 3.0;
-
-  private record Heard(LoadReport report, long at, double weight) {}
+  private record Heard(LoadReport report, long at, boolean isMate) {}
 
   private final Loop loop;
-  private final OwnLoad own;
+  private final Supplier<LoadReport> own;
   private final Map<String, Heard> bySite = new LinkedHashMap<>();
 
-  PactLoad(Loop loop, OwnLoad own) {
+  PactLoad(Loop loop, Supplier<LoadReport> own) {
     this.loop = loop;
     this.own = own;
   }
 
-  void heard(String site, LoadReport report, double weight) {
-    bySite.put(site, new Heard(report, loop.now(), weight));
+  void heard(String site, LoadReport report, boolean isMate) {
+    bySite.put(site, new Heard(report, loop.now(), isMate));
   }
 
   /** Empty for a site that has said nothing lately. */
   LoadReport reportOf(String site) {
     Heard heard = bySite.get(site);
-    return heard == null || isStale(heard) ? LoadReport.getDefaultInstance() : heard.report();
+    return heard != null && isFresh(heard) ? heard.report() : LoadReport.getDefaultInstance();
   }
 
   /** How many other peers have at least this much work waiting. */
   long countBehindBy(long millis) {
-    bySite.values().removeIf(this::isStale);
-    return bySite.values().stream()
-        .filter(heard -> heard.report().getBacklogMillis() >= millis)
-        .count();
+    return others().stream().filter(heard -> isFresh(heard) && heard.report().getBacklogMillis() >= millis).count();
   }
 
-  /** Whether a good part of the others, and never one alone, hold that the pact is flooded. */
-  boolean doOthersSeeAFlood() {
-    bySite.values().removeIf(this::isStale);
-    long flooded = bySite.values().stream().filter(heard -> heard.report().getFlooded()).count();
-    return flooded > Math.max(1, CONVINCING_SHARE * bySite.size());
+  /** How many open queries go before one in that place. */
+  double ahead(long place) {
+    return sum(heard -> ahead(place, heard));
+  }
+
+  double open() {
+    return ahead(Long.MAX_VALUE);
+  }
+
+  double count(ToIntFunction<LoadReport> counter) {
+    return sum(heard -> counter.applyAsInt(heard.report()));
+  }
+
+  /** Questions other than look-ups that have ended in time, per millisecond. */
+  double rate() {
+    return count(LoadReport::getServed) / PERIOD_MILLIS;
+  }
+
+  /** How long answers' copies have waited for the median peer's disk. */
+  long storingMillis() {
+    long[] millis =
+        LongStream.concat(LongStream.of(own.get().getStoringMillis()), others().stream().mapToLong(heard -> Math.max(0, heard.report().getStoringMillis())))
+            .sorted()
+            .toArray();
+    return millis[(millis.length - 1) / 2];
+  }
+
+  private double ahead(long place, Heard heard) {
+    if (!isFresh(heard)) {
+      return 0;
+    }
+    LoadReport report = heard.report();
+    double ahead = report.getLookUps();
+    long sample = 0;
+    for (int index = 0; index < report.getPlacesCount(); index++) {
+      sample += report.getPlaces(index);
+      ahead += sample < place ? (double) report.getQueued() / report.getPlacesCount() : 0;
+    }
+    // Each new query brings a report, but an end does not.
+    double endedSince = (double) report.getRecentEnds() * ageOf(heard) / RECENT_MILLIS;
+    return ahead - endedSince;
   }
 
   /**
-   * The pact's queue by all reports, and then without each other peer's in turn. What holds for all
-   * of these does not rest on any one member's word.
+   * The sum over this peer's cell. Slots are dealt evenly, so no member is believed to have much
+   * more than twice as many of anything as every other.
    */
-  List<Queue> views() {
-    bySite.values().removeIf(this::isStale);
-    Queue all = new Queue().add(own.report(), 0, 1);
-    bySite.values().forEach(heard -> all.add(heard.report(), ageOf(heard), heard.weight()));
-    List<Queue> views = new ArrayList<>(List.of(all));
-    for (Heard heard : bySite.values()) {
-      views.add(all.copy().add(heard.report(), ageOf(heard), -heard.weight()));
+  private double sum(ToDoubleFunction<Heard> measure) {
+    double sum = measure.applyAsDouble(new Heard(own.get(), loop.now(), true));
+    double largest = 0;
+    double second = sum;
+    for (Heard heard : others()) {
+      double value = Math.max(0, measure.applyAsDouble(heard));
+      if (heard.isMate()) {
+        sum += value;
+        second = Math.max(second, Math.min(largest, value));
+        largest = Math.max(largest, value);
+      } else {
+        second = Math.max(second, value);
+      }
     }
-    return views;
+    return sum - largest + Math.min(largest, 2 * second + 1);
+  }
+
+  private Collection<Heard> others() {
+    bySite.values().removeIf(heard -> ageOf(heard) > PERIOD_MILLIS);
+    return bySite.values();
   }
 
   private long ageOf(Heard heard) {
     return loop.now() - heard.at();
   }
 
-  private boolean isStale(Heard heard) {
-    return ageOf(heard) > REPORT_LIFETIME_MILLIS;
+  private boolean isFresh(Heard heard) {
+    return ageOf(heard) <= FRESH_MILLIS;
   }
 }

@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.aggregator;
 
+import java.util.function.Consumer;
+import org.muster.protocol.dataflow.wire.Standing;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -72,7 +74,7 @@ public final class Aggregator implements BlockStore.Listener {
   private final BlockStore store;
   private final ContributionTracker sites;
   private final long startedAt;
-  private final long allowedMillis;
+  private final long allowedMillis;private final long queuedUntil;
   private final Map<String, Long> muteByAsker;
   private final List<SealedRows> seals = new ArrayList<>();
   private final List<Effort> efforts = new ArrayList<>();
@@ -80,7 +82,7 @@ public final class Aggregator implements BlockStore.Listener {
   private Assignment assignment = Assignment.getDefaultInstance();
 
   private boolean merging;
-  private long reportedOverloaded;
+  private Consumer<Standing> leaveQueue = _ -> {};
   private long graceEndsAt = Long.MAX_VALUE;
   private long lastMergeAt;
 
@@ -107,13 +109,14 @@ public final class Aggregator implements BlockStore.Listener {
             request.getSealWithinMillis() - root.ageMillis(),
             SHORTEST_COLLECTION_MILLIS,
             Timetable.LONGEST_MILLIS);
-    this.muteByAsker = request.getMuteForMillisMap();
+    this.queuedUntil = startedAt + Math.clamp(request.getWantedWithinMillis() - root.ageMillis(), 0, Timetable.LONGEST_MILLIS);
+this.muteByAsker = request.getMuteForMillisMap();
     long storeNumber = context.loop().random().nextLong();
     this.store = job.own(context.transfers().open(context.self(), storeNumber, query, this));
     this.sites =
         job.own(
             new ContributionTracker(
-                job, request, root.ageMillis(), store, storeNumber, startedAt + allowedMillis));
+                job, request, store, storeNumber, startedAt + allowedMillis));
   }
 
   /** Takes up the role that a root offers, or tells the root why not. */
@@ -135,7 +138,8 @@ public final class Aggregator implements BlockStore.Listener {
     Aggregator aggregator = new Aggregator(context, placed, request, root);
     context.counters().add(Counter.CELLS_COLLECTED, 1);
     if (!request.getCountedElsewhere()) {
-      aggregator.job.own(context.admission().aggregating(placed));
+      aggregator.leaveQueue = context.admission().aggregating(placed);
+aggregator.job.own(() -> aggregator.leaveQueue.accept(Standing.IN_TIME));
     }
     root.onUpdate(aggregator::instructed);
     aggregator.instructed(request);
@@ -163,11 +167,8 @@ public final class Aggregator implements BlockStore.Listener {
   }
 
   private void instructed(AggregateRequest request) {
-    if (request.getTurnedAway()) {
-      if (!request.getCountedElsewhere() && !job.isCancelled()) {
-        context.admission().turnedAway(job.query());
-      }
-      job.cancel();
+    if (request.getStanding() != Standing.IN_TIME) {leaveQueue.accept(request.getStanding());}
+if (request.getTurnedAway()) {job.cancel();
       return;
     }
     Assignment given = request.getAssignment();
@@ -218,7 +219,7 @@ public final class Aggregator implements BlockStore.Listener {
 
   private boolean shouldStopWaitingFor(List<String> awaited) {
     Stragglers stragglers = context.stragglers();
-    if (job.hasReached(startedAt + allowedMillis)) {
+    if (job.hasReached(startedAt + allowedMillis) && (!context.admission().wasQueueLongSince(startedAt) || job.hasReached(queuedUntil))) {
       // When the others were slow too, or many are late, it is the pact or this peer that is busy.
       if (3 * (sites.lastArrivalAt() - startedAt) < allowedMillis
           && awaited.size() <= Math.ceilDiv(sites.contributed(), 8)) {
@@ -339,10 +340,10 @@ public final class Aggregator implements BlockStore.Listener {
             ? sealed.size() >= owed
             : sealed.size() == sites.contributed() && !sites.expectsMore();
     boolean delivered = published.stream().allMatch(rows -> rows.isDelivered(assignment));
-    long overloaded = sites.overloaded();
+    
     if (!complete
         && published.isEmpty()
-        && overloaded == 0
+        
         && sites.failures().isEmpty()
         && !lastReport.getComplete()) {
       return;
@@ -354,17 +355,16 @@ public final class Aggregator implements BlockStore.Listener {
             .setComplete(complete)
             .setDelivered(delivered ? assignment.getNumber() : 0);
     List<MissingSite> missing = sites.missingBeside(sealed);
-    // While sites are awaited, a change in who is missing is not worth a message by itself,
-    // unless the root may want to turn the query away.
+    // While sites are awaited, a change in who is missing is not worth a message by itself.
     if (report.getSealsList().equals(lastReport.getSealsList())
         && report.getFailuresCount() == lastReport.getFailuresCount()
         && report.getDelivered() == lastReport.getDelivered()
         && complete == lastReport.getComplete()
-        && overloaded == reportedOverloaded
+        
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }
-    reportedOverloaded = overloaded;
+    
     lastReport =
         report
             .addAllMissing(missing)

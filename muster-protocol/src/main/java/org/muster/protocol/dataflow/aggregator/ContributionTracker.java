@@ -83,7 +83,7 @@ final class ContributionTracker implements Cancellable {
   private final long storeNumber;
   private final long startedAt;
   private final long ceiling;
-  private final long wantedBy;
+  
   private final Map<String, Site> sites = new LinkedHashMap<>();
   private final NavigableSet<String> otherMembers = new TreeSet<>();
   private final List<FailureReport> failures = new ArrayList<>();
@@ -93,7 +93,7 @@ final class ContributionTracker implements Cancellable {
   ContributionTracker(
       Job job,
       AggregateRequest order,
-      long ageMillis,
+      
       BlockStore store,
       long storeNumber,
       long ceiling) {
@@ -112,9 +112,7 @@ final class ContributionTracker implements Cancellable {
     this.startedAt = job.now();
     this.lastArrivalAt = startedAt;
     this.ceiling = ceiling;
-    this.wantedBy =
-        startedAt
-            + Math.clamp(order.getWantedWithinMillis() - ageMillis, 0, Timetable.LONGEST_MILLIS);
+    
   }
 
   /** Asks the members that have no open request and may yet contribute, if that is due. */
@@ -168,11 +166,7 @@ final class ContributionTracker implements Cancellable {
     return (int) (in(State.ARRIVED).count() + in(State.TAKEN).count());
   }
 
-  long overloaded() {
-    return in(State.ABSENT)
-        .filter(site -> site.asMissing().getReason() == Reason.OVERLOADED)
-        .count();
-  }
+  
 
   long lastArrivalAt() {
     return lastArrivalAt;
@@ -287,8 +281,8 @@ final class ContributionTracker implements Cancellable {
     void ask() {
       if (session == null && !hasReplied) {
         long order = Precedence.of(job.query());
-        var timed = request.toBuilder().setWantedWithinMillis(Math.max(0, wantedBy - job.now()));
-        session = job.context().dht().put(name, Procedures.CONTRIBUTE, timed.build(), order, this);
+        
+        session = job.context().dht().put(name, Procedures.CONTRIBUTE, request, order, this);
       }
     }
 

@@ -158,7 +158,7 @@ public final class Asking implements Cancellable {
             .setAsOfMillis(question.asOfMillis())
             .setTerms(question.terms())
             .setScout(isScout)
-            .setWaitedMillis(isScout ? 0 : question.terms().getDeadlineMillis() - remainingMillis)
+            
             .build();
     this.query =
         context.engine().planVersion().stamp(unstamped.toBuilder().setFullManifest(true).build());
@@ -363,7 +363,7 @@ public final class Asking implements Cancellable {
       boolean believed =
           leadsToAnotherPass(outcome)
               // A second root would add to the load that this peer has seen for itself.
-              || (outcome.hasOverloaded() && context.admission().wasBusySince(startedAt))
+              || (outcome.hasOverloaded() && context.admission().wasQueueLongSince(startedAt))
               || (lastResort == null && root.site().equals(context.self()))
               || unconfirmed.containsKey(outcome.getKindCase());
       Outcome attributed = attributed(outcome, root.site());

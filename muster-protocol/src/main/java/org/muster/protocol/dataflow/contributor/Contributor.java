@@ -14,7 +14,6 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.admission.Forecast;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.transfer.Transfers;
@@ -65,8 +64,7 @@ public final class Contributor {
 
   private final DeltaQueue queue;
 
-  /** The requests whose replies have not left, whether they wait for the engine or the link. */
-  private final Forecast owed;
+  
 
   private final MemoryAccount kept;
 
@@ -77,7 +75,7 @@ public final class Contributor {
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.queue = new DeltaQueue(context);
-    this.owed = new Forecast(context.loop(), context.admission()::wasBusySince);
+    
     context.admission().watch(queue::backlogMillis);
   }
 
@@ -132,35 +130,14 @@ public final class Contributor {
     Cancellable lease = context.lists().hold(query, responder.caller());
     Entry entry = known == null ? start(key, query) : known;
     entry.work.add(lease);
-    Scope wanted = new Scope();
-    Forecast.Entry debt =
-        owed.add(
-            new Forecast.Place(Precedence.of(entry.query), query.getKey()),
-            Math.clamp(
-                request.getWantedWithinMillis() - responder.ageMillis(),
-                0,
-                Timetable.LONGEST_MILLIS),
-            () -> {
-              wanted.cancel();
-              responder.reply(absent(Reason.OVERLOADED));
-            });
-    wanted.add(debt);
-    responder.onAbandoned(wanted::cancel);
-    Consumer<ContributionRun.Result> deliver =
-        result -> {
-          Delivery delivery = new Delivery(context, entry.query, result, request, responder);
-          delivery.whenCancelled(debt::markServed);
-          delivery.start(queue);
-        };
+    Consumer<ContributionRun.Result> deliver = result -> new Delivery(context, entry.query, result, request, responder).start(queue);
     if (entry.result != null) {
       deliver.accept(entry.result);
       return;
     }
     Waiter waiter = new Waiter(responder.caller(), deliver);
     entry.waiting.add(waiter);
-    wanted.add(
-        () -> {
-          if (entry.waiting.remove(waiter) && entry.waiting.isEmpty()) {
+    responder.onAbandoned(() -> { if (entry.waiting.remove(waiter) && entry.waiting.isEmpty()) {
             entries.expire(key);
           }
         });

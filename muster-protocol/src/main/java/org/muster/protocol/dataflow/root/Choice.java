@@ -105,12 +105,7 @@ record Choice(List<Offer> offers, Manifest manifest) {
         .isPresent();
   }
 
-  /** Whether it is only for the overloaded sites that the terms cannot be met. */
-  boolean isHopelessForOverload(Terms terms) {
-    return isHopeless(terms)
-        && objection(terms, site -> mayYetContribute(site) || site.getReason() == Reason.OVERLOADED)
-            .isEmpty();
-  }
+  
 
   long count(Reason reason) {
     return manifest.getMissingList().stream().filter(site -> site.getReason() == reason).count();

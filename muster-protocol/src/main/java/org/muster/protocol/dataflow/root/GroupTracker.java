@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import org.muster.protocol.dataflow.wire.Standing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -56,7 +57,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private @Nullable Holder firstHolder;
   private long appointedAt;
   private int splitBits;
-  private boolean isTurnedAway;
+  private Standing standing = Standing.IN_TIME;
+private boolean isTurnedAway;
 
   GroupTracker(RootContext rootContext, Group group) {
     this.rootContext = rootContext;
@@ -179,12 +181,17 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .orElseGet(() -> job.context().overlay().detector().isLongSilent(site));
   }
 
-  /** Whether an aggregator has reported a site whose queue is too long for this query. */
-  boolean hasOverloadedSite() {
-    return attempts.values().stream()
-        .flatMap(attempt -> attempt.report.getMissingList().stream())
-        .anyMatch(site -> site.getReason() == Reason.OVERLOADED);
-  }
+  /** How many running sites the group is waiting for, as far as the root can tell. */
+long lateSites() {
+if (!isHeld() || !isAwaited()) {
+return 0;
+}
+if (progress() > 0) {
+return best().orElseThrow().report.getMissingList().stream().filter(site -> site.getReason() == Reason.LATE).count();
+}
+// An aggregator says nothing until half of its sites have replied. It may also be slow by itself.
+return job.context().admission().wasBusySince(appointedAt) ? Math.ceilDiv(Groups.members(group, job.context().overlay().roster()).size(), 2) : 1;
+}
 
   /** Why a member of this group is missing, for as long as no report says so. */
   Reason reasonFor(String site) {
@@ -209,9 +216,10 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     rootContext.dismissLiar(put, holder, reason);
   }
 
-  /** Tells the aggregators to stop, and why. */
-  void turnAway() {
-    isTurnedAway = true;
+  /** Tells the aggregators that the query has left the pact's queue, and whether they are to stop. */
+void leaveQueue(Standing how, boolean stop) {
+standing = how;
+isTurnedAway = stop;
     put.update();
   }
 
@@ -274,7 +282,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .setCountedElsewhere(
             !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
-        .setTurnedAway(isTurnedAway)
+        .setStanding(standing).setTurnedAway(isTurnedAway)
         .build();
   }
 

@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
+import org.muster.core.query.MissingSite;
+import org.muster.protocol.dataflow.wire.Standing;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -88,14 +90,14 @@ final class Root implements Cancellable {
   private final List<GroupTracker> groups = new ArrayList<>();
   private final Speculation forAggregators;
   private final Speculation forReducers;
-  private final VanishedSites vanished;
+  private final VanishedSites vanished;private final Turn turn;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
   private @Nullable Shuffle shuffle;
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
-  private boolean wantsBackup;
+  private boolean hasLeftQueue;private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
 
@@ -117,7 +119,8 @@ final class Root implements Cancellable {
 
     this.mayResign = request.getMayResign();
     this.forAggregators = new Speculation(job, timetable.replyBy());
-    this.vanished = new VanishedSites(job);
+    this.turn = new Turn(job, timetable);
+this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
   }
 
@@ -159,9 +162,8 @@ final class Root implements Cancellable {
         pack(result.get());
       } else if (mayResign && isCutOff()) {
         finish(RESIGNATION);
-      } else if (isOverloaded()) {
-        turnAway();
-        return;
+      } else if (turnAwayIfHopeless()) {
+return;
       } else {
         lead();
       }
@@ -215,7 +217,7 @@ final class Root implements Cancellable {
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
     if (state != State.REDUCING
         && (groups.stream().noneMatch(GroupTracker::isAwaited)
-            || job.hasReached(timetable.chooseBy()))) {
+            || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
@@ -223,7 +225,9 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
-    if (objection.isPresent()) {
+    turn.miss(choice.count(MissingSite.Reason.LATE)).ifPresent(this::leaveQueue);
+if (objection.isPresent()) {
+leaveQueue(Standing.SET_ASIDE);
 
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         finish(choice.refusal(objection.get()));
@@ -317,16 +321,24 @@ final class Root implements Cancellable {
         .orElseThrow();
   }
 
-  private boolean isOverloaded() {
-    return state != State.REDUCING
-        && groups.stream().anyMatch(GroupTracker::hasOverloadedSite)
-        && Overload.turnsAway(choose(), query, context.admission(), startedAt);
-  }
+  private boolean turnAwayIfHopeless() {
+if (state != State.REDUCING) {
+turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum()).ifPresent(this::turnAway);
+}
+return state == State.TURNED_AWAY;
+}
 
-  private void turnAway() {
+private void leaveQueue(Standing how) {
+if (!hasLeftQueue) {
+hasLeftQueue = true;
+groups.forEach(group -> group.leaveQueue(how, false));
+}
+}
+
+private void turnAway(Standing why) {
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
     state = State.TURNED_AWAY;
-    groups.forEach(GroupTracker::turnAway);
+    groups.forEach(group -> group.leaveQueue(why, true));
     job.own(context.loop().schedule(HANDOVER_MILLIS, job::cancel));
     report.accept(Roots.OVERLOADED);
   }

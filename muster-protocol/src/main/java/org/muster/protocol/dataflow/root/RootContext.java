@@ -40,7 +40,7 @@ final class RootContext {
   private final Map<String, Long> muteByAsker;
   private final long startedAt;
   private final Timetable timetable;
-  private final long wantedBy;
+  
   private final List<Long> rosterSummary;
   private final FailureReports.Tally failures;
   private final Consumer<Ending> onFailure;
@@ -57,8 +57,7 @@ final class RootContext {
     this.muteByAsker = request.getMuteForMillisMap();
     this.startedAt = job.now();
     this.timetable = timetable;
-    int members = job.context().overlay().roster().members().size();
-    this.wantedBy = Overload.wantedBy(job.query(), timetable, members);
+    
     this.rosterSummary = job.context().overlay().roster().summary();
     this.failures = job.context().failures().tally(job.query());
     this.onFailure = onFailure;
@@ -100,7 +99,7 @@ final class RootContext {
                 site -> job.context().appointments().ofAggregator(signed, own, site)))
         .setPrecedence(Precedence.of(query))
         .setSealWithinMillis(timetable.sealBy() - holder.since())
-        .setWantedWithinMillis(wantedBy - holder.since())
+        .setWantedWithinMillis(timetable.queuedUntil() - holder.since())
         .addAllRosterSummary(rosterSummary);
   }
 
