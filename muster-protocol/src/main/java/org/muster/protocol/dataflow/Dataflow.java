@@ -66,10 +66,10 @@ public final class Dataflow {
       RosterSync rosterSync,
       BooleanSupplier knowsItsCell) {
     WatchedEngine watched = new WatchedEngine(engine, overlay.loop());
-    Admission admission = new Admission(overlay, watched::standstillMillis);
-    admission.watch(engine::backlogMillis);
+    Admission admission = new Admission(overlay, watched);
+    
     Stragglers stragglers = new Stragglers(overlay);
-    Dht dht = new Dht(overlay, new Dht.Reputation(stragglers::isMute, admission::isBehindOthers));
+    Dht dht = new Dht(overlay, new Dht.Reputation(stragglers::isMute, admission::hasSteppedDown, admission::isBehindOthers));
 
     ListStore lists = new ListStore(overlay, dht, limits.accounts());
     this.context =

@@ -27,9 +27,10 @@ public final class Dht {
    * What a peer has learned about others that makes them worse owners than their rank says.
    *
    * @param isMute whether a site answers probes, but not requests
-   * @param isBehind whether a site has much more work waiting than its neighbours
+   * @param hasSteppedDown whether a site has asked to be spared roles, as its own logs keep it busy
+ * @param isBehind whether a site has much more work waiting than its neighbours
    */
-  public record Reputation(Predicate<String> isMute, Predicate<String> isBehind) {}
+  public record Reputation(Predicate<String> isMute, Predicate<String> hasSteppedDown, Predicate<String> isBehind) {}
 
   /** A peer that has just started is busy with handshakes, and runs cold code. */
   private static final long WARMING_UP_MILLIS = 15_000;
@@ -47,7 +48,7 @@ public final class Dht {
 
   /** For users whose choice of owners does not depend on their load. */
   public static Dht of(Overlay overlay) {
-    return new Dht(overlay, new Reputation(_ -> false, _ -> false));
+    return new Dht(overlay, new Reputation(_ -> false, _ -> false, _ -> false));
   }
 
   /** The first owners of a point among the members' IDs: those that are nearest to it. */
@@ -133,6 +134,7 @@ public final class Dht {
       member.filter(Member::outboundOnly).isPresent(),
       member.filter(Cells::isFast).isEmpty(),
       overlay.links().isStarved(site),
+reputation.hasSteppedDown().test(site),
       // It would have to dial every other cell.
       member.filter(holders::contains).isEmpty(),
       !site.equals(overlay.self()) && !detector.isLinked(site),

@@ -51,6 +51,7 @@ public final class PortCheck {
     this.loop = overlay.loop();
     this.transport = transport;
     this.membership = membership;
+overlay.onStepDown = () -> overlay.roster().find(overlay.self()).filter(self -> !self.stepsDown()).ifPresent(self -> membership.publish(Records.declareOutboundOnly(overlay.roster(), self, self.outboundOnly(), true, overlay.notary()), _ -> {}));
     overlay.calls().serve(DIAL_BACK, (_, responder) -> dialBack(responder));
   }
 
@@ -121,7 +122,7 @@ public final class PortCheck {
       LOG.info(
           "{} {} be dialled at {}", self.site(), outboundOnly ? "cannot" : "can", self.address());
       membership.publish(
-          Records.declareOutboundOnly(roster, self, outboundOnly, overlay.notary()), _ -> {});
+          Records.declareOutboundOnly(roster, self, outboundOnly, self.stepsDown(), overlay.notary()), _ -> {});
     }
   }
 

@@ -76,7 +76,9 @@ public final class Links {
     onLoad = heard;
   }
 
-  /** Sends a linked site this peer's load, in a frame of its own. */
+  public void tellLoadToAll() {detector.reachable().forEach(this::tellLoad);}
+
+/** Sends a linked site this peer's load, in a frame of its own. */
 public void tellLoad(String site) {
 if (!site.equals(self) && detector.isLinked(site)) {
 send(site, Frame.newBuilder().setLoad(ownLoad.get()).build(), Transport.URGENT);

@@ -108,7 +108,9 @@ public final class Overlay {
     return calls;
   }
 
-  public Links links() {
+  public Runnable onStepDown = () -> {};
+
+public Links links() {
     return calls.links();
   }
 

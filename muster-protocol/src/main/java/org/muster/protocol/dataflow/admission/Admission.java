@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.admission;
 
+import org.muster.protocol.dataflow.engine.WatchedEngine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,7 +55,7 @@ private static final long NEVER = Long.MIN_VALUE / 2;
   private final Overlay overlay;
   private final Loop loop;
   private final List<LongSupplier> queues = new ArrayList<>();
-  private final LongSupplier standstillMillis;
+  private final WatchedEngine engine;private final SteppingDown steppingDown;
   private final OwnLoad own;
   private final PactLoad pact;
   private final Window window;
@@ -66,14 +67,14 @@ private static final long NEVER = Long.MIN_VALUE / 2;
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
 
-  public Admission(Overlay overlay, LongSupplier standstillMillis) {
+  public Admission(Overlay overlay, WatchedEngine engine) {
     this.overlay = overlay;
     this.loop = overlay.loop();
-    this.standstillMillis = standstillMillis;
+    this.engine = engine;this.steppingDown = new SteppingDown(loop);
     this.own = new OwnLoad(loop);
     this.pact = new PactLoad(loop, this::report);
     this.window = new Window(loop, pact);
-    queues.add(overlay.links()::backlogMillis);
+    queues.add(engine::backlogMillis);queues.add(overlay.links()::backlogMillis);
     overlay.links().shareLoad(this::report, this::heard);
   }
 
@@ -141,7 +142,10 @@ private static final long NEVER = Long.MIN_VALUE / 2;
     return moment < busyUntil;
   }
 
-  /** Whether the site has much more work waiting than most of this peer's neighbours. */
+  /** See {@link SteppingDown}. */
+public boolean hasSteppedDown(String site) {return steppingDown.hasSteppedDown(site);}
+
+/** Whether the site has much more work waiting than most of this peer's neighbours. */
   public boolean isBehindOthers(String site) {
     long millis = pact.reportOf(site).getBacklogMillis();
     return millis >= BEHIND_MILLIS && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
@@ -161,7 +165,7 @@ private LoadReport report() {
       reportedAt = loop.now();
       report = own.report()
               .setBacklogMillis(queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow())
-              .setStandstillMillis(standstillMillis.getAsLong())
+              .setStandstillMillis(engine.standstillMillis()).setContributionMillis(engine.contributionMillis()).setStepsDown(steppingDown.isDown())
               .setStoringMillis(storingMillis.getAsLong())
               .build();
     }
@@ -183,7 +187,8 @@ private LoadReport report() {
 
   private void heard(String site, LoadReport heard) {
     Cells cells = Cells.of(overlay.roster());
-    pact.heard(site, heard, cells.cellOf(site) == cells.cellOf(overlay.self()));
+    steppingDown.heard(site, heard);
+pact.heard(site, heard, cells.cellOf(site) == cells.cellOf(overlay.self()));
     review();
   }
 
@@ -198,5 +203,14 @@ private LoadReport report() {
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }
     window.review();
-  }
+steppingDown.review(engine.contributionMillis(), pact.median(LoadReport::getContributionMillis), this::stepDown);
+}
+
+private void stepDown() {
+if (System.getProperty("down","soft").equals("off")) return;
+if (System.getProperty("down","soft").equals("roster")) {overlay.onStepDown.run(); return;}
+reportedAt = NEVER;
+steppingDown.heard(overlay.self(), report());
+overlay.links().tellLoadToAll();
+}
 }

@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.LoadReport;
 
@@ -68,13 +69,10 @@ final class PactLoad {
     return count(LoadReport::getServed) / PERIOD_MILLIS;
   }
 
-  /** How long answers' copies have waited for the median peer's disk. */
-  long storingMillis() {
-    long[] millis =
-        LongStream.concat(LongStream.of(own.get().getStoringMillis()), others().stream().mapToLong(heard -> Math.max(0, heard.report().getStoringMillis())))
-            .sorted()
-            .toArray();
-    return millis[(millis.length - 1) / 2];
+  /** The lower median among this peer and those that it hears. */
+long median(ToLongFunction<LoadReport> measure) {
+long[] values = Stream.concat(Stream.of(own.get()), others().stream().map(Heard::report)).mapToLong(measure).sorted().toArray();
+return Math.max(0, values[(values.length - 1) / 2]);
   }
 
   private double ahead(long place, Heard heard) {

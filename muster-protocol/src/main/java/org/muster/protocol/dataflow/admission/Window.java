@@ -90,7 +90,7 @@ private final Loop loop;
   /** Whether a new question fits in behind so many, with time to spare. */
   boolean admits(double ahead, long remainingMillis) {
     double share = loop.random().nextDouble(QUEUEING_SHARE, QUEUEING_SHARE + TAPER_SHARE);
-    long storingMillis = STORING_GROWTH * Math.max(0, pact.storingMillis() - USUAL_STORING_MILLIS);
+    long storingMillis = STORING_GROWTH * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
     return fits(ahead, presumedRate(), share * remainingMillis - storingMillis);
   }
 
