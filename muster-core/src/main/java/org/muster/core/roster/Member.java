@@ -22,7 +22,7 @@ public record Member(
     String address,
     ByteString publicKey,
     int linkMegabits,
-    boolean outboundOnly, boolean stepsDown) {
+    boolean outboundOnly) {
 
   public static long idOf(String site) {
     return Hashing.farmHashFingerprint64().hashBytes(site.getBytes(UTF_8)).asLong();

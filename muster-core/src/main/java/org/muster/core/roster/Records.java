@@ -47,7 +47,7 @@ public final class Records {
    * always outranks it.
    */
   public static SiteRecords declareOutboundOnly(
-      Roster roster, Member member, boolean outboundOnly, boolean stepsDown, Notary own) {
+      Roster roster, Member member, boolean outboundOnly, Notary own) {
     String site = member.site();
     var move =
         Statement.Move.newBuilder()
@@ -55,7 +55,7 @@ public final class Records {
             .setSequence(roster.moveSequenceOf(site) + 1)
             .setAddress(member.address())
             .setLinkMegabits(member.linkMegabits())
-            .setOutboundOnly(outboundOnly).setStepsDown(stepsDown);
+            .setOutboundOnly(outboundOnly);
     SignedRecord record = unsigned(new Records(roster.charter()).about(site).setMove(move));
     return alone(sign(record, member.publicKey(), own)).toBuilder()
         .addAllRecords(

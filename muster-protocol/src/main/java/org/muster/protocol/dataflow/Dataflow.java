@@ -138,7 +138,7 @@ if (context.admission().hasRoom(remainingMillis) || (isLookUp && context.admissi
 
   /** Counts a question as part of the pact's queue while it is being planned. */
   public Cancellable countPlanning() {
-    return context.admission().planning();
+    return context.admission().outsideTheQueue();
   }
 
   /**

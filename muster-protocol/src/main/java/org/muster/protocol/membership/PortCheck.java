@@ -51,7 +51,6 @@ public final class PortCheck {
     this.loop = overlay.loop();
     this.transport = transport;
     this.membership = membership;
-overlay.onStepDown = () -> overlay.roster().find(overlay.self()).filter(self -> !self.stepsDown()).ifPresent(self -> membership.publish(Records.declareOutboundOnly(overlay.roster(), self, self.outboundOnly(), true, overlay.notary()), _ -> {}));
     overlay.calls().serve(DIAL_BACK, (_, responder) -> dialBack(responder));
   }
 
@@ -122,7 +121,7 @@ overlay.onStepDown = () -> overlay.roster().find(overlay.self()).filter(self -> 
       LOG.info(
           "{} {} be dialled at {}", self.site(), outboundOnly ? "cannot" : "can", self.address());
       membership.publish(
-          Records.declareOutboundOnly(roster, self, outboundOnly, self.stepsDown(), overlay.notary()), _ -> {});
+          Records.declareOutboundOnly(roster, self, outboundOnly, overlay.notary()), _ -> {});
     }
   }
 

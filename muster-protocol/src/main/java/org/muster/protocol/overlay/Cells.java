@@ -141,7 +141,7 @@ public record Cells(Roster roster, int bits) {
         new Place(List.copyOf(roster.buckets().subList(first, first + spanned)), bits, cell);
     List<Member> owners = DEALS.getIfPresent(place);
     if (owners == null) {
-      owners = deal(seniors(willing(fastest(dialable(cell)))));
+      owners = deal(seniors(fastest(dialable(cell))));
       DEALS.put(place, owners);
     }
     return owners.isEmpty() ? Optional.empty() : Optional.of(owners.get(slot));
@@ -180,12 +180,7 @@ public record Cells(Roster roster, int bits) {
     return members(cell).stream().filter(member -> !member.outboundOnly()).toList();
   }
 
-  private static List<Member> willing(List<Member> members) {
-List<Member> willing = members.stream().filter(member -> !member.stepsDown()).toList();
-return 2 * willing.size() >= members.size() ? willing : members;
-}
-
-private static List<Member> fastest(List<Member> members) {
+  private static List<Member> fastest(List<Member> members) {
     List<Member> fast = members.stream().filter(Cells::isFast).toList();
     return fast.isEmpty() ? members : fast;
   }

@@ -108,9 +108,7 @@ public final class Overlay {
     return calls;
   }
 
-  public Runnable onStepDown = () -> {};
-
-public Links links() {
+  public Links links() {
     return calls.links();
   }
 

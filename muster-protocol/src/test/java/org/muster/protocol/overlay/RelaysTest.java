@@ -132,7 +132,7 @@ class RelaysTest {
 
   private SiteRecords declaration(String site, String signer) {
     return Records.declareOutboundOnly(
-        roster, roster.find(site).orElseThrow(), true, false, pact.key(signer).notary());
+        roster, roster.find(site).orElseThrow(), true, pact.key(signer).notary());
   }
 
   private void start(String site) {

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.admission;
 
+import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.WatchedEngine;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class Admission {
   private static final long REMINDER_MILLIS = PactLoad.FRESH_MILLIS / 3;
 
   /** So many look-ups may pass in each of a report's periods, however few others are served. */
-  private static final int LEAST_LOOK_UPS = 35;
+  private static final int LEAST_LOOK_UPS = 50;
 
   /** The queries of a burst can share a precedence, and are then served in the order of their keys. */
 private static final int KEY_BITS = 8;
@@ -62,7 +63,7 @@ private static final long NEVER = Long.MIN_VALUE / 2;
   private LongSupplier storingMillis = () -> 0;
   private LoadReport report = LoadReport.getDefaultInstance();
   private Cancellable reminder = Cancellable.NOTHING;
-  private int unplanned;
+  private int outside;
   private long busyUntil = NEVER;
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
@@ -97,10 +98,13 @@ private static final long NEVER = Long.MIN_VALUE / 2;
     return own.begin(LookUps.isLookUp(query.getPlan()) ? Kind.LOOK_UP : pass, placeOf(query));
   }
 
-  /** Counts a question that this peer is planning, until the result is cancelled, which must happen once. */
-  public Cancellable planning() {
-    unplanned++;
-    return () -> unplanned--;
+  /** Counts a question of this peer that no aggregator counts just now, until the result is cancelled. */
+public Cancellable outsideTheQueue() {
+outside++;
+reportedAt = NEVER;
+Scope counted = new Scope();
+counted.add(() -> outside--);
+return counted;
   }
 
   /** For the asking peer: whether a question with this much time left is worth planning. */
@@ -108,7 +112,7 @@ private static final long NEVER = Long.MIN_VALUE / 2;
     review();
     // Places are by the roots' clocks, so this peer's is relied on only where it must be.
     long place = Precedence.isHurried(remainingMillis) ? Precedence.at(loop.wallClock(), remainingMillis) << KEY_BITS : Long.MAX_VALUE;
-    return window.admits(pact.ahead(place) + unplanned, remainingMillis);
+    return window.admits(pact.ahead(place) + pact.outside(), remainingMillis);
   }
 
   /**
@@ -165,7 +169,7 @@ private LoadReport report() {
       reportedAt = loop.now();
       report = own.report()
               .setBacklogMillis(queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow())
-              .setStandstillMillis(engine.standstillMillis()).setContributionMillis(engine.contributionMillis()).setStepsDown(steppingDown.isDown())
+              .setStandstillMillis(engine.standstillMillis()).setContributionMillis(engine.contributionMillis()).setOutside(outside).setStepsDown(steppingDown.isDown())
               .setStoringMillis(storingMillis.getAsLong())
               .build();
     }
@@ -207,8 +211,6 @@ steppingDown.review(engine.contributionMillis(), pact.median(LoadReport::getCont
 }
 
 private void stepDown() {
-if (System.getProperty("down","soft").equals("off")) return;
-if (System.getProperty("down","soft").equals("roster")) {overlay.onStepDown.run(); return;}
 reportedAt = NEVER;
 steppingDown.heard(overlay.self(), report());
 overlay.links().tellLoadToAll();

@@ -11,8 +11,8 @@ import org.muster.protocol.dataflow.wire.Standing;
 
 /** Counts the queries that this peer aggregates, and those that have ended here lately. */
 final class OwnLoad {
-  /** Ends come in runs, so a rate that can be relied on takes this long to measure. */
-  static final long PERIOD_MILLIS = 10_000;
+  /** A whole queue can end in one run, so a rate is measured over more than a full queue's wait. */
+  static final long PERIOD_MILLIS = 15_000;
 
   /** A pact that is gathering speed shows that within this time. */
   static final long RECENT_MILLIS = 4_000;

@@ -25,7 +25,10 @@ final class PactLoad {
   /** A peer whose queries are still open says so again within this time. */
   static final long FRESH_MILLIS = 4_500;
 
-  private record Heard(LoadReport report, long at, boolean isMate) {}
+  /** After this long, a question that was being planned is more likely in the queue. */
+private static final long FLEETING_MILLIS = 1_000;
+
+private record Heard(LoadReport report, long at, boolean isMate) {}
 
   private final Loop loop;
   private final Supplier<LoadReport> own;
@@ -53,15 +56,22 @@ final class PactLoad {
 
   /** How many open queries go before one in that place. */
   double ahead(long place) {
-    return sum(heard -> ahead(place, heard));
+    return sum(heard -> ahead(place, heard), false);
   }
 
   double open() {
     return ahead(Long.MAX_VALUE);
   }
 
-  double count(ToIntFunction<LoadReport> counter) {
-    return sum(heard -> counter.applyAsInt(heard.report()));
+  /**
+ * The questions that are being planned, passed on or stored. Only some of the asking peers are heard in a large pact, but there each has few questions, which do not wait for one another.
+ */
+double outside() {
+return sum(heard -> ageOf(heard) <= FLEETING_MILLIS ? heard.report().getOutside() : 0, true);
+}
+
+double count(ToIntFunction<LoadReport> counter) {
+    return sum(heard -> counter.applyAsInt(heard.report()), false);
   }
 
   /** Questions other than look-ups that have ended in time, per millisecond. */
@@ -92,16 +102,16 @@ return Math.max(0, values[(values.length - 1) / 2]);
   }
 
   /**
-   * The sum over this peer's cell. Slots are dealt evenly, so no member is believed to have much
+   * The sum over this peer's cell, or over all that it hears. Slots are dealt evenly, so no member is believed to have much
    * more than twice as many of anything as every other.
    */
-  private double sum(ToDoubleFunction<Heard> measure) {
+  private double sum(ToDoubleFunction<Heard> measure, boolean ofAllCells) {
     double sum = measure.applyAsDouble(new Heard(own.get(), loop.now(), true));
     double largest = 0;
     double second = sum;
     for (Heard heard : others()) {
       double value = Math.max(0, measure.applyAsDouble(heard));
-      if (heard.isMate()) {
+      if (ofAllCells || heard.isMate()) {
         sum += value;
         second = Math.max(second, Math.min(largest, value));
         largest = Math.max(largest, value);

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.admission;
 
+import com.google.common.primitives.Doubles;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.LoadReport;
 
@@ -7,7 +8,7 @@ import org.muster.core.transport.LoadReport;
  * The admission rule: the pact has time for a query if it can serve those ahead of it in that time.
  *
  * <p>A measured rate is far too low on cold peers, and while a queue builds up. So the pact is also
- * <em>presumed</em> to carry the analysts that it is built for, until queries really run out of time.
+ * <em>presumed</em> to carry the analysts that it is built for, until more than those are asking, or queries really run out of time.
  * That lowers the presumption to what was measured. A few sites can lower it only so far that the
  * steady load is still admitted, however slow they are.
  *
@@ -26,7 +27,12 @@ final class Window {
   /** This admits 130, which is seven a second though each waits until the last moment. */
   private static final double DESPITE_FEW_RATE = 0.0105;
 
-  private static final double LEAST_RATE = 0.00025;
+  /** A queue that stays longer than this is not that of the analysts, but a flood. */
+private static final int CROWD = 215;
+
+private static final long FLOOD_MEMORY_MILLIS = 60_000;
+private static final double PEAK_HALF_LIFE_MILLIS = 60_000;
+private static final double LEAST_RATE = 0.00025;
 
   /** At this rate the 200 analysts are all answered just in time. */
   private static final double SUFFICIENT_RATE = 0.012;
@@ -56,30 +62,38 @@ private static final int STORING_GROWTH = 4;
 
 private final Loop loop;
   private final PactLoad pact;
-  private double loweredRate = BUILT_FOR_RATE;
-  private long loweredAt;
+  private double presumedRate = BUILT_FOR_RATE;private double peakRate;private long reviewedAt;private long fullSince = Long.MAX_VALUE;private long floodedUntil = Long.MIN_VALUE;
   private long longUntil = Long.MIN_VALUE;
 
   Window(Loop loop, PactLoad pact) {
     this.loop = loop;
     this.pact = pact;
-    this.loweredAt = loop.now();
+    this.reviewedAt = loop.now();
   }
 
   /** Takes in the newest reports. */
   void review() {
     double rate = pact.rate();
-    double least = Math.min(LONG_QUERIES, presumedRate() * LONG_MILLIS);
-    if (pact.open() > Math.max(least, rate * LONG_MILLIS)) {
+    double least = Math.min(LONG_QUERIES, presumedRate * LONG_MILLIS);
+    double open = pact.open();
+if (open > Math.max(least, rate * LONG_MILLIS)) {
       longUntil = loop.now() + LONG_MEMORY_MILLIS;
     }
-    double tolerated = 1 + TOLERATED_MISSES * pact.count(LoadReport::getServed);
+    peakRate = Math.max(rate, peakRate * StrictMath.pow(0.5, (loop.now() - reviewedAt) / PEAK_HALF_LIFE_MILLIS));
+presumedRate = Math.min(BUILT_FOR_RATE, presumedRate * StrictMath.pow(2, (loop.now() - reviewedAt) / DOUBLING_MILLIS));
+reviewedAt = loop.now();
+fullSince = open + pact.outside() > CROWD ? Math.min(fullSince, loop.now()) : Long.MAX_VALUE;
+if (fullSince <= loop.now() - LONG_MEMORY_MILLIS) {
+floodedUntil = loop.now() + FLOOD_MEMORY_MILLIS;
+}
+double tolerated = 1 + TOLERATED_MISSES * pact.count(LoadReport::getServed);
     if (pact.count(LoadReport::getMissedByMany) > tolerated) {
-      presume(Math.max(rate, LEAST_RATE));
-    } else if (pact.count(LoadReport::getMissed) > tolerated) {
-      presume(Math.max(rate, Math.min(presumedRate(), DESPITE_FEW_RATE)));
-    } else if (rate >= SUFFICIENT_RATE || !wasLongSince(loop.now())) {
-      presume(BUILT_FOR_RATE);
+      peakRate = rate;
+presumedRate = Math.max(rate, LEAST_RATE);
+    } else if (pact.count(LoadReport::getMissed) > tolerated || loop.now() < floodedUntil) {
+presumedRate = wasLongSince(loop.now()) ? Math.min(presumedRate, DESPITE_FEW_RATE) : DESPITE_FEW_RATE;
+} else if (rate >= SUFFICIENT_RATE || !wasLongSince(loop.now())) {
+presumedRate = BUILT_FOR_RATE;
     }
   }
 
@@ -98,20 +112,14 @@ private final Loop loop;
   boolean keeps(double ahead, long waitedMillis, long leftMillis, boolean areManyLate) {
     double recentRate = pact.count(LoadReport::getRecentEnds) / OwnLoad.RECENT_MILLIS;
     double gain = MOST_GAIN * leftMillis / Math.max(1, waitedMillis + leftMillis);
-    return fits(ahead, Math.max(recentRate, areManyLate ? LEAST_RATE : DESPITE_FEW_RATE), (1 + gain) * leftMillis);
+    // What the pact has lately served was only what it was asked, so it can probably do more.
+double hopedRate = areManyLate ? Math.clamp(Math.min(presumedRate, 2 * peakRate), LEAST_RATE, DESPITE_FEW_RATE) : DESPITE_FEW_RATE;
+return fits(ahead, Doubles.max(recentRate, peakRate, hopedRate), (1 + gain) * leftMillis);
   }
 
   private boolean fits(double ahead, double leastRate, double millis) {
     return ahead - UNDER_WAY <= Math.max(pact.rate(), leastRate) * millis;
   }
 
-  private void presume(double rate) {
-    loweredRate = rate;
-    loweredAt = loop.now();
-  }
-
-  private double presumedRate() {
-    double doublings = (loop.now() - loweredAt) / DOUBLING_MILLIS;
-    return Math.min(BUILT_FOR_RATE, loweredRate * StrictMath.pow(2, doublings));
-  }
+  
 }

@@ -115,7 +115,7 @@ public final class Asking implements Cancellable {
   private final Map<Holder, Outcome> unlessRootReplies = new LinkedHashMap<>();
 
   private @Nullable Outcome ownRefusal;
-  private boolean oneHasResigned;
+  private boolean oneHasResigned;private Cancellable unled = Cancellable.NOTHING;
 
   private Cancellable progressCall = Cancellable.NOTHING;
   private final Scope storage = new Scope();
@@ -215,8 +215,8 @@ public final class Asking implements Cancellable {
     context.counters().add(Counter.QUERIES_ASKED, 1);
     job.own(context.loop().schedule(Math.max(0, giveUpAt - job.now()), this::giveUp));
     job.own(() -> progressCall.cancel());
-    roots.review();
-    job.reviewSoon();
+    unled = job.own(context.admission().outsideTheQueue());
+roots.review(); job.reviewSoon();
   }
 
   /**
@@ -292,7 +292,8 @@ public final class Asking implements Cancellable {
     if (roomByRoot.putIfAbsent(root, room) != null) {
       return;
     }
-    unlessReceived = refusalFrom(outcome, NOT_RECEIVED);
+    room.add(context.admission().outsideTheQueue());
+unlessReceived = refusalFrom(outcome, NOT_RECEIVED);
     Consumer<Optional<PackedAnswer>> received =
         answer ->
             answer.ifPresentOrElse(
@@ -458,7 +459,7 @@ public final class Asking implements Cancellable {
 
     @Override
     public void reported(Holder root, Outcome outcome) {
-      takenOn.add(root);
+      takenOn.add(root);unled.cancel();
       unlessRootReplies.remove(root);
       if (!context.transfers().limits().canOpen(outcome.getAnswer())) {
         weigh(root, Outcome.newBuilder().setFailure(Engine.TOO_LARGE_FOR_PEER).build());
