@@ -38,7 +38,10 @@ public final class Dht {
   /** How many of the best-ranked available owners are compared. */
   private static final int COMPARED = 6;
 
-  private final Overlay overlay;
+  /** In a smaller cell, one member's roles are too many for its partner to take on as well. */
+private static final int LARGE_CELL = 16;
+
+private final Overlay overlay;
   private final Reputation reputation;
 
   public Dht(Overlay overlay, Reputation reputation) {
@@ -129,16 +132,17 @@ public final class Dht {
     Cells cells = new Cells(overlay.roster(), key.cellBits());
     Optional<Member> member = overlay.roster().find(site);
     List<Member> holders = cells.holders(cells.slotOf(key.slot()), cells.cellOf(site));
-    boolean[] drawbacks = {
+    boolean hasSteppedDown = reputation.hasSteppedDown().test(site);
+boolean[] drawbacks = {
       reputation.isMute().test(site),
       member.filter(Member::outboundOnly).isPresent(),
       member.filter(Cells::isFast).isEmpty(),
       overlay.links().isStarved(site),
-reputation.hasSteppedDown().test(site),
+hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL,
       // It would have to dial every other cell.
       member.filter(holders::contains).isEmpty(),
       !site.equals(overlay.self()) && !detector.isLinked(site),
-      reputation.isBehind().test(site) || detector.hasJustArrived(site, WARMING_UP_MILLIS)
+      hasSteppedDown || reputation.isBehind().test(site) || detector.hasJustArrived(site, WARMING_UP_MILLIS)
     };
     int penalty = 0;
     for (boolean applies : drawbacks) {

@@ -34,7 +34,10 @@ public final class Admission {
   /** The pact is busy if more than this share of the neighbours are behind. */
   private static final double BUSY_SHARE = 0.1;
 
-  private static final long BUSY_MEMORY_MILLIS = 3_000;
+  /** So it is with this many open queries. The sites that are behind may hold no roles, and go unheard. */
+private static final int BUSY_QUERIES = 140;
+
+private static final long BUSY_MEMORY_MILLIS = 3_000;
 
   /** A peer stands out if at most this share of the neighbours are half as far behind. */
   private static final double OUTLIER_SHARE = 1 / 3.0;
@@ -202,7 +205,7 @@ pact.heard(site, heard, cells.cellOf(site) == cells.cellOf(overlay.self()));
     }
     reviewedAt = loop.now();
     long behind = pact.countBehindBy(BEHIND_MILLIS) + (report().getBacklogMillis() >= BEHIND_MILLIS ? 1 : 0);
-    if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size())) {
+    if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size()) || pact.open() > BUSY_QUERIES) {
       busyUntil = loop.now() + BUSY_MEMORY_MILLIS;
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }

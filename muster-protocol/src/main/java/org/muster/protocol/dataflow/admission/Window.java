@@ -105,7 +105,7 @@ presumedRate = BUILT_FOR_RATE;
   boolean admits(double ahead, long remainingMillis) {
     double share = loop.random().nextDouble(QUEUEING_SHARE, QUEUEING_SHARE + TAPER_SHARE);
     long storingMillis = STORING_GROWTH * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
-    return fits(ahead, presumedRate(), share * remainingMillis - storingMillis);
+    return fits(ahead, presumedRate, share * remainingMillis - storingMillis);
   }
 
   /** Whether a query that is in the queue already could still fit, if all goes well. */
