@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
+import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Cells;
@@ -43,8 +45,14 @@ private static final int LARGE_CELL = 16;
 
 private final Overlay overlay;
   private final Reputation reputation;
+  private final Audience audience;
 
   public Dht(Overlay overlay, Reputation reputation) {
+    this(overlay, reputation, Audience.ALL);
+  }
+
+  private Dht(Overlay overlay, Reputation reputation, Audience audience) {
+    this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
   }
@@ -52,6 +60,17 @@ private final Overlay overlay;
   /** For users whose choice of owners does not depend on their load. */
   public static Dht of(Overlay overlay) {
     return new Dht(overlay, new Reputation(_ -> false, _ -> false, _ -> false));
+  }
+
+  /** The table as one query uses it: only the members that it addresses own keys, or relay. */
+  public Dht confinedTo(Query query) {
+    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
+  }
+
+  /** Whether the only known way to the site is through a member that may not relay. */
+  public boolean hasNoWayTo(String site) {
+    return !audience.isAll()
+        && overlay.calls().relayTo(site).filter(relay -> !mayRelay(relay)).isPresent();
   }
 
   /** The first owners of a point among the members' IDs: those that are nearest to it. */
@@ -77,12 +96,15 @@ private final Overlay overlay;
     int slot = cells.slotOf(key.slot());
     FluentIterable<Integer> inTurn =
         FluentIterable.from(ContiguousSet.closedOpen(0, key.mayLeaveCell() ? cells.count() : 1))
-            .transform(step -> (key.cell() + step) % cells.count());
+            .transform(step -> (key.cell() + step) % cells.count())
+            .filter(
+                cell -> audience.isAll() || Iterables.any(cells.members(cell), audience::includes));
     return inTurn
         .transformAndConcat(cell -> cells.holders(slot, cell))
         .append(
             inTurn.transformAndConcat(
                 cell -> Iterables.skip(cells.ranked(slot, cell), cells.holders(slot, cell).size())))
+        .filter(audience::includes)
         .transform(Member::site);
   }
 
@@ -105,7 +127,7 @@ private final Overlay overlay;
   /** Puts an item at one member. A member's name is a key that no other member can own. */
   public <Q extends MessageLite, R extends MessageLite> Session<Q> put(
       String member, Procedure<Q, R> namespace, Q item, long order, Session.Listener<R> listener) {
-    return overlay.calls().open(member, namespace, item, order, listener);
+    return overlay.calls().open(member, namespace, item, order, this::mayRelay, listener);
   }
 
   /**
@@ -114,7 +136,7 @@ private final Overlay overlay;
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String member, Procedure<Q, R> namespace, Q request, long order, ReplyListener<R> listener) {
-    return overlay.calls().call(member, namespace, request, order, listener);
+    return overlay.calls().call(member, namespace, request, order, this::mayRelay, listener);
   }
 
   /** Has the handler told of each item that is put at this peer, and of each request. */
@@ -149,6 +171,10 @@ hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL,
       penalty = 2 * penalty + (applies ? 1 : 0);
     }
     return penalty;
+  }
+
+  private boolean mayRelay(String site) {
+    return audience.includes(site, overlay.roster());
   }
 
   Overlay overlay() {

@@ -13,6 +13,7 @@ import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.wire.Ending;
+import org.muster.protocol.dht.Dht;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ public final class Job implements Cancellable {
 
   private final Context context;
   private final Query query;
+  private final Dht dht;
   private final Runnable review;
   private final Consumer<Ending> onFault;
   private final Scope scope = new Scope();
@@ -39,6 +41,7 @@ public final class Job implements Cancellable {
   public Job(Context context, Query query, Runnable review, Consumer<Ending> onFault) {
     this.context = context;
     this.query = query;
+    this.dht = context.dht().confinedTo(query);
     this.review = review;
     this.onFault = onFault;
     scope.add(() -> alarm.cancel());
@@ -46,6 +49,10 @@ public final class Job implements Cancellable {
 
   public Context context() {
     return context;
+  }
+
+  public Dht dht() {
+    return dht;
   }
 
   public Query query() {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSite.Reason;
@@ -190,7 +191,7 @@ if (progress() > 0) {
 return best().orElseThrow().report.getMissingList().stream().filter(site -> site.getReason() == Reason.LATE).count();
 }
 // An aggregator says nothing until half of its sites have replied. It may also be slow by itself.
-return job.context().admission().wasBusySince(appointedAt) ? Math.ceilDiv(Groups.members(group, job.context().overlay().roster()).size(), 2) : 1;
+return job.context().admission().wasBusySince(appointedAt) ? Math.ceilDiv(Groups.members(group, job.context().overlay().roster(), Audience.of(job.query())).size(), 2) : 1;
 }
 
   /** Why a member of this group is missing, for as long as no report says so. */
@@ -395,9 +396,15 @@ isTurnedAway = stop;
       }
     }
     Set<String> named = new HashSet<>();
+    Audience audience = Audience.of(job.query());
+    Roster roster = job.context().overlay().roster();
     return report.getSealsCount() >= before.size()
         && sitesOf(report)
-            .allMatch(site -> named.add(site) && Groups.contains(group, Member.idOf(site)));
+            .allMatch(
+                site ->
+                    named.add(site)
+                        && !audience.excludes(site, roster)
+                        && Groups.contains(group, Member.idOf(site)));
   }
 
   private static Stream<String> sitesOf(AggregateReport report) {
