@@ -1,5 +1,9 @@
 package org.muster.engine.duckdb;
 
+import java.util.Arrays;
+import org.duckdb.DuckDBColumnType;
+import org.muster.engine.rows.DigitsFunction;
+
 import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.DOUBLE;
 import static org.duckdb.DuckDBColumnType.INTEGER;
@@ -48,22 +52,14 @@ final class ValueFunctions {
                   Execution.current().inFunction(() -> finite(arguments, result)))
           .register(connection);
     }
-    arithmetic(connection, "sum_digits", BigDecimal::add);
-    arithmetic(connection, "product_digits", BigDecimal::multiply);
-    arithmetic(connection, "quotient_digits", Numerics::divide);
-    arithmetic(connection, "log_digits", NumericFunctions::log);
-    arithmetic(connection, "power_digits", NumericFunctions::power);
-    ofNumber(connection, "sqrt_digits", NumericFunctions::sqrt);
-    ofNumber(connection, "ln_digits", NumericFunctions::ln);
-    ofNumber(connection, "exp_digits", NumericFunctions::exp);
-    ofNumber(connection, "root_of_variance_digits", Numerics::root);
+    for (DigitsFunction function : DigitsFunction.values()) {
+      register(connection, function);
+    }
     rowWise(
         connection,
         scalar("double_digits", VARCHAR, DOUBLE),
         (arguments, row, result) ->
             result.setString(row, Numerics.of(arguments.vector(0).getDouble(row)).toPlainString()));
-    spread(connection, "variance_digits", variance -> variance);
-    spread(connection, "deviation_digits", Numerics::root);
     rowWise(
         connection,
         scalar("address_text", VARCHAR, UTINYINT, UBIGINT, UBIGINT),
@@ -145,49 +141,14 @@ final class ValueFunctions {
     return true;
   }
 
-  private static void arithmetic(
-      Connection connection, String name, BinaryOperator<BigDecimal> operator) throws SQLException {
+  private static void register(Connection connection, DigitsFunction function) throws SQLException {
+    DuckDBColumnType[] parameters = new DuckDBColumnType[function.arguments()];
+    Arrays.fill(parameters, VARCHAR);
     rowWise(
         connection,
-        scalar(name, VARCHAR, VARCHAR, VARCHAR),
+        scalar(function.nameInDuckDb(), VARCHAR, parameters),
         (arguments, row, result) ->
-            result.setString(
-                row,
-                operator
-                    .apply(number(arguments, 0, row), number(arguments, 1, row))
-                    .toPlainString()));
-  }
-
-  private static void ofNumber(
-      Connection connection, String name, UnaryOperator<BigDecimal> function) throws SQLException {
-    rowWise(
-        connection,
-        scalar(name, VARCHAR, VARCHAR),
-        (arguments, row, result) ->
-            result.setString(row, function.apply(number(arguments, 0, row)).toPlainString()));
-  }
-
-  private static void spread(Connection connection, String name, UnaryOperator<BigDecimal> finish)
-      throws SQLException {
-    rowWise(
-        connection,
-        scalar(name, VARCHAR, BIGINT, BIGINT, VARCHAR, VARCHAR, VARCHAR, VARCHAR, INTEGER),
-        (arguments, row, result) -> {
-          int scale = arguments.vector(6).getInt(row);
-          if (scale < 0 || scale > Numerics.MAX_SCALE) {
-            throw QueryException.invalidPlan("a scale that no number has");
-          }
-          BigDecimal squares =
-              Numerics.joinSquares(
-                  number(arguments, 3, row), number(arguments, 4, row), number(arguments, 5, row));
-          BigDecimal variance =
-              Numerics.variance(
-                  arguments.vector(0).getLong(row),
-                  arguments.vector(1).getLong(row),
-                  number(arguments, 2, row).movePointLeft(scale),
-                  squares.movePointLeft(2 * scale));
-          result.setString(row, finish.apply(variance).toPlainString());
-        });
+            result.setString(row, function.apply(position -> Numerics.parse(arguments.text(position, row)))));
   }
 
   private static void reader(Connection connection, String name, ToLongFunction<String> read)
@@ -196,10 +157,6 @@ final class ValueFunctions {
         connection,
         scalar(name, BIGINT, VARCHAR),
         (arguments, row, result) -> result.setLong(row, read.applyAsLong(arguments.text(0, row))));
-  }
-
-  private static BigDecimal number(Arguments arguments, int position, int row) {
-    return Numerics.parse(arguments.text(position, row));
   }
 
   private static void addressText(Arguments arguments, int row, DuckDBWritableVector result) {

@@ -51,6 +51,10 @@ public final class InMemoryEngine {
     this.resources = resources;
   }
 
+  public Resources resources() {
+    return resources;
+  }
+
   /** Whether the sort has a small limit, and a first key that is a whole number or a time. */
   public static boolean canFindLeading(Sort sort, List<Type> types) {
 
@@ -327,7 +331,11 @@ public final class InMemoryEngine {
         resources.requireHeap(run.size(), Long.BYTES * added.vectors().size());
         new RunPages(held.types(), HeldRows.of(run), List.of(), resources)
             .read()
-            .forEachRemaining(page -> added.append(new Rows(scalars.evaluate(page))));
+            .forEachRemaining(page -> {
+  Rows values = new Rows(scalars.evaluate(page));
+  values.vectors().forEach(vector -> resources.requireHeap(vector.textBytes(), 1));
+  added.append(values);
+});
       }
       wider.accept(
           new Rows(Stream.concat(run.vectors().stream(), added.vectors().stream()).toList()));

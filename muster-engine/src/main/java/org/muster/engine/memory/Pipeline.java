@@ -163,7 +163,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   public boolean supports(List<Expression> expressions) {
     return expressions.stream().allMatch(each -> Expressions.readsOnly(each, outputs.size()))
         && overSource(expressions).stream()
-            .allMatch(each -> Interpreter.supports(each, source.types(), readsLogs()));
+            .allMatch(each -> Interpreter.supports(each, source.types()));
   }
 
   public boolean supportsCondition(Expression condition) {

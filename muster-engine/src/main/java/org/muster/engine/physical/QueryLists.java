@@ -138,26 +138,17 @@ public record QueryLists(Query query, ListCache cache) {
 
   private static void append(Literal value, Type type, List<Vector> fields) {
     Vector first = fields.getFirst();
-    if (value.hasFloating()) {
-      first.repeat(Double.doubleToLongBits(value.getFloating()), 1);
-    } else if (value.hasDigits() && type.getKind() == Type.Kind.DECIMAL) {
+    if (value.hasDigits() && type.getKind() == Type.Kind.DECIMAL) {
       first.repeat(first.intern(value.getDigits()), 1);
-    } else if (value.hasDigits()) {
-      BigInteger number = new BigInteger(value.getDigits());
-      first.repeat(number.longValue(), 1);
-      first.setCarry(
-          first.size() - 1,
-          number
-              .subtract(BigInteger.valueOf(number.longValue()))
-              .shiftRight(Long.SIZE)
-              .longValue());
+    } else if (value.hasDigits() || value.hasFloating()) {
+      Constants.append(value, type, fields, 1);
     } else {
       boolean isDate = type.getKind() == Type.Kind.DATE;
       checkPlan(
           Constants.isPlain(
               value, isDate ? type.toBuilder().setKind(Type.Kind.INTEGER).build() : type),
           "a list with a value out of range");
-      Constants.append(value, fields, 1);
+      Constants.append(value, type, fields, 1);
     }
   }
 

@@ -48,7 +48,7 @@ public final class PhysicalPlanner {
               ListLookUp::plan,
               DynamicFilter::plan,
               BlocklistPrefilter::plan);
-      case SORT -> List.of(BreakTies::plan, TopN::plan, TopGroups::plan);
+      case SORT -> List.of(BreakTies::plan, SortRows::plan, TopGroups::plan, TopN::plan);
       case UNION -> List.of(Concatenate::plan);
       case WINDOW, RECEIVE, SHARED, KIND_NOT_SET -> List.of();
     };

@@ -1,6 +1,5 @@
 package org.muster.engine.rules;
 
-import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Sort;
 import org.muster.engine.memory.InMemoryEngine;
@@ -8,51 +7,23 @@ import org.muster.engine.memory.Pipeline;
 import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.PlanExecutor;
 import org.muster.engine.physical.Step;
-import org.muster.engine.physical.StepResult;
-import org.muster.engine.rows.Fallback;
 
-/**
- * Drops the rows that are sure to be beyond a sort's limit, before DuckDB sorts the rest.
- *
- * @param needsOrder false at a site, whose rows are sent in no order, unless some are to be skipped
- */
-record TopN(Sort sort, boolean needsOrder) implements Operator {
-
+/** Drops the rows that a sort's first key puts beyond its limit, before any other column is read. */
+record TopN(Sort sort) implements Operator.Pruner {
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Sort sort = step.relation().getSort();
-    if (!step.input().inMemory() || !InMemoryEngine.canFindLeading(sort, step.types())) {
-      return Optional.empty();
-    }
-    TopN topN = new TopN(sort, planner.site().isEmpty() || sort.getOffset() > 0);
-    return Optional.of(
-        topN.needsOrder
-            ? step.with(topN)
-            : step.computedBy(topN, Pipeline.outline(step.input().types())));
+    return step.input().inMemory() && InMemoryEngine.canFindLeading(sort, step.types())
+        ? Optional.of(step.over(step.input().prunedBy(new TopN(sort))))
+        : Optional.empty();
   }
 
   @Override
   public String describe() {
-    return needsOrder ? "sort, after a top-N in memory" : "top-N";
+    return "prune to the leaders by the first key";
   }
 
   @Override
-  public StepResult run(Step step, PlanExecutor executor) {
-    StepResult all = executor.resultOf(step.input());
-    InMemoryEngine engine = executor.engine();
-    Optional<Pipeline.Held> leading =
-        all.pipeline()
-            .flatMap(rows -> executor.attempt(() -> engine.hold(engine.leading(rows, sort))));
-    List<StepResult> unsorted =
-        List.of(leading.map(held -> executor.ofRows(held.types(), held.rows())).orElse(all));
-    if (leading.isEmpty() || needsOrder) {
-      return executor.inDuckDb(() -> StepResult.over(step.relation(), unsorted));
-    }
-    return executor.inMemory(
-        step.relation(),
-        unsorted,
-        rows -> {
-          Fallback.unless(leading.get().count() <= sort.getLimit(), Fallback.Reason.TIES);
-          return rows.getFirst();
-        });
+  public Optional<Pipeline> prune(Pipeline rows, PlanExecutor executor) {
+    return Optional.of(executor.engine().leading(rows, sort));
   }
 }

@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb.sql;
 
+import org.muster.engine.rows.DigitsFunction;
+
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.common.collect.ImmutableMap;
@@ -16,26 +18,12 @@ import org.muster.engine.text.TextFunction;
 /** The operators that are one DuckDB expression over arguments that are not addresses. */
 final class Templates {
   private static final Pattern ARGUMENT = Pattern.compile("\\$([1-7])");
-  private static final String MOMENTS =
-      "($1, $2, $3::VARCHAR, $4::VARCHAR, $5::VARCHAR, $6::VARCHAR, $7)";
-
   private static final ImmutableMap<Operator, String> TEMPLATES =
       ImmutableMap.<Operator, String>builder()
           .put(Operator.FAIL_IF, "CASE WHEN $1 THEN error($2) ELSE false END")
           .put(Operator.SIGNIFICANT_DIGITS, "printf('%.15g', $1)")
-          .put(Operator.SUM_DIGITS, "sum_digits($1::VARCHAR, $2::VARCHAR)")
-          .put(Operator.PRODUCT_DIGITS, "product_digits($1::VARCHAR, $2::VARCHAR)")
           .put(Operator.DOUBLE_DIGITS, "double_digits(finite($1::DOUBLE))")
-          .put(Operator.SQRT_DIGITS, "sqrt_digits($1::VARCHAR)")
-          .put(Operator.LN_DIGITS, "ln_digits($1::VARCHAR)")
-          .put(Operator.LOG_DIGITS, "log_digits($1::VARCHAR, $2::VARCHAR)")
-          .put(Operator.EXP_DIGITS, "exp_digits($1::VARCHAR)")
-          .put(Operator.POWER_DIGITS, "power_digits($1::VARCHAR, $2::VARCHAR)")
-          .put(Operator.ROOT_OF_VARIANCE_DIGITS, "root_of_variance_digits($1::VARCHAR)")
           .put(Operator.INTERVAL_TEXT, "interval_text($1, $2::INTEGER)")
-          .put(Operator.QUOTIENT_DIGITS, "quotient_digits($1::VARCHAR, $2::VARCHAR)")
-          .put(Operator.VARIANCE_DIGITS, "variance_digits" + MOMENTS)
-          .put(Operator.DEVIATION_DIGITS, "deviation_digits" + MOMENTS)
           .put(Operator.ROUND, "round($1)")
           // DuckDB's own round_even is a macro that repeats its argument; this cast rounds alike.
           .put(Operator.ROUND_TO_EVEN, "CAST($1 AS HUGEINT)")
@@ -78,7 +66,7 @@ final class Templates {
     String template =
         switch (operator) {
           case SHIFT_LEFT, SHIFT_RIGHT -> shift(operator, type);
-          default -> TextFunction.of(operator).map(Templates::call).orElse(TEMPLATES.get(operator));
+          default -> TextFunction.of(operator).map(Templates::call).or(() -> DigitsFunction.of(operator).map(Templates::call)).orElse(TEMPLATES.get(operator));
         };
     if (template == null) {
       throw QueryException.invalidPlan("an operator that this peer does not know");
@@ -99,6 +87,12 @@ final class Templates {
     List<Type.Kind> kinds = function.parameters();
     return IntStream.range(0, kinds.size())
         .mapToObj(i -> "$" + (i + 1) + (kinds.get(i) == Type.Kind.BIGINT ? "::BIGINT" : ""))
+        .collect(Collectors.joining(", ", function.nameInDuckDb() + "(", ")"));
+  }
+
+  private static String call(DigitsFunction function) {
+    return IntStream.rangeClosed(1, function.arguments())
+        .mapToObj(position -> "$" + position + "::VARCHAR")
         .collect(Collectors.joining(", ", function.nameInDuckDb() + "(", ")"));
   }
 

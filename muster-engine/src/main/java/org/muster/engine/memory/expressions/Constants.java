@@ -1,5 +1,10 @@
 package org.muster.engine.memory.expressions;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.regex.Pattern;
+import org.muster.engine.rows.Numerics;
+
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,6 +24,8 @@ import org.muster.engine.rows.Vector;
 
 /** Turns literals into vectors, and back. */
 public final class Constants {
+  private static final Pattern DIGITS = Pattern.compile("-?[0-9]{1,38}(\\.[0-9]{1,38})?");
+
   private Constants() {}
 
   /** Whether the literal is well formed and needs no conversion to be of the type. */
@@ -34,12 +41,14 @@ public final class Constants {
           switch (kind) {
             case INTEGER -> number == (int) number;
             case BIGINT, HUGEINT, INTERVAL -> true;
+ case DATE -> Dates.isUsual(number);
             case TIMESTAMP ->
                 number >= Timestamps.MIN_MILLIS * 1000 && number <= Timestamps.MAX_MILLIS * 1000;
             default -> false;
           };
-      case DIGITS -> kind == Type.Kind.HUGEINT && literal.getDigits().matches("-?[0-9]{1,18}");
-      case FLOATING -> false;
+      case DIGITS ->
+          (kind == Type.Kind.HUGEINT || kind == Type.Kind.DECIMAL) && fits(literal.getDigits(), kind == Type.Kind.DECIMAL ? type.getScale() : 0);
+      case FLOATING -> kind == Type.Kind.DOUBLE && Double.isFinite(literal.getFloating());
       case TEXT -> kind == Type.Kind.TEXT && literal.getText().indexOf('\0') < 0;
       case NETWORK ->
           (addressBytes == 4 || addressBytes == 16)
@@ -48,10 +57,18 @@ public final class Constants {
     };
   }
 
+  private static boolean fits(String digits, int scale) {
+    if (!DIGITS.matcher(digits).matches()) {
+      return false;
+    }
+    BigDecimal number = new BigDecimal(digits);
+    return number.scale() <= scale && Math.max(0, number.precision() - number.scale()) + scale < Numerics.MAX_SCALE;
+  }
+
   /** One row for each of some plain literals. */
   public static Rows column(List<Literal> literals, Type type) {
     Rows rows = Rows.empty(Field.of(type));
-    literals.forEach(literal -> append(literal, rows.vectors(), 1));
+    literals.forEach(literal -> append(literal, type, rows.vectors(), 1));
     return rows;
   }
 
@@ -90,8 +107,16 @@ public final class Constants {
       case BOOLEAN -> literal.setBoolean(first.value(0) != 0);
       case TEXT -> literal.setText(first.text(0));
       case INET, CIDR -> literal.setNetwork(network(fields, 0));
-      // The types whose numbers are not plain are turned away afterwards.
-      default -> literal.setInteger(first.narrowValues()[0]);
+      case DECIMAL -> literal.setDigits(first.text(0));
+      case DOUBLE -> literal.setFloating(Double.longBitsToDouble(first.value(0)));
+      case HUGEINT -> {
+        if (first.carry(0) == 0) {
+          literal.setInteger(first.value(0));
+        } else {
+          literal.setDigits(first.wholeNumber(0).toString());
+        }
+      }
+      default -> literal.setInteger(first.value(0));
     }
     return literal.build();
   }
@@ -106,12 +131,12 @@ public final class Constants {
   }
 
   /** Appends a plain literal so many times. */
-  public static void append(Literal literal, List<Vector> fields, int count) {
+  public static void append(Literal literal, Type type, List<Vector> fields, int count) {
     Vector first = fields.getFirst();
     switch (literal.getValueCase()) {
       case BOOLEAN -> first.repeat(literal.getBoolean() ? 1 : 0, count);
       case INTEGER -> first.repeat(literal.getInteger(), count);
-      case DIGITS -> first.repeat(Long.parseLong(literal.getDigits()), count);
+      case DIGITS -> appendNumber(new BigDecimal(literal.getDigits()), type, first, count);
       case TEXT -> first.repeat(first.intern(literal.getText()), count);
       case NETWORK -> {
         IpAddress address = IpAddress.of(literal.getNetwork().getAddress().toByteArray());
@@ -130,7 +155,20 @@ public final class Constants {
           Arrays.fill(vector.allNulls(), start, start + count, true);
         }
       }
-      case FLOATING -> throw new IllegalArgumentException("a double is not a plain literal");
+      case FLOATING -> first.repeat(Double.doubleToRawLongBits(literal.getFloating()), count);
+    }
+  }
+
+  private static void appendNumber(BigDecimal number, Type type, Vector target, int count) {
+    if (type.getKind() == Type.Kind.DECIMAL) {
+      target.repeat(target.intern(number.setScale(type.getScale()).toPlainString()), count);
+      return;
+    }
+    long low = number.longValue();
+    long carry = number.toBigInteger().subtract(BigInteger.valueOf(low)).shiftRight(Long.SIZE).longValue();
+    target.repeat(low, count);
+    for (int row = target.size() - count; carry != 0 && row < target.size(); row++) {
+      target.setCarry(row, carry);
     }
   }
 }

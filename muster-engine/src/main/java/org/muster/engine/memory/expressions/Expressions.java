@@ -1,5 +1,7 @@
 package org.muster.engine.memory.expressions;
 
+import java.util.ArrayList;
+
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -50,9 +52,15 @@ public final class Expressions {
   }
 
   public static List<Type> typesOf(List<Expression> expressions, List<Type> columns) {
-    return expressions.stream()
-        .map(each -> each.hasColumn() ? columns.get(each.getColumn()) : each.getType())
-        .toList();
+    List<Type> types = new ArrayList<>(expressions.size());
+    for (Expression each : expressions) {
+      types.add(typeOf(each, columns));
+    }
+    return types;
+  }
+
+  public static Type typeOf(Expression expression, List<Type> columns) {
+    return expression.hasColumn() ? columns.get(expression.getColumn()) : expression.getType();
   }
 
   /** The conditions that must all hold for this one to. */
@@ -79,14 +87,6 @@ public final class Expressions {
   /** Whether every column that it reads is among the first so many. */
   public static boolean readsOnly(Expression expression, int width) {
     return columnsOf(expression).stream().allMatch(column -> column >= 0 && column < width);
-  }
-
-  static int countCalls(Expression expression) {
-    int count = expression.hasCall() ? 1 : 0;
-    for (Expression argument : expression.getCall().getArgumentsList()) {
-      count += countCalls(argument);
-    }
-    return count;
   }
 
   /** In ascending order, and each once. */

@@ -1,177 +1,265 @@
 package org.muster.engine.memory.expressions;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
-import org.muster.engine.rows.RowSink;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
 
 /**
- * Compiles expressions over some columns into {@link Scalar}s.
- *
- * <p>The {@link TextKernels} are slow, so they serve only a call that reads nothing but text
- * columns of a site's logs, such as a LIKE on the action. That is computed once for each distinct
- * value.
+ * Compiles expressions over some columns into {@link Scalar}s. A call that occurs several times is
+ * computed once for each page, and one that reads no column once in all. The slow {@link
+ * RowKernels} are given only distinct values, and only the rows that reach their branch of a CASE.
  */
 public final class Interpreter {
   /** It bounds the depth of an expression into which many projections have been written. */
-  private static final int MOST_CALLS = 300;
+  private static final int MOST_DISTINCT_CALLS = 300;
 
-  /** With more, remembering the results costs more than DuckDB's pass over all the rows. */
-  private static final int MOST_DISTINCT_VALUES = 50_000;
+  /** These may fail, or cost far more than picking out the rows that need them does. */
+  private static final Set<Call.Operator> WORTH_AVOIDING =
+      EnumSet.of(
+          Call.Operator.DIVIDE, Call.Operator.MODULO, Call.Operator.FAIL_IF, Call.Operator.SQRT,
+          Call.Operator.LN, Call.Operator.LOG10, Call.Operator.EXP, Call.Operator.POWER,
+          Call.Operator.SIGNIFICANT_DIGITS);
+
+  /** The values of other kinds, such as times and sums, seldom come twice. */
+  private static final Set<Type.Kind> RECURRING =
+      EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT, Type.Kind.INET, Type.Kind.CIDR);
 
   private final List<Type> columns;
   private final Heap heap;
 
-  /** Whether each row that it is given differs from all before, so that it may use slow kernels. */
-  private final boolean rowsAreDistinct;
-
   public Interpreter(List<Type> columns, Heap heap) {
-    this(columns, heap, false);
-  }
-
-  private Interpreter(List<Type> columns, Heap heap, boolean rowsAreDistinct) {
     this.columns = columns;
     this.heap = heap;
-    this.rowsAreDistinct = rowsAreDistinct;
   }
 
-  /** Whether it can be compiled. Only the texts of logs are known to have few distinct values. */
-  public static boolean supports(Expression expression, List<Type> columns, boolean ofLogs) {
-    return Expressions.countCalls(expression) <= MOST_CALLS
-        && isSupported(expression, columns, ofLogs, false);
+  /** Whether it can be compiled. */
+  public static boolean supports(Expression expression, List<Type> columns) {
+    return expression.hasColumn()
+        || isSupported(new Decimals(columns).rewrite(expression), columns, new HashSet<>());
   }
 
-  private static boolean isSupported(
-      Expression expression, List<Type> columns, boolean ofLogs, boolean rowsAreDistinct) {
+  private static boolean isSupported(Expression expression, List<Type> columns, Set<Expression> seen) {
+    if (!expression.hasCall()) {
+      return expression.hasColumn()
+          || (expression.hasLiteral() && Constants.isPlain(expression.getLiteral(), expression.getType()));
+    }
+    if (!seen.add(expression)) {
+      return true;
+    }
     Interruption.check();
-    return switch (expression.getKindCase()) {
-      case COLUMN -> true;
-      case LITERAL -> Constants.isPlain(expression.getLiteral(), expression.getType());
-      case CALL -> {
-        boolean distinct = rowsAreDistinct || (ofLogs && readsOnlyTexts(expression, columns));
-        yield kernelOf(expression, columns, distinct).isPresent()
-            && operands(expression).stream()
-                .allMatch(operand -> isSupported(operand, columns, ofLogs, distinct));
+    List<Type> types = argumentTypes(expression, columns);
+    if (seen.size() > MOST_DISTINCT_CALLS
+        || (Kernels.find(expression, types).isEmpty() && RowKernels.find(expression, types).isEmpty())) {
+      return false;
+    }
+    for (Expression operand : operands(expression)) {
+      if (!isSupported(operand, columns, seen)) {
+        return false;
       }
-      case KIND_NOT_SET -> false;
-    };
+    }
+    return true;
   }
 
   /** The fields of all the expressions, one after another. */
   public Scalar compile(List<Expression> expressions) {
-    List<Scalar> scalars = expressions.stream().map(this::compile).toList();
-    return page -> {
-      List<Vector> fields = new ArrayList<>();
-      scalars.forEach(scalar -> fields.addAll(scalar.evaluate(page)));
-      return fields;
-    };
+    return new Program(Lists.transform(expressions, new Decimals(columns)::rewrite), false);
   }
 
   /** The scalar throws {@link Fallback} where DuckDB might fail, or if the heap has no room. */
   public Scalar compile(Expression expression) {
-    if (expression.hasColumn()) {
-      int[] fields = Field.positions(columns, List.of(expression.getColumn()));
-      return page -> Arrays.stream(fields).mapToObj(page::field).toList();
+    return compile(List.of(expression));
+  }
+
+  /** Expressions that are all evaluated on the same page, and so can share their calls' results. */
+  private final class Program implements Scalar {
+    /** Whether its caller already gives it each value only once. */
+    private final boolean rowsAreDistinct;
+
+    private final Map<Expression, Scalar> calls = new HashMap<>();
+    private final List<Scalar> outputs;
+    private long pages;
+
+    Program(List<Expression> expressions, boolean rowsAreDistinct) {
+      this.rowsAreDistinct = rowsAreDistinct;
+      outputs = scalarsOf(expressions);
     }
 
-    Rows result = Rows.empty(Field.of(expression.getType()));
-    if (expression.hasLiteral()) {
-      return page -> {
-        if (result.size() != page.size()) {
-          result.clear();
-          Constants.append(expression.getLiteral(), result.vectors(), page.size());
+    @Override
+    public List<Vector> evaluate(Page page) {
+      pages++;
+      if (outputs.size() == 1) {
+        return outputs.get(0).evaluate(page);
+      }
+      List<Vector> fields = new ArrayList<>();
+      for (int i = 0; i < outputs.size(); i++) {
+        fields.addAll(outputs.get(i).evaluate(page));
+      }
+      return fields;
+    }
+
+    private List<Scalar> scalarsOf(List<Expression> expressions) {
+      List<Scalar> scalars = new ArrayList<>(expressions.size());
+      for (Expression expression : expressions) {
+        scalars.add(scalarOf(expression));
+      }
+      return scalars;
+    }
+
+    private Scalar scalarOf(Expression expression) {
+      if (!expression.hasCall()) {
+        return expression.hasColumn() ? column(expression.getColumn()) : constant(expression);
+      }
+      Scalar scalar = calls.get(expression);
+      if (scalar == null) {
+        scalar = new OncePerPage(call(expression));
+        calls.put(expression, scalar);
+      }
+      return scalar;
+    }
+
+    private Scalar call(Expression expression) {
+      List<Expression> operands = operands(expression);
+      if (expression.getCall().getOperator() == Call.Operator.CASE
+          && isWorthAvoiding(operands.subList(1, operands.size()))) {
+        List<Scalar> branches = Lists.newArrayList(scalarOf(operands.getFirst()));
+        for (Expression later : operands.subList(1, operands.size())) {
+          Supplier<Scalar> branch = Suppliers.memoize(() -> new Program(List.of(later), rowsAreDistinct));
+          branches.add(page -> branch.get().evaluate(page));
         }
-        return result.vectors();
-      };
-    }
-    if (!rowsAreDistinct
-        && !isSupported(expression, columns, false, false)
-        && readsOnlyTexts(expression, columns)) {
-      return forEachDistinctValue(expression, result);
-    }
-    Kernel kernel =
-        kernelOf(expression, columns, rowsAreDistinct)
-            .orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION))
-            .get();
-    List<Scalar> operands = operands(expression).stream().map(this::compile).toList();
-    int[] room = {0};
-    return page -> {
-      if (page.size() > room[0]) {
-        // Each call keeps its own results, and so does each constant among its operands.
-        int fields = result.vectors().size() + operands.size();
-        heap.requireHeap(page.size() - room[0], 2 * Long.BYTES * fields);
-        room[0] = page.size();
+        return new Branches(branches, expression.getType(), columns);
       }
-      List<List<Vector>> arguments = new ArrayList<>(operands.size());
-      operands.forEach(operand -> arguments.add(operand.evaluate(page)));
-      result.clear();
-      result.vectors().forEach(vector -> vector.grow(page.size()));
-      kernel.apply(arguments, result.vectors(), page.size());
-      if (rowsAreDistinct) {
-        heap.requireHeap(result.vector(0).textBytes(), 1);
+      List<Type> types = argumentTypes(expression, columns);
+      Optional<Supplier<Kernel>> quick = Kernels.find(expression, types);
+      Optional<Scalar> remembered =
+          quick.isPresent() || rowsAreDistinct ? Optional.empty() : forEachDistinctValue(expression);
+      if (remembered.isPresent()) {
+        return remembered.get();
+      }
+      Kernel kernel =
+          quick.or(() -> RowKernels.find(expression, types))
+              .orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION))
+              .get();
+      return applying(kernel, scalarsOf(operands), expression.getType());
+    }
+
+    private final class OncePerPage implements Scalar {
+      private final Scalar scalar;
+      private long computedAt;
+      private List<Vector> values = List.of();
+
+      OncePerPage(Scalar scalar) {
+        this.scalar = scalar;
+      }
+
+      @Override
+      public List<Vector> evaluate(Page page) {
+        if (computedAt != pages) {
+          values = scalar.evaluate(page);
+          computedAt = pages;
+        }
+        return values;
+      }
+    }
+  }
+
+  private Scalar column(int column) {
+    int[] fields = Field.positions(columns, List.of(column));
+    Vector[] vectors = new Vector[fields.length];
+    List<Vector> result = Arrays.asList(vectors);
+    return page -> {
+      for (int i = 0; i < fields.length; i++) {
+        vectors[i] = page.field(fields[i]);
+      }
+      return result;
+    };
+  }
+
+  private static Scalar constant(Expression literal) {
+    Rows result = Rows.empty(Field.of(literal.getType()));
+    return page -> {
+      if (result.size() != page.size()) {
+        result.clear();
+        Constants.append(literal.getLiteral(), literal.getType(), result.vectors(), page.size());
       }
       return result.vectors();
     };
   }
 
-  private Scalar forEachDistinctValue(Expression expression, Rows result) {
-    List<Integer> read = Expressions.columnsOf(expression);
-    List<Type> types = read.stream().map(columns::get).toList();
-    Expression renumbered =
-        Expressions.substitute(expression, column -> Expressions.column(read.indexOf(column)));
-    Scalar arguments = compile(read.stream().map(Expressions::column).toList());
-    Scalar ofDistinct = new Interpreter(types, heap, true).compile(renumbered);
-    Page distinct = new Page(types);
-    KeyTable seen = new KeyTable(Field.of(types));
-    Rows values = Rows.empty(result.fields());
-    int[] numbers = new int[Page.MOST_ROWS];
+  private Scalar applying(Kernel kernel, List<Scalar> operands, Type type) {
+    List<Vector> result = Rows.empty(Field.of(type)).vectors();
+    List<List<Vector>> arguments = new ArrayList<>(Collections.nCopies(operands.size(), List.of()));
+    HeapPeak room = new HeapPeak(heap);
+    // Each call keeps its own results, and so does each constant among its operands.
+    long bytesPerRow = 2L * Long.BYTES * (result.size() + operands.size());
     return page -> {
-      seen.add(arguments.evaluate(page), numbers);
-      Fallback.unless(seen.count() <= MOST_DISTINCT_VALUES, Fallback.Reason.TOO_MUCH_TEXT);
-      if (seen.count() > values.size()) {
-        Rows unknown = new Rows(seen.keys(Rows.numbers(values.size(), seen.count())));
-        distinct.turnTo(
-            (field, target, _, count) -> target.append(unknown.vector(field), 0, count),
-            Rows.numbers(0, unknown.size()),
-            unknown.size());
-        values.append(new Rows(ofDistinct.evaluate(distinct)));
-        Fallback.unless(values.bytes() <= RowSink.RUN_BYTES, Fallback.Reason.TOO_MUCH_TEXT);
+      for (int i = 0; i < operands.size(); i++) {
+        arguments.set(i, operands.get(i).evaluate(page));
       }
-      result.clear();
-      result.append(values, numbers, 0, page.size());
-      return result.vectors();
+      for (int i = 0; i < result.size(); i++) {
+        result.get(i).clear();
+        result.get(i).grow(page.size());
+      }
+      kernel.apply(arguments, result, page.size());
+      room.reach(bytesPerRow * page.size() + result.get(0).textBytes());
+      return result;
     };
   }
 
-  private static boolean readsOnlyTexts(Expression expression, List<Type> columns) {
-    List<Integer> read = Expressions.columnsOf(expression);
-    return !read.isEmpty()
-        && read.stream().allMatch(column -> columns.get(column).getKind() == Type.Kind.TEXT);
+  /** Empty if the columns that the expression reads are unlikely to repeat their values. */
+  private Optional<Scalar> forEachDistinctValue(Expression expression) {
+    List<Expression> read = Lists.transform(Expressions.columnsOf(expression), Expressions::column);
+    List<Expression> keys = read.isEmpty() ? List.of(Expressions.truth()) : read;
+    List<Type> types = Expressions.typesOf(keys, columns);
+    if (!KeyTable.suits(types) || !RECURRING.containsAll(Lists.transform(types, Type::getKind))) {
+      return Optional.empty();
+    }
+    Scalar ofDistinct = new Program(List.of(expression), true);
+    return Optional.of(
+        new DistinctValues(types, compile(keys), expression.getType(), ofDistinct, new Page(columns), heap));
   }
 
-  private static Optional<Supplier<Kernel>> kernelOf(
-      Expression call, List<Type> columns, boolean rowsAreDistinct) {
-    List<Type> types = Expressions.typesOf(call.getCall().getArgumentsList(), columns);
-    return Kernels.find(call, types)
-        .or(() -> rowsAreDistinct ? TextKernels.find(call, types) : Optional.empty());
+  private boolean isWorthAvoiding(List<Expression> expressions) {
+    for (Expression each : expressions) {
+      if (each.hasCall()
+          && (WORTH_AVOIDING.contains(each.getCall().getOperator())
+              || Kernels.find(each, argumentTypes(each, columns)).isEmpty()
+              || isWorthAvoiding(operands(each)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Type> argumentTypes(Expression call, List<Type> columns) {
+    return Expressions.typesOf(call.getCall().getArgumentsList(), columns);
   }
 
   /** The arguments that are evaluated for each page. Lists are built into their kernels. */
   private static List<Expression> operands(Expression expression) {
     List<Expression> all = expression.getCall().getArgumentsList();
     return switch (expression.getCall().getOperator()) {
-      case IN -> all.subList(0, 1);
+      case IN, FAIL_IF -> all.subList(0, 1);
       case IN_BUCKETS -> all.subList(2, all.size());
       default -> all;
     };

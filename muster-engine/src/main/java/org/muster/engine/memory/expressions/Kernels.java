@@ -1,5 +1,8 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Vector;
+
 import static java.util.stream.Collectors.toSet;
 import static org.muster.core.plan.Type.Kind.BIGINT;
 import static org.muster.core.plan.Type.Kind.BOOLEAN;
@@ -32,7 +35,7 @@ import org.muster.engine.rows.ordering.KeyHashes;
 /** The table of the operators and types that the interpreter has a kernel for. */
 final class Kernels {
   /** Each holds every value of those before it. */
-  private static final List<Type.Kind> WHOLE = List.of(INTEGER, BIGINT, HUGEINT);
+  static final List<Type.Kind> WHOLE = List.of(INTEGER, BIGINT, HUGEINT);
 
   private static final Set<Type.Kind> ADDRESSES = EnumSet.of(INET, CIDR);
   private static final Set<Type.Kind> ORDERED =
@@ -56,7 +59,11 @@ final class Kernels {
 
   /** What makes the kernel of a call, if there is one for arguments of these types. */
   static Optional<Supplier<Kernel>> find(Expression call, List<Type> argumentTypes) {
-    return argumentTypes.isEmpty() ? Optional.empty() : new Kernels(call, argumentTypes).find();
+    if (argumentTypes.isEmpty()) {
+      return Optional.empty();
+    }
+    Kernels table = new Kernels(call, argumentTypes);
+    return table.find().or(() -> NumberKernels.find(call, table.kinds)).or(() -> Dates.find(call, table.kinds));
   }
 
   private Optional<Supplier<Kernel>> find() {
@@ -81,7 +88,12 @@ final class Kernels {
       case ADD, SUBTRACT ->
           strict(
               isWholeArithmetic() || isTimeArithmetic(), () -> Arithmetic.binary(operator, kind));
-      case MULTIPLY, DIVIDE, MODULO, BIT_AND, BIT_OR ->
+      case FAIL_IF -> when(kind == BOOLEAN && kinds.getFirst() == BOOLEAN, () -> Kernels::failIf);
+      case MULTIPLY ->
+          strict(
+              isWholeArithmetic() || (kind == INTERVAL && count == 2 && WHOLE.contains(kinds.getLast())),
+              () -> Arithmetic.binary(operator, kind));
+      case DIVIDE, MODULO, BIT_AND, BIT_OR ->
           strict(isWholeArithmetic(), () -> Arithmetic.binary(operator, kind));
       case TIME_BUCKET ->
           strict(
@@ -122,12 +134,27 @@ final class Kernels {
     };
   }
 
+  /** DuckDB words the error. */
+  private static void failIf(List<List<Vector>> arguments, List<Vector> result, int size) {
+    long[] truths = Kernel.numbers(arguments.getFirst());
+    long[] never = result.getFirst().values();
+    Arrays.fill(never, 0, size, 0);
+    Fallback.unless(Arrays.equals(truths, 0, size, never, 0, size), Fallback.Reason.UNUSUAL_VALUE);
+  }
+
   private Optional<Supplier<Kernel>> cast(Type.Kind from) {
+    if (isResultType(types.getFirst())) {
+      return when(true, () -> (arguments, result, _) -> {
+        Rows copy = new Rows(result);
+        copy.clear();
+        copy.append(new Rows(arguments.getFirst()));
+      });
+    }
     if (ADDRESSES.contains(from) && ADDRESSES.contains(kind)) {
       return strict(true, () -> Addresses::convert);
     }
     return strict(
-        (WHOLE.contains(from) || from == BOOLEAN) && WHOLE.contains(kind),
+        (WHOLE.contains(from) || from == BOOLEAN || from == INTERVAL) && (WHOLE.contains(kind) || kind == INTERVAL),
         () -> Arithmetic.cast(kind));
   }
 
@@ -200,6 +227,7 @@ final class Kernels {
 
   private boolean isTimeArithmetic() {
     return (kind == TIMESTAMP && kinds.equals(List.of(TIMESTAMP, INTERVAL)))
+ || (kinds.size() == 2 && allAre(INTERVAL))
         || (kind == INTERVAL
             && call.getOperator() == Call.Operator.SUBTRACT
             && kinds.equals(List.of(TIMESTAMP, TIMESTAMP)));
@@ -227,11 +255,11 @@ final class Kernels {
     return call.getArguments(argument).getLiteral().getInteger();
   }
 
-  private static Optional<Supplier<Kernel>> when(boolean applies, Supplier<Kernel> kernel) {
+  static Optional<Supplier<Kernel>> when(boolean applies, Supplier<Kernel> kernel) {
     return applies ? Optional.of(kernel) : Optional.empty();
   }
 
-  private static Optional<Supplier<Kernel>> strict(boolean applies, Supplier<Kernel> kernel) {
+  static Optional<Supplier<Kernel>> strict(boolean applies, Supplier<Kernel> kernel) {
     return when(applies, () -> kernel.get().strict());
   }
 }
