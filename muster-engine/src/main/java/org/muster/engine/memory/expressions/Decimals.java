@@ -33,6 +33,8 @@ public final class Decimals {
   /** With more digits after the point, everyday values would not fit in 64 bits. */
   private static final int MOST_SCALE = 9;
 
+  private static final int MOST_DIGITS = 18;
+
   private static final Type WHOLE = Type.newBuilder().setKind(Type.Kind.HUGEINT).setNullable(true).build();
   private static final Type FLOATING = WHOLE.toBuilder().setKind(Type.Kind.DOUBLE).build();
 
@@ -210,7 +212,7 @@ public final class Decimals {
 
   private boolean isShort(Expression number) {
     Type type = typeOf(number);
-    return Kernels.WHOLE.contains(type.getKind()) || (type.getKind() == DECIMAL && type.getScale() <= MOST_SCALE);
+    return number.getLiteral().getDigits().length() <= MOST_DIGITS && (Kernels.WHOLE.contains(type.getKind()) || (type.getKind() == DECIMAL && type.getScale() <= MOST_SCALE));
   }
 
   private int greatestScale(List<Expression> numbers) {

@@ -45,6 +45,15 @@ public final class Interpreter {
   private static final Set<Type.Kind> RECURRING =
       EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT, Type.Kind.INET, Type.Kind.CIDR);
 
+  private static final Set<Type.Kind> OFTEN_FEW = EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT);
+
+  /** How far a program's caller has already thinned out the rows. */
+  private enum Input {
+    ALL_ROWS,
+    PERHAPS_COMBINATIONS,
+    DISTINCT_ROWS
+  }
+
   private final List<Type> columns;
   private final Heap heap;
 
@@ -83,7 +92,7 @@ public final class Interpreter {
 
   /** The fields of all the expressions, one after another. */
   public Scalar compile(List<Expression> expressions) {
-    return new Program(Lists.transform(expressions, new Decimals(columns)::rewrite), false);
+    return new Program(Lists.transform(expressions, new Decimals(columns)::rewrite), Input.ALL_ROWS);
   }
 
   /** The scalar throws {@link Fallback} where DuckDB might fail, or if the heap has no room. */
@@ -93,15 +102,13 @@ public final class Interpreter {
 
   /** Expressions that are all evaluated on the same page, and so can share their calls' results. */
   private final class Program implements Scalar {
-    /** Whether its caller already gives it each value only once. */
-    private final boolean rowsAreDistinct;
-
+    private final Input input;
     private final Map<Expression, Scalar> calls = new HashMap<>();
     private final List<Scalar> outputs;
     private long pages;
 
-    Program(List<Expression> expressions, boolean rowsAreDistinct) {
-      this.rowsAreDistinct = rowsAreDistinct;
+    Program(List<Expression> expressions, Input input) {
+ this.input = input;
       outputs = scalarsOf(expressions);
     }
 
@@ -132,10 +139,20 @@ public final class Interpreter {
       }
       Scalar scalar = calls.get(expression);
       if (scalar == null) {
-        scalar = new OncePerPage(call(expression));
+        scalar = new OncePerPage(forEachCombination(expression).orElseGet(() -> call(expression)));
         calls.put(expression, scalar);
       }
       return scalar;
+    }
+
+    /** Empty unless this is the outermost call that reads only columns with few values. */
+    private Optional<Scalar> forEachCombination(Expression expression) {
+      List<Integer> read = input == Input.ALL_ROWS ? Expressions.columnsOf(expression) : List.of();
+      if (read.isEmpty() || !OFTEN_FEW.containsAll(Lists.transform(read, column -> columns.get(column).getKind()))) {
+        return Optional.empty();
+      }
+      Scalar ofRows = new Program(List.of(expression), Input.PERHAPS_COMBINATIONS);
+      return Optional.of(new OncePerCombination(ofRows, Field.positions(columns, read), columns, expression.getType()));
     }
 
     private Scalar call(Expression expression) {
@@ -144,7 +161,7 @@ public final class Interpreter {
           && isWorthAvoiding(operands.subList(1, operands.size()))) {
         List<Scalar> branches = Lists.newArrayList(scalarOf(operands.getFirst()));
         for (Expression later : operands.subList(1, operands.size())) {
-          Supplier<Scalar> branch = Suppliers.memoize(() -> new Program(List.of(later), rowsAreDistinct));
+          Supplier<Scalar> branch = Suppliers.memoize(() -> new Program(List.of(later), input));
           branches.add(page -> branch.get().evaluate(page));
         }
         return new Branches(branches, expression.getType(), columns);
@@ -152,7 +169,7 @@ public final class Interpreter {
       List<Type> types = argumentTypes(expression, columns);
       Optional<Supplier<Kernel>> quick = Kernels.find(expression, types);
       Optional<Scalar> remembered =
-          quick.isPresent() || rowsAreDistinct ? Optional.empty() : forEachDistinctValue(expression);
+          quick.isPresent() || input == Input.DISTINCT_ROWS ? Optional.empty() : forEachDistinctValue(expression);
       if (remembered.isPresent()) {
         return remembered.get();
       }
@@ -234,7 +251,7 @@ public final class Interpreter {
     if (!KeyTable.suits(types) || !RECURRING.containsAll(Lists.transform(types, Type::getKind))) {
       return Optional.empty();
     }
-    Scalar ofDistinct = new Program(List.of(expression), true);
+    Scalar ofDistinct = new Program(List.of(expression), Input.DISTINCT_ROWS);
     return Optional.of(
         new DistinctValues(types, compile(keys), expression.getType(), ofDistinct, new Page(columns), heap));
   }

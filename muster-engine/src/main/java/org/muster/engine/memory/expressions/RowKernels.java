@@ -87,6 +87,8 @@ final class RowKernels {
       case ADD -> arithmetic(BigDecimal::add);
       case SUBTRACT -> arithmetic(BigDecimal::subtract);
       case MULTIPLY -> arithmetic(BigDecimal::multiply);
+      case NEGATE -> when(is(DECIMAL, DECIMAL), in -> spelled(in.exact(0).negate()));
+      case ABS -> when(is(DECIMAL, DECIMAL), in -> spelled(in.exact(0).abs()));
       case CAST -> kinds.size() == 1 ? cast(kinds.getFirst()) : Optional.empty();
       case DOUBLE_DIGITS -> when(is(TEXT, DOUBLE), in -> Numerics.of(in.floating(0)).toPlainString());
       case INTERVAL_TEXT ->
