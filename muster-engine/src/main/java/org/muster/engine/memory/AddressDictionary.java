@@ -14,6 +14,7 @@ import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
 import org.muster.engine.rows.ordering.Groups;
+import org.muster.engine.rows.ordering.RowOrder;
 
 /**
  * The distinct addresses of one column of a site's recent rows (dictionary encoding). It is
@@ -194,8 +195,8 @@ final class AddressDictionary {
    * next.
    */
   Encoded encode(Rows addresses) {
-    Groups groups = Groups.of(addresses, Rows.numbers(0, FIELDS.size()));
-    Rows distinct = groups.keys();
+    Groups groups = new RowOrder().group(addresses, Rows.numbers(0, FIELDS.size()));
+    Rows distinct = groups.keysOf(addresses);
     int[] serialOfGroup = new int[distinct.size()];
     // For each new address: its group, and how many known addresses come before it.
     IntList newGroups = new IntArrayList();
