@@ -37,3 +37,45 @@ SELECT id FROM t ORDER BY b::numeric * i DESC, id;
 SELECT id FROM t ORDER BY k, id DESC LIMIT 7;
 SELECT id FROM t ORDER BY id LIMIT 5 OFFSET 500;
 SELECT t.id, u.id FROM t, t u ORDER BY u.s DESC NULLS LAST, t.x, u.a, 1, 2 LIMIT 300 OFFSET 2;
+
+-- Aggregates. Sums of halves are exact, so no order can show in them.
+SELECT k, sum(d), avg(d), min(d), max(d), count(d), sum(d) FILTER (WHERE i > 0), round(stddev(d), 3) FROM t GROUP BY k ORDER BY k;
+SELECT k, sum(i::float / 2), avg(i::float), min(x), max(x), sum(x) FILTER (WHERE id = 7) FROM t GROUP BY k ORDER BY k;
+SELECT k, round(corr(i, id) * 1e9), round(covar_pop(i, id) * 1e3 + 0.1), round(stddev(i::float) * 1e3) FROM t GROUP BY k ORDER BY k;
+SELECT k, min(s), max(s), min(a), max(a), max(subnet(a, 8)), min(b::numeric * i), bit_or(i), bit_and(b | 5) FROM t GROUP BY k ORDER BY k;
+SELECT min(s), max(a), sum(x), sum(d), bit_and(i), string_agg(s, ','), corr(x, i) FROM t WHERE id < 0;
+SELECT k, string_agg(s, ', ' ORDER BY x DESC, id), string_agg(DISTINCT s, '' ORDER BY s DESC), array_agg(a ORDER BY id),
+  array_agg(DISTINCT i), string_agg(s, '-' ORDER BY id) FILTER (WHERE i > 0) FROM t GROUP BY k ORDER BY k;
+SELECT floor(abs(x)), d, count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT count(*) FROM t GROUP BY x * 0 ORDER BY 1;
+SELECT k, s, count(*), sum(d) FROM t GROUP BY CUBE (k, s) ORDER BY 1, 2, 3, 4;
+SELECT k, s FROM t WHERE id < 90 EXCEPT SELECT k, s FROM t WHERE id > 60 ORDER BY 1, 2;
+SELECT k, a FROM t WHERE id < 90 INTERSECT ALL SELECT k, a FROM t WHERE id > 30 ORDER BY 1, 2;
+
+-- Windows.
+SELECT rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w, sum(i) OVER w, count(*) OVER (PARTITION BY k)
+  FROM t WINDOW w AS (PARTITION BY k ORDER BY s DESC) ORDER BY id;
+SELECT row_number() OVER w, ntile(7) OVER w, ntile(500) OVER w, row_number() OVER (ORDER BY a, id) FROM t WINDOW w AS (PARTITION BY k ORDER BY x, id) ORDER BY id;
+SELECT lag(s) OVER w, lead(a, 2) OVER w, lag(i, 3, k) OVER w, lead(d, -1) OVER w, lag(x, 0) OVER w FROM t WINDOW w AS (PARTITION BY k ORDER BY ts, id) ORDER BY id;
+SELECT first_value(s) OVER w, last_value(a) OVER w, nth_value(i, 3) OVER w, min(x) OVER w, max(s) OVER w, sum(d) OVER w, count(a) OVER w,
+  bool_or(i > 0) OVER w, avg(i) OVER w FROM t WINDOW w AS (PARTITION BY k ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING) ORDER BY id;
+SELECT sum(i) OVER w, max(i) OVER w, last_value(i) OVER w, count(*) OVER v, min(a) OVER v, first_value(i) OVER v FROM t
+  WINDOW w AS (PARTITION BY a ORDER BY id ROWS BETWEEN 2 FOLLOWING AND 5 FOLLOWING), v AS (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING) ORDER BY id;
+SELECT count(*) OVER w, sum(id) OVER w, min(id) OVER w, count(*) FILTER (WHERE i > 0) OVER v, max(id) OVER v FROM t
+  WINDOW w AS (PARTITION BY k > 0 ORDER BY i DESC RANGE BETWEEN 3 PRECEDING AND 1 FOLLOWING),
+    v AS (ORDER BY ts RANGE BETWEEN INTERVAL '5 seconds' PRECEDING AND CURRENT ROW) ORDER BY id;
+SELECT sum(id) OVER (ORDER BY i RANGE BETWEEN 2 FOLLOWING AND 4 FOLLOWING), count(*) OVER (ORDER BY k NULLS FIRST RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM t ORDER BY id;
+SELECT min(x) OVER (PARTITION BY k), sum(d) OVER (), sum(i::float) OVER (PARTITION BY a, s), max(a) OVER (PARTITION BY k) FROM t ORDER BY id;
+
+-- Joins.
+SELECT t.id, u.id, u.a, u.s FROM t LEFT JOIN t u ON u.i = t.i AND u.id < 30 ORDER BY 1, 2;
+SELECT t.id, u.id, u.a FROM t LEFT JOIN t u ON u.a = t.a AND u.x > t.x WHERE t.id < 30 ORDER BY 1, 2;
+SELECT t.id, t.s, u.id FROM t RIGHT JOIN t u ON u.k IS NOT DISTINCT FROM t.i AND u.s <> t.s ORDER BY 1, 3;
+SELECT t.id, u.id, t.a, u.d FROM t FULL JOIN t u ON u.k = t.i AND u.a <> t.a ORDER BY 1, 2;
+SELECT t.id, u.id FROM t LEFT JOIN t u ON t.a <<= subnet(u.a, 30) AND u.id < 9 AND u.k <> t.k ORDER BY 1, 2;
+SELECT t.id, count(u.id) FROM t LEFT JOIN t u ON u.i >= t.i - 2 AND u.i < t.i + 2 GROUP BY 1 ORDER BY 1;
+SELECT t.id, u.id FROM t JOIN t u ON u.k = t.k AND t.ts > u.ts AND t.ts <= u.ts + INTERVAL '9 seconds' ORDER BY 1, 2;
+SELECT id FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.k AND u.s <> t.s AND u.x > 1000 * abs(t.x)) ORDER BY 1;
+SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM t u WHERE u.a = t.a AND u.i > t.i) ORDER BY 1;
+SELECT id, EXISTS (SELECT 1 FROM t u WHERE t.a <<= subnet(u.a, 30) AND u.k = t.i), i IN (SELECT k FROM t) FROM t ORDER BY 1;
+SELECT id FROM t WHERE i > (SELECT 0.5 * avg(i) FROM t) ORDER BY 1;
