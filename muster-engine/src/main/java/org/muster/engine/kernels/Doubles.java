@@ -122,12 +122,16 @@ public final class Doubles {
     return outside >= 0;
   }
 
-  /** Signed numbers that compare as the doubles do. Both zeroes become one. */
   public static void toOrdered(long[] values, long[] target, int size) {
     for (int row = 0; row < size; row++) {
-      long sign = values[row] >> 63;
-      target[row] = ((values[row] & Long.MAX_VALUE) ^ sign) - sign;
+      target[row] = ordered(values[row]);
     }
+  }
+
+  /** A signed number that compares as the double does. Both zeroes have the same. */
+  public static long ordered(long bits) {
+    long sign = bits >> 63;
+    return ((bits & Long.MAX_VALUE) ^ sign) - sign;
   }
 
   /** What printing 15 digits and reading them again gives. */

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.Matching;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -171,12 +173,31 @@ final class AddressDictionary {
     return from;
   }
 
-  /** The code of the address that has this code in another dictionary, or -1 if there is none. */
-  int codeOf(AddressDictionary other, int otherCode) {
+  /** The same for an address of another dictionary. All come before that one's end. */
+  int countBefore(AddressDictionary other, int otherCode) {
     int wide = otherCode - other.ipv4.length;
-    long family = wide < 0 ? 4 : 6;
-    long high = wide < 0 ? 0 : other.highs[wide];
-    long low = wide < 0 ? other.ipv4[otherCode] & 0xffff_ffffL : other.lows[wide];
+    if (wide < 0) {
+      return countBefore(4, 0, other.ipv4[otherCode] & 0xffff_ffffL, false);
+    }
+    return wide < other.highs.length ? countBefore(6, other.highs[wide], other.lows[wide], false) : size();
+  }
+
+  /** For each code of another dictionary, that of the same address here, or -1. */
+  int[] codesOf(AddressDictionary other) {
+    int[] codes = new int[other.size()];
+    Matching.findEach(other.ipv4, ipv4, codes);
+    for (int wide = 0; wide < other.highs.length; wide++) {
+      int theirs = other.ipv4.length + wide;
+      codes[theirs] = codeOf(countBefore(other, theirs), 6, other.highs[wide], other.lows[wide]);
+    }
+    return codes;
+  }
+
+  /** The code of the address in a row, or -1 if it is not here. */
+  int codeOf(List<Vector> address, int row) {
+    long family = address.get(0).value(row);
+    long high = address.get(1).value(row);
+    long low = address.get(2).value(row);
     return codeOf(countBefore(family, high, low, false), family, high, low);
   }
 

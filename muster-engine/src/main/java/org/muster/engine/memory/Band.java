@@ -1,6 +1,8 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -8,33 +10,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
+import org.muster.engine.kernels.Matching;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.Vector;
 
 /**
  * The conditions of a join that keep a value of one side between bounds from the other: a time that
  * is near another, or an address that is in a network. With the subject's side sorted, two binary
  * searches find the matches of a row, and no other pair is looked at.
- *
- * @param subject an expression over the columns of its own side
- * @param bounds expressions over the columns of the other side
- * @param operators how the subject must compare with each of the bounds
- * @param conditions the join's conditions that this replaces
  */
-public record Band(
-    boolean isOnLeft,
-    Expression subject,
-    List<Expression> bounds,
-    List<Call.Operator> operators,
-    List<Expression> conditions) {
+record Band(boolean isOnLeft, List<Edge> edges) {
   private static final Set<Type.Kind> NUMBERS =
       EnumSet.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.TIMESTAMP, Type.Kind.INTERVAL);
+
   private static final ImmutableMap<Call.Operator, Call.Operator> MIRRORED =
       ImmutableMap.of(
           Call.Operator.LESS, Call.Operator.GREATER,
@@ -42,79 +34,100 @@ public record Band(
           Call.Operator.GREATER, Call.Operator.LESS,
           Call.Operator.GREATER_OR_EQUAL, Call.Operator.LESS_OR_EQUAL);
 
-  /** The band of a network if there is one, and otherwise that of the subject with most bounds. */
-  static Optional<Band> among(List<Expression> conditions, List<Type> types, int leftWidth) {
-    Map<JoinOperand, Band> bySubject = new LinkedHashMap<>();
+  /**
+   * One of the conditions. The subjects of a band differ only by constants, so they sort alike.
+   *
+   * @param subject over the columns of its own side
+   * @param bound over those of the other
+   */
+  record Edge(Expression subject, Call.Operator operator, Expression bound, Expression condition) {}
+
+  static Optional<Band> ofNetwork(List<Expression> conditions, List<Type> types, int leftWidth) {
     for (Expression condition : conditions) {
       List<JoinOperand> pair = JoinOperand.pairOf(condition, leftWidth);
-      if (pair.isEmpty()) {
-        continue;
+      if (!pair.isEmpty()
+          && condition.getCall().getOperator() == Call.Operator.IP_IN
+          && kindsOf(condition, types).equals(List.of(Type.Kind.INET, Type.Kind.CIDR))) {
+        return Optional.of(new Band(pair.getFirst().isOnLeft(), List.of(edge(condition, pair, Call.Operator.IP_IN))));
       }
+    }
+    return Optional.empty();
+  }
+
+  /** That of the side's subject with the most bounds. It may have no edges. */
+  static Band ofSide(boolean isLeft, List<Expression> conditions, List<Type> types, int leftWidth) {
+    Map<Expression, List<Edge>> bySubject = new LinkedHashMap<>();
+    for (Expression condition : conditions) {
+      List<JoinOperand> pair = JoinOperand.pairOf(condition, leftWidth);
       Call.Operator operator = condition.getCall().getOperator();
-      List<Type.Kind> kinds =
-          Expressions.typesOf(condition.getCall().getArgumentsList(), types).stream()
-              .map(Type::getKind)
-              .toList();
-      if (operator == Call.Operator.IP_IN
-          && kinds.equals(List.of(Type.Kind.INET, Type.Kind.CIDR))) {
-        return Optional.of(of(condition, pair, operator));
-      }
       Call.Operator mirrored = MIRRORED.get(operator);
-      if (mirrored != null && NUMBERS.containsAll(kinds)) {
-        bySubject.merge(pair.getFirst(), of(condition, pair, operator), Band::and);
-        bySubject.merge(pair.getLast(), of(condition, pair.reversed(), mirrored), Band::and);
+      if (!pair.isEmpty() && mirrored != null && NUMBERS.containsAll(kindsOf(condition, types))) {
+        Edge edge =
+            pair.getFirst().isOnLeft() == isLeft ? edge(condition, pair, operator) : edge(condition, pair.reversed(), mirrored);
+        bySubject.computeIfAbsent(withoutOffset(edge.subject), _ -> new ArrayList<>()).add(edge);
       }
     }
-    return bySubject.values().stream().max(Comparator.comparingInt(band -> band.bounds.size()));
+    return new Band(isLeft, bySubject.values().stream().max(Comparator.comparingInt(List::size)).orElse(List.of()));
   }
 
-  private static Band of(
-      Expression condition, List<JoinOperand> subjectAndBound, Call.Operator operator) {
-    JoinOperand subject = subjectAndBound.getFirst();
-    return new Band(
-        subject.isOnLeft(),
-        subject.expression(),
-        List.of(subjectAndBound.getLast().expression()),
-        List.of(operator),
-        List.of(condition));
+  static List<Type.Kind> kindsOf(Expression condition, List<Type> types) {
+    return Lists.transform(Expressions.typesOf(condition.getCall().getArgumentsList(), types), Type::getKind);
   }
 
-  private Band and(Band other) {
-    return new Band(
-        isOnLeft,
-        subject,
-        Stream.concat(bounds.stream(), other.bounds.stream()).toList(),
-        Stream.concat(operators.stream(), other.operators.stream()).toList(),
-        Stream.concat(conditions.stream(), other.conditions.stream()).toList());
+  private static Edge edge(Expression condition, List<JoinOperand> pair, Call.Operator operator) {
+    return new Edge(pair.getFirst().expression(), operator, pair.getLast().expression(), condition);
   }
 
-  /** Narrows each row's range of the sorted subjects to those within the row's bounds. */
-  void narrow(Pairs.Matches matches, long[][] subjects, Rows boundsOfRun) {
-    int[] from = matches.from();
-    int[] to = matches.to();
-    long[] first = new long[subjects.length];
-    long[] last = new long[subjects.length];
-    for (int bound = 0; bound < operators.size(); bound++) {
+  private static Expression withoutOffset(Expression subject) {
+    Call call = subject.getCall();
+    return (call.getOperator() == Call.Operator.ADD || call.getOperator() == Call.Operator.SUBTRACT)
+            && call.getArguments(1).hasLiteral()
+        ? withoutOffset(call.getArguments(0))
+        : subject;
+  }
+
+  /** The conditions that are no part of this band. */
+  List<Expression> others(List<Expression> conditions) {
+    List<Expression> others = new ArrayList<>(conditions);
+    others.removeAll(Lists.transform(edges, Edge::condition));
+    return others;
+  }
+
+  /** Narrows each candidate's range of the sorted subjects to those within its bounds. */
+  void narrow(Matching matches, long[][] subjects, Rows bounds) {
+    for (int edge = 0; edge < edges.size(); edge++) {
       Interruption.check();
-      Call.Operator operator = operators.get(bound);
-      Vector values = boundsOfRun.vector(bound);
-      for (int row = 0; row < from.length; row++) {
-        if (from[row] == to[row] || values.isNull(row)) {
-          to[row] = from[row];
-        } else if (operator == Call.Operator.IP_IN) {
-          endsOf(boundsOfRun, row, first, last);
-          from[row] = search(subjects, first, false, from[row], to[row]);
-          to[row] = search(subjects, last, true, from[row], to[row]);
-        } else {
-          first[0] = values.value(row);
-          boolean pastEquals =
-              operator == Call.Operator.GREATER || operator == Call.Operator.LESS_OR_EQUAL;
-          boolean isLower =
-              operator == Call.Operator.GREATER || operator == Call.Operator.GREATER_OR_EQUAL;
-          (isLower ? from : to)[row] = search(subjects, first, pastEquals, from[row], to[row]);
-        }
+      Call.Operator operator = edges.get(edge).operator;
+      boolean[] nulls = bounds.vector(edge).nulls();
+      if (nulls != null) {
+        matches.close(nulls);
+      }
+      if (operator == Call.Operator.IP_IN) {
+        narrowToNetworks(matches, subjects, bounds);
+      } else {
+        matches.narrow(
+            new long[][] {subjects[edge]},
+            new long[][] {bounds.vector(edge).values()},
+            operator == Call.Operator.GREATER || operator == Call.Operator.GREATER_OR_EQUAL,
+            operator == Call.Operator.GREATER || operator == Call.Operator.LESS_OR_EQUAL);
       }
     }
+  }
+
+  private static void narrowToNetworks(Matching matches, long[][] addresses, Rows networks) {
+    long[][] firsts = new long[addresses.length][networks.size()];
+    long[][] lasts = new long[addresses.length][networks.size()];
+    long[] first = new long[addresses.length];
+    long[] last = new long[addresses.length];
+    for (int row = 0; row < networks.size(); row++) {
+      endsOf(networks, row, first, last);
+      for (int field = 0; field < first.length; field++) {
+        firsts[field][row] = first[field];
+        lasts[field][row] = last[field];
+      }
+    }
+    matches.narrow(addresses, firsts, true, false);
+    matches.narrow(addresses, lasts, false, true);
   }
 
   /**
@@ -134,24 +147,5 @@ public record Band(
       last[half] =
           bits <= 0 ? Long.MAX_VALUE : bits >= Long.SIZE ? prefix : prefix | (-1L >>> bits);
     }
-  }
-
-  /** The first place whose subject is not less than the value or, past equals, is greater. */
-  private static int search(long[][] subjects, long[] value, boolean pastEquals, int from, int to) {
-    int low = from;
-    int high = to;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      int order = 0;
-      for (int field = 0; order == 0 && field < value.length; field++) {
-        order = Long.compare(subjects[field][middle], value[field]);
-      }
-      if (order < 0 || (order == 0 && pastEquals)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 }

@@ -2,212 +2,177 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.HeldRows;
-import org.muster.engine.rows.Rows;
-import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.operators.KeyTable;
-import org.muster.engine.rows.ordering.RowOrder;
+
+import java.util.function.BiPredicate;
+import com.google.common.math.LongMath;
 
 /**
- * An inner, semi, anti or mark join on equal keys. It may have no condition, as when a site's rows
- * are joined to its one row of {@code sites}.
- *
- * <p>The rows of one side are sorted by their key's number, so the matches of each row of the other
- * side are a range. An inner join may also have a {@link Band}, which narrows that range, and other
- * conditions, which filter the pairs.
+ * A join of any kind. One side is built into a {@link JoinTable} by its keys, and the other probes
+ * that a page at a time. Of the other conditions, some may make a {@link Band}, and the rest filter
+ * the pairs. Addresses stay codes if they can, in the keys and in the result.
  */
-public record HashJoin(
-    Join.Kind kind,
-    List<Expression> leftKeys,
-    List<Expression> rightKeys,
-    Optional<Band> band,
-    List<Expression> rest) {
-  private static final Set<Join.Kind> ASKS_IF_ANY =
-      EnumSet.of(Join.Kind.SEMI, Join.Kind.ANTI, Join.Kind.MARK);
+public final class HashJoin {
+  /** Choosing the side to build is worth a count of the logs only if both may have more rows. */
+  private static final int FEW_ROWS = 1 << 14;
+
+  /** Each expression is over the columns of its own side. */
+  record Key(Expression left, Expression right, boolean nullsMatch) {
+    Expression of(boolean isLeft) {
+      return isLeft ? left : right;
+    }
+  }
+
+  private final Join.Kind kind;
+  private final List<Key> keys;
+  private final Optional<Band> network;
+  private final List<Expression> others;
+
+  HashJoin(Join.Kind kind, List<Key> keys, Optional<Band> network, List<Expression> others) {
+    this.kind = kind;
+    this.keys = keys;
+    this.network = network;
+    this.others = others;
+  }
 
   public static Optional<HashJoin> of(Join join, List<Type> left, List<Type> right) {
-    Pipeline pairs = Pipeline.outline(concat(left, right));
-    List<Expression> leftKeys = new ArrayList<>();
-    List<Expression> rightKeys = new ArrayList<>();
-    List<Expression> rest = new ArrayList<>();
+    List<Type> types = concat(left, right);
+    Pipeline pairs = Pipeline.outline(types);
+    List<Key> keys = new ArrayList<>();
+    List<Expression> others = new ArrayList<>();
     for (Expression condition : join.getConditionsList()) {
       if (!pairs.supportsCondition(condition)) {
         return Optional.empty();
       }
       List<JoinOperand> pair = JoinOperand.pairOf(condition, left.size());
-      if (condition.getCall().getOperator() == Call.Operator.EQUAL
-          && !pair.isEmpty()
-          && Expressions.typesOf(condition.getCall().getArgumentsList(), pairs.types()).stream()
-                  .map(Type::getKind)
-                  .distinct()
-                  .count()
-              == 1) {
-        pair.forEach(key -> (key.isOnLeft() ? leftKeys : rightKeys).add(key.expression()));
+      if (equates(condition) && !pair.isEmpty() && Set.copyOf(Band.kindsOf(condition, types)).size() == 1) {
+        List<JoinOperand> sides = pair.getFirst().isOnLeft() ? pair : pair.reversed();
+        keys.add(new Key(sides.getFirst().expression(), sides.getLast().expression(), condition.getCall().getOperator() != Call.Operator.EQUAL));
       } else {
-        rest.add(condition);
+        others.add(condition);
       }
     }
-    Optional<Band> band = Band.among(rest, pairs.types(), left.size());
-    boolean suits =
-        join.getKind() == Join.Kind.INNER
-            || (ASKS_IF_ANY.contains(join.getKind()) && rest.isEmpty());
-    band.ifPresent(found -> rest.removeAll(found.conditions()));
+    Optional<Band> network = Band.ofNetwork(others, types, left.size());
     // DuckDB can hash on some conditions that would here be tested for every pair.
-    return suits
-            && rest.stream()
-                .map(each -> each.getCall().getOperator())
-                .noneMatch(HashJoin::canBeHashed)
-            && KeyTable.suits(Expressions.typesOf(leftKeys, left))
-        ? Optional.of(new HashJoin(join.getKind(), leftKeys, rightKeys, band, rest))
-        : Optional.empty();
+    boolean missesKey =
+        network.map(band -> band.others(others)).orElse(others).stream()
+            .filter(each -> equates(each) || each.getCall().getOperator() == Call.Operator.IP_IN)
+            .anyMatch(each -> !JoinOperand.pairOf(each, left.size()).isEmpty());
+    return missesKey
+            || join.getKind() == Join.Kind.UNRECOGNIZED
+            || !KeyTable.suits(Expressions.typesOf(Lists.transform(keys, Key::left), left))
+        ? Optional.empty()
+        : Optional.of(new HashJoin(join.getKind(), keys, network, others));
   }
 
-  private static boolean canBeHashed(Call.Operator operator) {
-    return operator == Call.Operator.EQUAL
-        || operator == Call.Operator.IS_NOT_DISTINCT_FROM
-        || operator == Call.Operator.IP_IN;
-  }
-
-  /** A semi, anti or mark join. The left side is only read, and need not fit on the heap. */
-  Pipeline probe(Pipeline left, Pipeline.Held right, InMemoryEngine engine, Resources resources) {
-    Build build = new Build(right, rightKeys, Optional.empty(), engine, resources);
-    return engine.marked(left, kind, orConstant(leftKeys), keys -> build.matches(keys, keys).any());
-  }
-
-  /** An inner join, but for the conditions that filter its pairs. */
-  Pairs pair(Pipeline.Held left, Pipeline.Held right, InMemoryEngine engine, Resources resources) {
-    boolean buildsLeft =
-        band.map(Band::isOnLeft).orElse(left.rows().count() < right.rows().count());
-    Pipeline.Held probed = buildsLeft ? right : left;
-    Build build =
-        new Build(
-            buildsLeft ? left : right,
-            buildsLeft ? leftKeys : rightKeys,
-            band.map(Band::subject),
-            engine,
-            resources);
-    resources.requireHeap(probed.rows().count(), 2 * Integer.BYTES);
-    // A projection of rows on the heap has the same runs as they do.
-    Function<List<Expression>, Iterator<Rows>> runsOf =
-        outputs -> engine.hold(Pipeline.of(probed).project(outputs)).rows().read();
-    Iterator<Rows> keys = runsOf.apply(orConstant(buildsLeft ? rightKeys : leftKeys));
-    Optional<Iterator<Rows>> bounds = band.map(Band::bounds).map(runsOf);
-    List<Pairs.Matches> matches = new ArrayList<>();
-    for (Iterator<Rows> runs = probed.rows().read(); runs.hasNext(); ) {
-      matches.add(build.matches(runs.next(), keys.next()));
-      band.ifPresent(
-          found -> found.narrow(matches.getLast(), build.subjects, bounds.orElseThrow().next()));
-    }
-    List<Type> types = concat(left.types(), right.types());
-    return new Pairs(types, build.rows, build.order, buildsLeft, matches);
-  }
-
-  /** The heap for a side's rows in one run, for the table of their keys, and for sorting them. */
-  static long bytesToBuild(Pipeline.Held side, List<Expression> keys) {
-    int keyFields = Field.of(Expressions.typesOf(keys, side.types())).size();
-    return side.count() * Long.BYTES * (Field.of(side.types()).size() + keyFields + 8);
-  }
-
-  /** Without keys, all rows match as if they had the same one. */
-  private static List<Expression> orConstant(List<Expression> keys) {
-    return keys.isEmpty() ? List.of(Expressions.truth()) : keys;
+  private static boolean equates(Expression condition) {
+    Call.Operator operator = condition.getCall().getOperator();
+    return operator == Call.Operator.EQUAL || operator == Call.Operator.IS_NOT_DISTINCT_FROM;
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  /** The side that is put in the hash table. */
-  private static final class Build {
-    private final Rows rows;
-    private final KeyTable table;
+  static boolean givesPairs(Join.Kind kind) {
+    return kind != Join.Kind.SEMI && kind != Join.Kind.ANTI && kind != Join.Kind.MARK;
+  }
 
-    /** The rows that can match, by their key's number and then by the band's subject. */
-    private final int[] order;
+  /** Whether the result has rows of this side that are in no pair. */
+  static boolean givesSingles(Join.Kind kind, boolean isLeft) {
+    return kind == Join.Kind.FULL || (kind != Join.Kind.INNER && isLeft == (kind != Join.Kind.RIGHT));
+  }
 
-    /** Where each key's rows start in that order. One more entry says where the last key's end. */
-    private final int[] starts;
-
-    /** The fields of the band's subject, in that order. */
-    private final long[][] subjects;
-
-    Build(
-        Pipeline.Held side,
-        List<Expression> keys,
-        Optional<Expression> subject,
-        InMemoryEngine engine,
-        Resources resources) {
-      resources.requireHeap(bytesToBuild(side, keys), 1);
-      rows = inOneRun(side);
-      Pipeline whole = Pipeline.of(new Pipeline.Held(side.types(), HeldRows.of(rows)));
-      Function<List<Expression>, List<Vector>> fieldsOf =
-          outputs -> inOneRun(engine.hold(whole.project(outputs))).vectors();
-      List<Vector> key = fieldsOf.apply(orConstant(keys));
-      List<Vector> values = subject.map(List::of).map(fieldsOf).orElse(List.of());
-      table = new KeyTable(key.stream().map(Vector::field).toList());
-      int[] numbers = new int[rows.size()];
-      table.expect(numbers.length);
-      table.add(key, numbers);
-      // A row with a NULL matches nothing, so it is numbered after every key and then left out.
-      int none = table.count();
-      for (Vector field : concat(key, values)) {
-        for (int row = 0; field.nulls() != null && row < numbers.length; row++) {
-          numbers[row] = field.isNull(row) ? none : numbers[row];
-        }
-      }
-      starts = new int[none + 2];
-      Vector numbered = new Vector(Field.INTEGER);
-      numbered.grow(numbers.length);
-      for (int row = 0; row < numbers.length; row++) {
-        numbered.values()[row] = numbers[row];
-        starts[numbers[row] + 1]++;
-      }
-      for (int number = 1; number < starts.length; number++) {
-        starts[number] += starts[number - 1];
-      }
-      Rows sortKeys = new Rows(concat(List.of(numbered), values));
-      order = new RowOrder().sort(sortKeys, Rows.numbers(0, 1 + values.size()));
-      subjects = new long[values.size()][order.length];
-      for (int field = 0; field < subjects.length; field++) {
-        long[] unsorted = values.get(field).narrowValues();
-        Arrays.setAll(subjects[field], place -> unsorted[order[place]]);
+  public Pipeline run(Pipeline left, Pipeline right, Resources resources) {
+    if (kind == Join.Kind.INNER && keys.isEmpty()) {
+      Optional<Pipeline> widened =
+          withOnlyRow(left, right, false, resources)
+              .or(() -> withOnlyRow(right, left, true, resources))
+              .filter(pairs -> pairs.supports(others));
+      if (widened.isPresent()) {
+        return widened.get().filter(others);
       }
     }
+    List<Type> types = concat(left.types(), right.types());
+    boolean keepsCodes = keepsCodes(left, right, types);
+    OpenInput first = new OpenInput(left, keepsCodes, resources);
+    OpenInput second = new OpenInput(right, keepsCodes && givesPairs(kind), resources);
+    Band band =
+        network.orElseGet(
+            () -> Band.ofSide(givesPairs(kind) && isSmaller(first.pages(), second.pages()), others, types, left.outputs().size()));
+    List<Expression> rest = band.others(others);
+    // An inner join's pairs are filtered as any rows are, which decodes only what is read.
+    List<Expression> tested = kind == Join.Kind.INNER ? List.of() : rest;
+    boolean readsRows = givesPairs(kind) || band.isOnLeft() || !rest.isEmpty();
+    JoinTable table =
+        band.isOnLeft()
+            ? new JoinTable(first, second, keys, band, readsRows, resources)
+            : new JoinTable(second, first, keys, band, readsRows, resources);
+    Pipeline result = result(first, second, new JoinProbe(kind, table, tested, resources), band.isOnLeft(), resources);
+    return kind == Join.Kind.INNER ? result.filter(rest) : result;
+  }
 
-    Pairs.Matches matches(Rows run, Rows keys) {
-      int[] from = new int[run.size()];
-      int[] to = new int[run.size()];
-      table.find(keys.vectors(), from);
-      for (int row = 0; row < from.length; row++) {
-        int number = from[row];
-        from[row] = number < 0 ? 0 : starts[number];
-        to[row] = number < 0 ? 0 : starts[number + 1];
-      }
-      return new Pairs.Matches(run, from, to);
+  private Pipeline result(OpenInput left, OpenInput right, JoinProbe probe, boolean buildsLeft, Resources resources) {
+    List<Type> types = new ArrayList<>(orNull(left.types(), givesSingles(kind, false)));
+    int leftWidth = types.size();
+    long mostRows = left.pages().mostRows();
+    if (givesPairs(kind)) {
+      types.addAll(orNull(right.types(), givesSingles(kind, true)));
+      mostRows = Math.min(1L << 60, LongMath.saturatedMultiply(mostRows + 1, right.pages().mostRows() + 1));
+    } else if (kind == Join.Kind.MARK) {
+      types.add(Expressions.truth().getType());
     }
+    Map<Integer, AddressDictionary> dictionaries = left.dictionaries(0);
+    dictionaries.putAll(right.dictionaries(leftWidth));
+    Optional<RunPages.Ranges> ranges =
+        (buildsLeft ? right.ranges(leftWidth, probe::runs) : left.ranges(0, probe::runs))
+            .filter(_ -> !givesSingles(kind, buildsLeft));
+    return Produced.of(types, dictionaries, mostRows, probe::runs, ranges, resources);
+  }
 
-    private static Rows inOneRun(Pipeline.Held held) {
-      List<Rows> runs = Lists.newArrayList(held.rows().read());
-      if (runs.size() == 1) {
-        return runs.getFirst();
-      }
-      Rows all = Rows.empty(Field.of(held.types()));
-      runs.forEach(all::append);
-      return all;
+  private static List<Type> orNull(List<Type> types, boolean mayBeNull) {
+    return mayBeNull ? types.stream().map(type -> type.toBuilder().setNullable(true).build()).toList() : types;
+  }
+
+  /** A code is never NULL, and only an inner join has its pairs tested after they are decoded. */
+  private boolean keepsCodes(Pipeline left, Pipeline right, List<Type> types) {
+    Predicate<Type> isAddress = type -> type.getKind() == Type.Kind.INET;
+    boolean testsAddress =
+        kind != Join.Kind.INNER
+            && others.stream().flatMap(each -> Expressions.columnsOf(each).stream()).map(types::get).anyMatch(isAddress);
+    BiPredicate<Pipeline, Boolean> suits =
+        (side, isLeft) -> givesSingles(kind, !isLeft) ? side.types().stream().noneMatch(isAddress) : OpenInput.canKeepCodes(side);
+    return !testsAddress && suits.test(left, true) && (!givesPairs(kind) || suits.test(right, false));
+  }
+
+  private static boolean isSmaller(Pages one, Pages other) {
+    boolean counts = Math.min(one.mostRows(), other.mostRows()) > FEW_ROWS;
+    ToLongFunction<Pages> size = pages -> counts && pages instanceof StoredPages stored ? stored.count() : pages.mostRows();
+    return size.applyAsLong(one) < size.applyAsLong(other);
+  }
+
+  /** The rows with constants beside them, if the other side is one row, as that of the site is. */
+  private static Optional<Pipeline> withOnlyRow(Pipeline rows, Pipeline other, boolean otherIsLeft, Resources resources) {
+    if (!(other.source() instanceof Pipeline.Held held) || held.count() != 1 || !other.conditions().isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(rows.beside(new InMemoryEngine(resources).hold(other), otherIsLeft));
+    } catch (Fallback notPlain) {
+      return Optional.empty();
     }
   }
 }

@@ -65,7 +65,7 @@ public final class InMemoryEngine {
         && Math.max(sort.getLimit(), sort.getOffset()) <= MOST_LEADING
         && sort.getKeysCount() > 0
         && sort.getKeysList().stream().allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size())
- && SqlOrder.suits(types.get(sort.getKeys(0).getColumn()));
+ && TopRows.canCompare(types.get(sort.getKeys(0).getColumn()));
   }
 
   static boolean canRankBy(SortKey key, List<Type> types) {
@@ -106,18 +106,13 @@ public final class InMemoryEngine {
       return project(held, pipeline.outputs());
     }
 
-    return hold(pipeline, Pages.of(pipeline, resources));
-  }
-
-  /** The same, from pages that have been opened. */
-  Pipeline.Held hold(Pipeline pipeline, Pages source) {
-    // Rows that are known not to fit should not be unpacked or paired in vain.
+    Pages source = Pages.of(pipeline, resources);
+    // Rows that are known not to fit should not be unpacked in vain.
     long expected =
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
           case Pipeline.Encoded encoded when encoded.codes().isCounted() -> pipeline.countOfEncoded();
-          case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
           default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
     Scalar outputs = outputsOf(pipeline);
@@ -133,12 +128,6 @@ public final class InMemoryEngine {
 
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
     return new Aggregation(input, grouping, resources).result();
-  }
-
-  public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
-    return join.kind() == Join.Kind.INNER
-        ? new InnerJoin(join, this, resources).run(left, right)
-        : join.probe(left, hold(right), this, resources);
   }
 
   /**
@@ -196,18 +185,9 @@ public final class InMemoryEngine {
    * A semi, anti or mark join, given a function that says which keys have a match. The other
    * columns are read only for the rows that are kept.
    */
-  Pipeline marked(
+  private Pipeline marked(
       Pipeline left, Join.Kind kind, List<Expression> keys, Function<Rows, Vector> matches) {
-    return Pipeline.of(marked(left, Pages.of(left, resources), kind, keys, matches));
-  }
-
-  /** The same, from pages that have been opened. */
-  Pipeline.Held marked(
-      Pipeline left,
-      Pages source,
-      Join.Kind kind,
-      List<Expression> keys,
-      Function<Rows, Vector> matches) {
+    Pages source = Pages.of(left, resources);
     Scalar keysOf = outputsOf(left.project(keys));
     Scalar outputs = outputsOf(left);
     int[] places = new int[Page.MOST_ROWS];
@@ -233,7 +213,7 @@ public final class InMemoryEngine {
     if (kind == Join.Kind.MARK) {
       types.add(Expressions.truth().getType());
     }
-    return gather(pages, types, 0, resources);
+    return Pipeline.of(gather(pages, types, 0, resources));
   }
 
   /** The inputs must have the same types, but for their nullability. */
@@ -258,7 +238,7 @@ public final class InMemoryEngine {
   }
 
   /** Unpacking received rows again would cost more than holding them does. */
-  private Pipeline toReadTwice(Pipeline input) {
+  Pipeline toReadTwice(Pipeline input) {
     return input.source() instanceof Pipeline.Streamed ? Pipeline.of(hold(input)) : input.keepingGroups();
   }
 

@@ -102,7 +102,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   /** Rows that an operator gives. */
-  sealed interface Computed extends Source permits Held, Pairs, Grouped {
+  sealed interface Computed extends Source permits Held, Produced, Grouped {
  /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 
@@ -181,6 +181,9 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     if (source instanceof Encoded encoded && encoded.codes instanceof Grouped grouped) {
       grouped.keep(Long.MAX_VALUE);
     }
+    if ((source instanceof Encoded encoded ? encoded.codes : source) instanceof Produced produced) {
+      produced.keep();
+    }
     return this;
   }
 
@@ -222,15 +225,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    * known.
    */
   public Pipeline besideUnknown(List<Type> types) {
-    List<Expression> nulls =
-        types.stream()
-            .map(
-                type ->
-                    Expression.newBuilder()
-                        .setType(type)
-                        .setLiteral(Literal.getDefaultInstance())
-                        .build())
-            .toList();
+    List<Expression> nulls = types.stream().map(Expressions::nullOf).toList();
     return new Pipeline(source, conditions, HashJoin.concat(outputs, nulls));
   }
 

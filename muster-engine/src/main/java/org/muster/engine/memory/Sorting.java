@@ -29,7 +29,6 @@ public final class Sorting {
   private final List<Type> types;
   private final List<SortKey> keys;
   private final long wanted;
-  private final LaneSort sorter = new LaneSort(Interruption::check);
   private final HeapPeak room;
   private Rows kept;
 
@@ -68,10 +67,9 @@ public final class Sorting {
   }
 
   private Rows sorted(long offset) {
-    sorter.sort(SqlOrder.lanesOf(kept, types, keys), kept.size());
     int end = (int) Math.min(kept.size(), wanted);
     Rows first = Rows.empty(kept.fields());
-    first.append(kept, sorter.order(), (int) Math.min(offset, end), end);
+    first.append(kept, SqlOrder.of(kept, types, keys), (int) Math.min(offset, end), end);
     return first;
   }
 }

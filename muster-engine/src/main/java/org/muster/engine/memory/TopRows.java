@@ -55,7 +55,7 @@ final class TopRows {
     types = input.types();
     keys =
         sort.getKeysList().stream()
-            .takeWhile(key -> SqlOrder.suits(types.get(key.getColumn())))
+            .takeWhile(key -> canCompare(types.get(key.getColumn())))
             .toList();
     fieldsOfKeys =
         keys.stream()
@@ -69,6 +69,10 @@ final class TopRows {
     wanted = (int) Math.max(1, sort.getOffset() + sort.getLimit());
     held = Rows.empty(Field.of(types));
     sizeToTrim = wanted;
+  }
+
+  static boolean canCompare(Type type) {
+    return type.getKind() != Type.Kind.DECIMAL;
   }
 
   /** The rows that are within the sort's limit, in its order, and any that tie with the last. */
@@ -168,7 +172,7 @@ final class TopRows {
     boolean isText = field.field() == Field.VARCHAR && !otherIsNull;
     long[] values =
         isText
-            ? field.placesIn(text -> SqlOrder.OF_TEXTS.compare(text, other.text(0)))
+            ? field.placesIn(text -> SqlOrder.compareTexts(text, other.text(0)))
             : field.values();
     long otherValue = isText ? 0 : SqlOrder.comparable(field.field(), other.value(0));
     int direction = key.getDescending() ? -1 : 1;

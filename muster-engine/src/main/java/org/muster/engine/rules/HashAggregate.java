@@ -1,5 +1,7 @@
 package org.muster.engine.rules;
 
+import org.muster.core.plan.Type;
+
 import java.util.List;
 import java.util.Optional;
 import org.muster.engine.memory.Grouping;
@@ -9,7 +11,7 @@ import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.Step;
 
 /** Groups rows by their keys, or by the codes of those. */
-record HashAggregate(Grouping grouping) implements Operator.InMemory {
+record HashAggregate(Grouping grouping, List<Type> types) implements Operator.InMemory {
 
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Step input = step.input();
@@ -18,7 +20,7 @@ record HashAggregate(Grouping grouping) implements Operator.InMemory {
         .map(
             grouping ->
                 step.computedBy(
-                    new HashAggregate(grouping), Pipeline.outline(grouping.resultTypes())));
+                    new HashAggregate(grouping, step.types()), Grouping.asTyped(Pipeline.outline(grouping.resultTypes()), step.types())));
   }
 
   @Override
@@ -28,6 +30,6 @@ record HashAggregate(Grouping grouping) implements Operator.InMemory {
 
   @Override
   public Pipeline compute(List<Pipeline> inputs, InMemoryEngine engine) {
-    return engine.aggregate(inputs.getFirst(), grouping);
+    return Grouping.asTyped(engine.aggregate(inputs.getFirst(), grouping), types);
   }
 }

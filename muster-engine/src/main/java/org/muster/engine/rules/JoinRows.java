@@ -118,7 +118,7 @@ record JoinRows(Join join, Optional<HashJoin> hashed) implements Operator {
   }
 
   private Pipeline byHashing(Pipeline left, Pipeline right, PlanExecutor executor) {
-    return executor.engine().join(left, right, hashed.orElseThrow(JoinRows::notSmall));
+    return hashed.orElseThrow(JoinRows::notSmall).run(left, right, executor.place());
   }
 
   private static Fallback notSmall() {

@@ -50,7 +50,8 @@ public final class PhysicalPlanner {
               BlocklistPrefilter::plan);
       case SORT -> List.of(BreakTies::plan, SortRows::plan, TopGroups::plan, TopN::plan);
       case UNION -> List.of(Concatenate::plan);
-      case WINDOW, RECEIVE, SHARED, KIND_NOT_SET -> List.of();
+      case WINDOW -> List.of(WindowRows::plan);
+      case RECEIVE, SHARED, KIND_NOT_SET -> List.of();
     };
   }
 

@@ -1,5 +1,7 @@
 package org.muster.engine.rules;
 
+import org.muster.engine.memory.Grouping;
+
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Sort;
@@ -35,6 +37,7 @@ record TopGroups(HashAggregate whole, Sort sort) implements Operator {
         inputs ->
             executor
                 .shortcut(() -> heavy.leaders(inputs.getFirst(), whole.grouping(), sort))
-                .orElseGet(() -> whole.compute(inputs, executor.engine())));
+.map(groups -> Grouping.asTyped(groups, whole.types()))
+.orElseGet(() -> whole.compute(inputs, executor.engine())));
   }
 }

@@ -8,7 +8,7 @@ import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.PlanExecutor;
 import org.muster.engine.physical.Step;
 
-/** Drops the rows that a sort's first key puts beyond its limit, before any other column is read. */
+/** Drops the rows that are beyond a sort's limit, before any column but its keys is read. */
 record TopN(Sort sort) implements Operator.Pruner {
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Sort sort = step.relation().getSort();
@@ -19,11 +19,11 @@ record TopN(Sort sort) implements Operator.Pruner {
 
   @Override
   public String describe() {
-    return "prune to the leaders by the first key";
+    return "prune to the first rows";
   }
 
   @Override
   public Optional<Pipeline> prune(Pipeline rows, PlanExecutor executor) {
-    return Optional.of(executor.engine().leading(rows, sort));
+    return Optional.of(Pipeline.of(executor.engine().leading(rows, sort)));
   }
 }

@@ -148,15 +148,15 @@ public final class Constants {
         fields.get(1).repeat(address.high(), count);
         fields.get(2).repeat(address.low(), count);
       }
-      case VALUE_NOT_SET -> {
-        for (Vector vector : fields) {
-          int start = vector.grow(count);
-          Arrays.fill(vector.values(), start, start + count, 0);
-          Arrays.fill(vector.allNulls(), start, start + count, true);
-        }
-      }
+      case VALUE_NOT_SET -> fields.forEach(field -> appendNulls(field, count));
       case FLOATING -> first.repeat(Double.doubleToRawLongBits(literal.getFloating()), count);
     }
+  }
+
+  public static void appendNulls(Vector vector, int count) {
+    int start = vector.grow(count);
+    Arrays.fill(vector.values(), start, start + count, 0);
+    Arrays.fill(vector.allNulls(), start, start + count, true);
   }
 
   private static void appendNumber(BigDecimal number, Type type, Vector target, int count) {

@@ -49,6 +49,11 @@ public final class Decimals {
     this.columns = columns;
   }
 
+  /** Whether both are decimals with the same scale. */
+  public static boolean areAlike(Type one, Type other) {
+    return one.getKind() == DECIMAL && other.getKind() == DECIMAL && one.getScale() == other.getScale();
+  }
+
   /** A decimal of the given type, in units of its last digit. */
   public static Expression toUnits(Expression decimal, Type type) {
     Expression power = constant(BigDecimal.TEN.pow(type.getScale()));

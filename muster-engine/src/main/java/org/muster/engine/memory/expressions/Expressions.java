@@ -32,6 +32,10 @@ public final class Expressions {
         .build();
   }
 
+  public static Expression nullOf(Type type) {
+    return Expression.newBuilder().setType(type).setLiteral(Literal.getDefaultInstance()).build();
+  }
+
   public static Expression truth() {
     return literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true));
   }

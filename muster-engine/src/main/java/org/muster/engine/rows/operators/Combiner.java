@@ -11,8 +11,7 @@ import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 
 /**
- * An aggregate that is simple enough for {@link Totals}: counts, sums, extremes and logic over
- * whole numbers, by keys that are equal when their bits are. Every other aggregate is DuckDB's.
+ * An aggregate whose measures {@link Totals} can keep. Every other aggregate is DuckDB's.
  */
 public final class Combiner {
   private static final Set<Field> WHOLE = EnumSet.of(Field.INTEGER, Field.BIGINT, Field.HUGEINT);
@@ -24,6 +23,8 @@ public final class Combiner {
 
   private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
+ private final List<Totals.Further> further = new ArrayList<>();
+ private final List<Field> measureFields = new ArrayList<>();
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
@@ -38,8 +39,7 @@ public final class Combiner {
     }
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
     boolean simple =
-        !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
-            && aggregate.getMeasuresList().stream()
+aggregate.getMeasuresList().stream()
                 .allMatch(measure -> combiner.add(measure, inputTypes));
     return simple ? Optional.of(combiner) : Optional.empty();
   }
@@ -55,10 +55,20 @@ public final class Combiner {
 
 
   public Totals totals(int groups) {
-    return new Totals(steps, groups);
+    return new Totals(steps, further, measureFields, groups);
   }
 
   private boolean add(Measure measure, List<Type> inputTypes) {
+    int first = measureFields.size();
+    measureFields.addAll(Field.of(measure.getType()));
+    resultTypes.add(measure.getType());
+    return addStep(measure, inputTypes)
+        || Accumulator.of(measure, inputTypes)
+            .map(maker -> further.add(new Totals.Further(maker, first, measureFields.size())))
+            .isPresent();
+  }
+
+  private boolean addStep(Measure measure, List<Type> inputTypes) {
     List<Type> distinct =
         measure.getDistinct()
             ? measure.getArgumentsList().stream()
@@ -91,7 +101,6 @@ public final class Combiner {
         };
     if (kind != null) {
       steps.add(new Totals.Step(kind, field, result, Field.of(distinct)));
-      resultTypes.add(measure.getType());
     }
     return kind != null;
   }

@@ -23,7 +23,7 @@ import org.muster.engine.rows.operators.KeyLayout.Lane;
  * one by one.
  */
 public final class KeyTable {
-  private static final int MOST_FIELDS = 64;
+  public static final int MOST_FIELDS = 64;
   private static final int ROWS_AT_A_TIME = 4096;
 
   private static final int MOST_GROWTH = 8;

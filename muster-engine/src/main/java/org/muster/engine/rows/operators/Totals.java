@@ -1,5 +1,7 @@
 package org.muster.engine.rows.operators;
 
+import java.util.function.Supplier;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,13 +35,23 @@ public final class Totals {
    */
   record Step(Kind kind, int field, Field result, List<Field> distinct) {}
 
+  /** A measure that is no step. Its results are the fields from one to just before another. */
+  record Further(Supplier<Accumulator> maker, int first, int end) {}
+
   private final Total[] totals;
+  private final List<Further> further;
+  private final Accumulator[] accumulators;
+  private final List<Field> resultFields;
   private long[] rowCounts = {};
 
   /** Whether the rows that are being added have yet to be counted. */
   private boolean uncounted;
 
-  Totals(List<Step> steps, int groups) {
+  Totals(List<Step> steps, List<Further> further, List<Field> resultFields, int groups) {
+    this.further = further;
+    this.resultFields = resultFields;
+    accumulators = new Accumulator[further.size()];
+    Arrays.setAll(accumulators, measure -> further.get(measure).maker.get());
     totals = steps.stream().map(Total::new).toArray(Total[]::new);
     makeRoom(groups);
   }
@@ -50,6 +62,9 @@ public final class Totals {
       for (Total total : totals) {
         total.resize(rowCounts.length);
       }
+      for (Accumulator accumulator : accumulators) {
+        accumulator.resize(rowCounts.length);
+      }
     }
   }
 
@@ -59,6 +74,9 @@ public final class Totals {
     for (Total total : totals) {
       bytes += total.firstOccurrences == null ? 0 : total.firstOccurrences.bytes();
     }
+    for (Accumulator accumulator : accumulators) {
+ bytes += accumulator.bytes();
+ }
     return bytes;
   }
 
@@ -72,6 +90,9 @@ public final class Totals {
         total.add(groups, count, total.argument(groups, count, input), isOneGroup);
       }
     }
+    for (Accumulator accumulator : accumulators) {
+ accumulator.add(groups, count, input);
+ }
     if (isOneGroup) {
       rowCounts[groups[0]] += count;
     } else if (uncounted) {
@@ -93,12 +114,18 @@ public final class Totals {
   }
 
   /**
-   * Appends the results of the first {@code count} groups named, to one vector for each measure.
+   * Appends the results of the first {@code count} groups named, to the fields of the measures.
    * They must include all that have rows.
    */
   public void drain(int[] groups, int count, List<Vector> results) {
+    List<Vector> rest = new ArrayList<>(results);
+    for (int measure = accumulators.length - 1; measure >= 0; measure--) {
+      List<Vector> own = rest.subList(further.get(measure).first, further.get(measure).end);
+      accumulators[measure].drain(groups, count, own);
+      own.clear();
+    }
     for (int measure = 0; measure < totals.length; measure++) {
-      totals[measure].drain(groups, count, results.get(measure));
+      totals[measure].drain(groups, count, rest.get(measure));
     }
     Accumulators.clear(groups, count, rowCounts);
     forgetValues();
@@ -116,9 +143,7 @@ public final class Totals {
   /** Ends the work, and gives a row for every group. Row i of the keys, if any, is group i. */
   Rows finish(List<Vector> keys) {
     List<Vector> vectors = new ArrayList<>(keys);
-    for (Total total : totals) {
-      vectors.add(new Vector(total.step.result));
-    }
+    vectors.addAll(Rows.empty(resultFields).vectors());
     int groups = rowCounts.length;
     drain(Rows.numbers(0, groups), groups, vectors.subList(keys.size(), vectors.size()));
     return new Rows(vectors);

@@ -1,5 +1,7 @@
 package org.muster.engine.rows.ordering;
 
+import org.muster.engine.kernels.LaneSort;
+
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +23,13 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 /** Turns values into lanes of signed numbers, which compare one after another as SQL compares. */
 public final class SqlOrder {
   private SqlOrder() {}
+
+  /** The number of the row at each place. Equal rows keep their order. */
+  public static int[] of(Rows rows, List<Type> types, List<SortKey> keys) {
+    LaneSort sorter = new LaneSort(Interruption::check);
+    sorter.sort(lanesOf(rows, types, keys), rows.size());
+    return sorter.order();
+  }
 
   /** A lane may be a vector's own array. Those that hold one number throughout are left out. */
   public static long[][] lanesOf(Rows rows, List<Type> types, List<SortKey> keys) {
@@ -56,6 +65,14 @@ public final class SqlOrder {
       }
     }
     return Integer.compare(one.length(), other.length());
+  }
+
+  /** What a lane holds for this value of a field, which must not be text. */
+  public static long comparable(Field field, long value) {
+    if (field == Field.DOUBLE) {
+      return Doubles.ordered(value);
+    }
+    return field == Field.UBIGINT ? value ^ Long.MIN_VALUE : value;
   }
 
   /** Inverting a lane's bits reverses its order. */

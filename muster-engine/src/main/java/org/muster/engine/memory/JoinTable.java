@@ -1,0 +1,186 @@
+package org.muster.engine.memory;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.muster.core.plan.Expression;
+import org.muster.core.runtime.Interruption;
+import org.muster.engine.kernels.LaneSort;
+import org.muster.engine.kernels.Matching;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeapPeak;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+
+/**
+ * The built side of a join, sorted by its key's number and then by its band's subject. So the
+ * matches of each probing row are a range.
+ *
+ * <p>If both sides can be read by ranges of a key, as two logs that are joined by source can, it
+ * holds one range at a time. That takes fixed memory, and stays in the processor's cache.
+ */
+final class JoinTable {
+  private static final int CODES_IN_RANGE = 1 << 16;
+  private static final int ROWS_IN_RANGE = 1 << 15;
+
+  private final OpenInput built;
+  private final OpenInput probing;
+  private final Band band;
+  private final JoinKeys keys;
+  private final Optional<HashJoin.Key> rangeKey;
+  private final Scalar columns;
+  private final Scalar subjectsOf;
+  private final Scalar bounds;
+  private final HeapPeak room;
+  private final LaneSort sorter = new LaneSort(Interruption::check);
+  private final Page somePage;
+
+  private final Rows rows;
+  private final Rows unsortedSubjects;
+  private final Rows subjects;
+  private final Vector numberOfRow = new Vector(Field.INTEGER);
+  private final int[] numbers = new int[Page.MOST_ROWS];
+  private int[] starts = {};
+  private long[][] sortedSubjects = {};
+  private boolean isWhole;
+
+  /** The built side is the band's. Its own columns are held only if they are to be read. */
+  JoinTable(OpenInput built, OpenInput probing, List<HashJoin.Key> equal, Band band, boolean readsRows, Heap heap) {
+    this.built = built;
+    this.probing = probing;
+    this.band = band;
+    boolean isLeft = band.isOnLeft();
+    rangeKey =
+        equal.stream()
+            .filter(key -> built.isSortedBy(key.of(isLeft)) && probing.isSortedBy(key.of(!isLeft)))
+            .findFirst()
+            .filter(_ -> built.pages().mostRows() > ROWS_IN_RANGE)
+            .filter(key -> probing.dictionaryOf(key.of(!isLeft)).orElseThrow().size() > 0);
+    List<HashJoin.Key> ordered = new ArrayList<>(equal);
+    ordered.sort(Comparator.comparing(key -> probing.dictionaryOf(key.of(!isLeft)).isEmpty()));
+    rangeKey.ifPresent(key -> Collections.swap(ordered, 0, ordered.indexOf(key)));
+    if (ordered.isEmpty()) {
+      ordered.add(new HashJoin.Key(Expressions.truth(), Expressions.truth(), true));
+    }
+    keys = new JoinKeys(built, probing, ordered, isLeft, heap);
+
+    List<Expression> held = readsRows ? built.held() : List.of();
+    columns = built.compile(held);
+    rows = Rows.empty(Field.of(built.typesOf(held)));
+    List<Expression> banded = Lists.transform(band.edges(), edge -> built.overSource(edge.subject()));
+    subjectsOf = built.compile(banded);
+    subjects = Rows.empty(Field.of(built.typesOf(banded)));
+    unsortedSubjects = Rows.empty(subjects.fields());
+    bounds = probing.compile(Lists.transform(band.edges(), edge -> probing.overSource(edge.bound())));
+    room = new HeapPeak(heap);
+    somePage = probing.newPage();
+  }
+
+  OpenInput built() {
+    return built;
+  }
+
+  OpenInput probing() {
+    return probing;
+  }
+
+  boolean isLeft() {
+    return band.isOnLeft();
+  }
+
+  int size() {
+    return numberOfRow.size();
+  }
+
+  Vector field(int position) {
+    return rows.vector(position);
+  }
+
+  /** The row at each of the places that matches refer to. */
+  int[] order() {
+    return sorter.order();
+  }
+
+  /** The number of the probing side's codes, if the table is built by ranges of them. */
+  Optional<Integer> codes() {
+    return rangeKey.map(_ -> dictionary(!isLeft()).size());
+  }
+
+  /** Where the range that starts at a code of the probing side should end. */
+  int endOfRange(int fromCode) {
+    int from = ownCode(fromCode);
+    AddressDictionary own = dictionary(isLeft());
+    int end = from == own.size() ? from : built.pages().endOfRange(from, own.size(), ROWS_IN_RANGE);
+    return Math.min(fromCode + CODES_IN_RANGE, dictionary(!isLeft()).countBefore(own, end));
+  }
+
+  /** Holds the rows that a range of the probing side's codes may match, and those in its gaps. */
+  void build(int fromCode, int toCode) {
+    fill(built.pages().read(ownCode(fromCode), ownCode(toCode)), fromCode, toCode);
+  }
+
+  void buildWhole() {
+    if (!isWhole) {
+      fill(built.pages().read(), 0, Integer.MAX_VALUE);
+      isWhole = true;
+    }
+  }
+
+  /** Finds the matches of a page's rows, and gives the page of the candidates. */
+  Page match(Page page, Matching matches) {
+    Supplier<Page> candidates =
+        () -> matches.count() == page.size() ? page : somePage.turnToSome(page, matches.rows(), matches.count());
+    keys.find(page, matches, candidates);
+    matches.spanKeys(starts);
+    Page found = candidates.get();
+    if (found.size() > 0) {
+      band.narrow(matches, sortedSubjects, new Rows(bounds.evaluate(found)));
+    }
+    return found;
+  }
+
+  private void fill(Iterator<Page> pages, int fromCode, int toCode) {
+    keys.clear(fromCode, toCode);
+    rows.clear();
+    unsortedSubjects.clear();
+    numberOfRow.clear();
+    while (pages.hasNext()) {
+      Page page = pages.next();
+      keys.add(page, numbers);
+      Rows banded = new Rows(subjectsOf.evaluate(page));
+      JoinKeys.dropNulls(banded.vectors(), numbers);
+      numberOfRow.append(numbers, page.size());
+      unsortedSubjects.append(banded);
+      rows.append(new Rows(columns.evaluate(page)));
+      // Sorting takes three times what the numbers do.
+      room.reach(keys.bytes() + rows.bytes() + 2 * unsortedSubjects.bytes() + 4 * numberOfRow.bytes());
+    }
+    starts = starts.length <= keys.count() ? new int[keys.count() + keys.count() / 4 + 1] : starts;
+    Matching.findStarts(numberOfRow.values(), size(), keys.count(), starts);
+    sorter.sort(lanesOf(HashJoin.concat(List.of(numberOfRow), unsortedSubjects.vectors())), size());
+    subjects.clear();
+    subjects.append(unsortedSubjects, order(), 0, size());
+    sortedSubjects = lanesOf(subjects.vectors());
+  }
+
+  private static long[][] lanesOf(List<Vector> fields) {
+    return Lists.transform(fields, Vector::values).toArray(long[][]::new);
+  }
+
+  private int ownCode(int probingCode) {
+    return probingCode == 0 ? 0 : dictionary(isLeft()).countBefore(dictionary(!isLeft()), probingCode);
+  }
+
+  private AddressDictionary dictionary(boolean ofLeft) {
+    return (ofLeft == isLeft() ? built : probing).dictionaryOf(rangeKey.orElseThrow().of(ofLeft)).orElseThrow();
+  }
+}
