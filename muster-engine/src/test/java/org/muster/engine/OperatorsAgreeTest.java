@@ -22,6 +22,7 @@ import org.muster.sql.Planner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -37,6 +38,7 @@ import org.muster.engine.run.DuckDbAlone;
 class OperatorsAgreeTest extends OnOneEmptySite {
   private static final int TABLES = Integer.getInteger("fuzz.tables", 1);
   private static final int ROWS = 120;
+  private static final Splitter ROWS_OF_ANSWER = Splitter.on("],[");
 
   @AutoClose DuckDbAlone duckDb;
 
@@ -57,11 +59,9 @@ class OperatorsAgreeTest extends OnOneEmptySite {
       Plan plan = new Planner().plan(table(new Random(question.hashCode() + seed)) + question, Instant.EPOCH);
       long fallbacks = fallbacks();
 
-      String answer = pact.run(plan, 1);
+      List<String> rows = ROWS_OF_ANSWER.splitToList(pact.run(plan, 1));
 
-      assertThat(Splitter.on("],[").splitToList(answer))
-          .as("table %d", seed)
-          .containsExactlyElementsOf(Splitter.on("],[").split(duckDb.finish(plan, List.of())));
+      assertIterableEquals(ROWS_OF_ANSWER.split(duckDb.finish(plan, List.of())), rows, "table " + seed);
       assertThat(fallbacks()).as("fallbacks").isEqualTo(fallbacks);
       for (int stage = 0; stage < plan.getStagesCount(); stage++) {
         assertThat(PhysicalPlanner.plan(plan, stage).describe()).noneMatch(step -> step.contains("DuckDB"));

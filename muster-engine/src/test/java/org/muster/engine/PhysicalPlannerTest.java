@@ -19,6 +19,8 @@ class PhysicalPlannerTest {
         "SELECT src_ip, sum(bytes) FROM flows WHERE dst_port = 22 GROUP BY 1",
         "SELECT src_ip, sum(bytes) FROM flows WHERE dst_port IN (22, 23) OR proto <> 6 GROUP BY 1",
         "SELECT subnet(src_ip, 24), dst_port, count(*) FILTER (WHERE reply) FROM flows GROUP BY 1, 2",
+        "SELECT lag(ts) OVER (PARTITION BY site ORDER BY ts) FROM flows",
+        "SELECT max(sqrt(bytes)) FROM flows WHERE proto = 6",
         "SELECT lower(rule), count(*) FROM firewall WHERE action LIKE 'd%' GROUP BY 1",
         "SELECT region, sum(bytes * coalesce(sampling, 1)) FROM flows JOIN sites USING (site) GROUP BY 1",
         "SELECT site, count(DISTINCT dst_ip) FROM flows WHERE src_ip <<= '10.0.0.0/8' GROUP BY 1",
@@ -30,8 +32,8 @@ class PhysicalPlannerTest {
   }
 
   @Test
-  void windowFunctionsNeedDuckDb() {
-    assertThat(atSites("SELECT lag(ts) OVER (PARTITION BY site ORDER BY ts) FROM flows").inMemory())
+  void aMovingSumOfDoublesNeedsDuckDb() {
+    assertThat(atSites("SELECT sum(bytes::float) OVER (PARTITION BY site ORDER BY ts) FROM flows").inMemory())
         .isFalse();
   }
 
@@ -60,7 +62,7 @@ class PhysicalPlannerTest {
   @Test
   void explainShowsWhichStepsAreLeftToDuckDb() {
     Plan plan =
-        new Planner().plan("SELECT max(sqrt(bytes)) FROM flows WHERE proto = 6", Instant.EPOCH);
+        new Planner().plan("SELECT max(to_hex(bytes)) FROM flows WHERE proto = 6", Instant.EPOCH);
     assertThat(PhysicalPlanner.explain(plan, 0))
         .map(String::strip)
         .containsSubsequence(

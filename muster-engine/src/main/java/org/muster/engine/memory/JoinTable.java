@@ -159,8 +159,8 @@ final class JoinTable {
       Rows banded = new Rows(subjectsOf.evaluate(page));
       JoinKeys.dropNulls(banded.vectors(), numbers);
       numberOfRow.append(numbers, page.size());
-      unsortedSubjects.append(banded);
-      rows.append(new Rows(columns.evaluate(page)));
+      unsortedSubjects.append(banded, 0, page.size());
+      rows.append(new Rows(columns.evaluate(page)), 0, page.size());
       // Sorting takes three times what the numbers do.
       room.reach(keys.bytes() + rows.bytes() + 2 * unsortedSubjects.bytes() + 4 * numberOfRow.bytes());
     }

@@ -16,8 +16,6 @@ public final class Fallback extends RuntimeException {
     TOO_MUCH_TEXT,
     /** With its inputs written into it, an expression is too large or has no kernel. */
     EXPRESSION,
-    /** Rows tie at a sort's limit, so its further keys must decide. */
-    TIES,
     /** The side of a join that was planned as small has too many rows, or has none. */
     JOIN_SIZE
   }

@@ -34,7 +34,7 @@ public final class Combiner {
   }
 
   public static Optional<Combiner> forTotals(Aggregate aggregate, List<Type> inputTypes) {
-    if (aggregate.getKeysCount() + aggregate.getMeasuresCount() == 0 || inputTypes.isEmpty()) {
+    if (aggregate.getKeysCount() + aggregate.getMeasuresCount() == 0) {
       return Optional.empty();
     }
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
