@@ -1,26 +1,20 @@
 package org.muster.engine.memory;
 
-import java.util.Optional;
-import org.muster.engine.rows.ordering.SqlOrder;
 import com.google.common.collect.Iterators;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
-import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
@@ -32,6 +26,7 @@ import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
+import org.muster.engine.rows.ordering.SqlOrder;
 
 /**
  * The operators of the in-memory engine, for one step of one query. Each gives the rows that DuckDB
@@ -127,6 +122,11 @@ public final class InMemoryEngine {
   }
 
   public Pipeline aggregate(Pipeline input, Grouping grouping) {
+    Optional<WeightedGrouping> weighted = WeightedGrouping.of(input, grouping, resources);
+    if (weighted.isPresent()) {
+      return WeightedGrouping.restored(
+          aggregate(weighted.get().input(), weighted.get().grouping()), grouping);
+    }
     return new Aggregation(input, grouping, resources).result();
   }
 

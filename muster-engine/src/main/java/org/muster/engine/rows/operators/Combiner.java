@@ -53,7 +53,6 @@ aggregate.getMeasuresList().stream()
     return Long.BYTES * (1 + keys.length + steps.size());
   }
 
-
   public Totals totals(int groups) {
     return new Totals(steps, further, measureFields, groups);
   }
