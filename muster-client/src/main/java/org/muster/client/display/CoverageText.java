@@ -24,12 +24,17 @@ public final class CoverageText {
   /** The line that goes with every answer, and under it who is missing and any warnings. */
   public static String summary(Answer answer) {
     Manifest manifest = answer.manifest();
-    return String.format(
-            Locale.ROOT,
-            "covers %s; %,d missing; answer %s\n",
-            share(manifest.covered().size(), manifest.members()),
-            manifest.missing().size(),
-            answer.id())
+    String headline =
+        answer.local()
+            ? ofLocal(answer)
+            : String.format(
+                Locale.ROOT,
+                "covers %s; %,d missing; answer %s",
+                share(answer),
+                manifest.missing().size(),
+                answer.id());
+    return headline
+        + "\n"
         + missing(manifest.missing())
         + DeclineText.summary(manifest.missing()).stream()
             .map(line -> "  " + TextTable.harmless(line) + "\n")
@@ -37,6 +42,20 @@ public final class CoverageText {
         + answer.warnings().stream()
             .map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n")
             .collect(joining());
+  }
+
+  public static String ofLocal(Answer answer) {
+    Answer.Covered own = answer.manifest().covered().getFirst();
+    return "local: the logs of %s up to batch %d, unmasked; no other site was asked"
+        .formatted(own.site(), own.sequence());
+  }
+
+  /** What an answer covers, of the sites that were asked. */
+  public static String share(Answer answer) {
+    String share = share(answer.manifest().covered().size(), answer.manifest().members());
+    return answer.sites() == null
+        ? share
+        : share + TextTable.harmless(" that were asked (" + answer.sites() + ")");
   }
 
   /** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */

@@ -3,6 +3,7 @@ package org.muster.core.attestation;
 import java.util.HexFormat;
 import java.util.List;
 import org.muster.core.plan.ListReference;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Query;
 
 /**
@@ -10,7 +11,12 @@ import org.muster.core.query.Query;
  * be reused for another question.
  */
 public record Subject(
-    long key, String askingSite, long asOfMillis, String sql, List<UsedList> lists) {
+    long key,
+    String askingSite,
+    long asOfMillis,
+    String sql,
+    List<UsedList> lists,
+    Audience audience) {
   /** An attached list that the question read. */
   public record UsedList(String name, int rows, String sha256) {
     public static UsedList of(ListReference list) {
@@ -26,6 +32,7 @@ public record Subject(
         query.getAskingSite(),
         query.getAsOfMillis(),
         query.getSql(),
-        lists.isEmpty() ? List.of() : lists.stream().map(UsedList::of).toList());
+        lists.isEmpty() ? List.of() : lists.stream().map(UsedList::of).toList(),
+        Audience.of(query));
   }
 }
