@@ -176,7 +176,8 @@ class ExpressionTest extends OnOneEmptySite {
   @Test
   void aSmallPlanCannotMakeAnEnormousStatement() {
     // The in-memory engine has no CHARACTER, so the whole expression goes to DuckDB.
-    Expression nested = call(INTEGER, Operator.CODE_POINT, call(TEXT, Operator.CHARACTER, integer(1)));
+    Expression nested =
+        call(INTEGER, Operator.CODE_POINT, call(TEXT, Operator.CHARACTER, integer(1)));
     for (int depth = 0; depth < 40; depth++) {
       nested = call(INTEGER, Operator.DIVIDE, integer(1), nested);
     }

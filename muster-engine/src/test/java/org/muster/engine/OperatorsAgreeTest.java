@@ -1,5 +1,12 @@
 package org.muster.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -18,16 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.Plan;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rules.PhysicalPlanner;
-import org.muster.sql.Planner;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
-import static org.junit.jupiter.api.Assertions.assertIterableEquals;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.google.common.base.Splitter;
-import com.google.common.io.Resources;
 import org.muster.engine.run.DuckDbAlone;
+import org.muster.sql.Planner;
 
 /**
  * Holds each operator and function to DuckDB, to the last bit, on a small table of awkward values.
@@ -48,29 +47,39 @@ class OperatorsAgreeTest extends OnOneEmptySite {
   }
 
   static Stream<String> questions() throws IOException {
-    String script = Resources.toString(Resources.getResource(OperatorsAgreeTest.class, "operators.sql"), UTF_8);
-    return Splitter.on(';').trimResults().omitEmptyStrings().splitToStream(script.replaceAll("(?m)^--.*", ""));
+    String script =
+        Resources.toString(Resources.getResource(OperatorsAgreeTest.class, "operators.sql"), UTF_8);
+    return Splitter.on(';')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToStream(script.replaceAll("(?m)^--.*", ""));
   }
 
   @ParameterizedTest
   @MethodSource("questions")
   void givesDuckDbsAnswerWithoutIt(String question) throws SQLException {
     for (int seed = 0; seed < TABLES; seed++) {
-      Plan plan = new Planner().plan(table(new Random(question.hashCode() + seed)) + question, Instant.EPOCH);
+      Plan plan =
+          new Planner()
+              .plan(table(new Random(question.hashCode() + seed)) + question, Instant.EPOCH);
       long fallbacks = fallbacks();
 
       List<String> rows = ROWS_OF_ANSWER.splitToList(pact.run(plan, 1));
 
-      assertIterableEquals(ROWS_OF_ANSWER.split(duckDb.finish(plan, List.of())), rows, "table " + seed);
+      assertIterableEquals(
+          ROWS_OF_ANSWER.split(duckDb.finish(plan, List.of())), rows, "table " + seed);
       assertThat(fallbacks()).as("fallbacks").isEqualTo(fallbacks);
       for (int stage = 0; stage < plan.getStagesCount(); stage++) {
-        assertThat(PhysicalPlanner.plan(plan, stage).describe()).noneMatch(step -> step.contains("DuckDB"));
+        assertThat(PhysicalPlanner.plan(plan, stage).describe())
+            .noneMatch(step -> step.contains("DuckDB"));
       }
     }
   }
 
   private long fallbacks() {
-    return Arrays.stream(Fallback.Reason.values()).mapToLong(pact.engine(0).planCounts()::fallbacks).sum();
+    return Arrays.stream(Fallback.Reason.values())
+        .mapToLong(pact.engine(0).planCounts()::fallbacks)
+        .sum();
   }
 
   private static String table(Random random) {
@@ -96,7 +105,15 @@ class OperatorsAgreeTest extends OnOneEmptySite {
             BigDecimal.valueOf(random.nextInt(-9, 10) * 250L, 3),
             BigDecimal.valueOf(random.nextInt(), 3)),
         oneOf(random, "text", "", "a", "B", "ab", "😀", "～", "é", random.nextInt(99)),
-        oneOf(random, "inet", "::", "8000::1", "::8000:0:0:1", "2001:db8::1", "255.0.0.1", "10.0.0." + random.nextInt(9)),
+        oneOf(
+            random,
+            "inet",
+            "::",
+            "8000::1",
+            "::8000:0:0:1",
+            "2001:db8::1",
+            "255.0.0.1",
+            "10.0.0." + random.nextInt(9)),
         oneOf(
             random,
             "timestamp",
@@ -105,6 +122,8 @@ class OperatorsAgreeTest extends OnOneEmptySite {
   }
 
   private static String oneOf(Random random, String type, Object... values) {
-    return (random.nextInt(8) == 0 ? "NULL" : "'" + values[random.nextInt(values.length)] + "'") + "::" + type;
+    return (random.nextInt(8) == 0 ? "NULL" : "'" + values[random.nextInt(values.length)] + "'")
+        + "::"
+        + type;
   }
 }

@@ -33,7 +33,9 @@ class PhysicalPlannerTest {
 
   @Test
   void aMovingSumOfDoublesNeedsDuckDb() {
-    assertThat(atSites("SELECT sum(bytes::float) OVER (PARTITION BY site ORDER BY ts) FROM flows").inMemory())
+    assertThat(
+            atSites("SELECT sum(bytes::float) OVER (PARTITION BY site ORDER BY ts) FROM flows")
+                .inMemory())
         .isFalse();
   }
 

@@ -1,9 +1,5 @@
 package org.muster.engine.duckdb;
 
-import java.util.Arrays;
-import org.duckdb.DuckDBColumnType;
-import org.muster.engine.rows.DigitsFunction;
-
 import static org.duckdb.DuckDBColumnType.BIGINT;
 import static org.duckdb.DuckDBColumnType.DOUBLE;
 import static org.duckdb.DuckDBColumnType.INTEGER;
@@ -12,14 +8,14 @@ import static org.duckdb.DuckDBColumnType.UTINYINT;
 import static org.duckdb.DuckDBColumnType.VARCHAR;
 import static org.muster.engine.duckdb.RowFunctions.scalar;
 
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
+import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBWritableVector;
@@ -30,9 +26,9 @@ import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.NumberTemplate;
 import org.muster.core.schema.TimeText;
 import org.muster.engine.duckdb.RowFunctions.RowFunction;
+import org.muster.engine.rows.DigitsFunction;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
-import org.muster.engine.rows.NumericFunctions;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Vector;
@@ -148,7 +144,8 @@ final class ValueFunctions {
         connection,
         scalar(function.nameInDuckDb(), VARCHAR, parameters),
         (arguments, row, result) ->
-            result.setString(row, function.apply(position -> Numerics.parse(arguments.text(position, row)))));
+            result.setString(
+                row, function.apply(position -> Numerics.parse(arguments.text(position, row)))));
   }
 
   private static void reader(Connection connection, String name, ToLongFunction<String> read)

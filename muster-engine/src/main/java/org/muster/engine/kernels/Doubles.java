@@ -1,11 +1,11 @@
 package org.muster.engine.kernels;
 
+import static java.lang.Double.doubleToRawLongBits;
+import static java.lang.Double.longBitsToDouble;
+
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-
-import static java.lang.Double.doubleToRawLongBits;
-import static java.lang.Double.longBitsToDouble;
 
 /** Loops over doubles, which are held as their bits. Each gives the very bits that DuckDB does. */
 public final class Doubles {

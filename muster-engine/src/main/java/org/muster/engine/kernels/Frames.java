@@ -43,7 +43,8 @@ public final class Frames {
   }
 
   /** For each place, the first of its span whose key is at least its own plus a distance. */
-  public static void reach(long[] keys, long distance, int[] order, int[] firsts, int[] ends, int size, int[] edges) {
+  public static void reach(
+      long[] keys, long distance, int[] order, int[] firsts, int[] ends, int size, int[] edges) {
     for (int place = 0, edge = 0; place < size; place++) {
       long least = keys[order[place]] + distance;
       edge = Math.max(edge, firsts[place]);
@@ -55,7 +56,8 @@ public final class Frames {
   }
 
   /** Says whether no sum can have overflowed. The totals need room for one more than the size. */
-  public static boolean sum(long[] values, int[] order, int[] firsts, int[] ends, int size, long[] totals, long[] sums) {
+  public static boolean sum(
+      long[] values, int[] order, int[] firsts, int[] ends, int size, long[] totals, long[] sums) {
     long magnitudes = 0;
     long signs = 0;
     totals[0] = 0;
@@ -72,10 +74,11 @@ public final class Frames {
   }
 
   /**
-   * Picks the row of each frame that has the least rank, or else the row's own number plus the size.
-   * Frames only move forwards, so a queue holds the places that may yet be the least.
+   * Picks the row of each frame that has the least rank, or else the row's own number plus the
+   * size. Frames only move forwards, so a queue holds the places that may yet be the least.
    */
-  public static void pickLeast(int[] ranks, int[] order, int[] firsts, int[] ends, int size, int[] picks) {
+  public static void pickLeast(
+      int[] ranks, int[] order, int[] firsts, int[] ends, int size, int[] picks) {
     int[] queue = new int[size];
     int head = 0;
     int tail = 0;
@@ -94,11 +97,13 @@ public final class Frames {
   }
 
   /** The same for the row so many places after each anchor, if that is within the span. */
-  public static void pickAfter(int[] anchors, long distance, int[] order, int[] firsts, int[] ends, int size, int[] picks) {
+  public static void pickAfter(
+      int[] anchors, long distance, int[] order, int[] firsts, int[] ends, int size, int[] picks) {
     for (int place = 0; place < size; place++) {
       long wanted = anchors[place] + distance;
       int row = order[place];
-      picks[row] = wanted >= firsts[place] && wanted < ends[place] ? order[(int) wanted] : size + row;
+      picks[row] =
+          wanted >= firsts[place] && wanted < ends[place] ? order[(int) wanted] : size + row;
     }
   }
 }

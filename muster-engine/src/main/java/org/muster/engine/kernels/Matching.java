@@ -179,7 +179,8 @@ public final class Matching {
    * Writes the number of each code, and gives new codes the next ones. A negative code has none.
    * Returns how many numbers there then are.
    */
-  public static int number(long[] codes, int size, int firstCode, int[] numberOfCode, int known, int[] numbers) {
+  public static int number(
+      long[] codes, int size, int firstCode, int[] numberOfCode, int known, int[] numbers) {
     int total = known;
     for (int row = 0; row < size; row++) {
       int slot = (int) codes[row] - firstCode;

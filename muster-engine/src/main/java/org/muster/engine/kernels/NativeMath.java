@@ -1,13 +1,13 @@
 package org.muster.engine.kernels;
 
+import static java.lang.Double.doubleToRawLongBits;
+import static java.lang.Double.longBitsToDouble;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
+
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-
-import static java.lang.Double.doubleToRawLongBits;
-import static java.lang.Double.longBitsToDouble;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 
 /**
  * Logarithms and powers from the C library, which is where DuckDB gets its own. Java's differ from

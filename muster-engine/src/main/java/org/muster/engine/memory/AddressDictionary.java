@@ -1,7 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.Matching;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.muster.engine.kernels.KeyWords;
+import org.muster.engine.kernels.Matching;
 import org.muster.engine.kernels.Widening;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
@@ -181,7 +180,9 @@ final class AddressDictionary {
     if (wide < 0) {
       return countBefore(4, 0, other.ipv4[otherCode] & 0xffff_ffffL, false);
     }
-    return wide < other.highs.length ? countBefore(6, other.highs[wide], other.lows[wide], false) : size();
+    return wide < other.highs.length
+        ? countBefore(6, other.highs[wide], other.lows[wide], false)
+        : size();
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */

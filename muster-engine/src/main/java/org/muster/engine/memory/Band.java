@@ -48,7 +48,9 @@ record Band(boolean isOnLeft, List<Edge> edges) {
       if (!pair.isEmpty()
           && condition.getCall().getOperator() == Call.Operator.IP_IN
           && kindsOf(condition, types).equals(List.of(Type.Kind.INET, Type.Kind.CIDR))) {
-        return Optional.of(new Band(pair.getFirst().isOnLeft(), List.of(edge(condition, pair, Call.Operator.IP_IN))));
+        return Optional.of(
+            new Band(
+                pair.getFirst().isOnLeft(), List.of(edge(condition, pair, Call.Operator.IP_IN))));
       }
     }
     return Optional.empty();
@@ -63,15 +65,20 @@ record Band(boolean isOnLeft, List<Edge> edges) {
       Call.Operator mirrored = MIRRORED.get(operator);
       if (!pair.isEmpty() && mirrored != null && NUMBERS.containsAll(kindsOf(condition, types))) {
         Edge edge =
-            pair.getFirst().isOnLeft() == isLeft ? edge(condition, pair, operator) : edge(condition, pair.reversed(), mirrored);
+            pair.getFirst().isOnLeft() == isLeft
+                ? edge(condition, pair, operator)
+                : edge(condition, pair.reversed(), mirrored);
         bySubject.computeIfAbsent(withoutOffset(edge.subject), _ -> new ArrayList<>()).add(edge);
       }
     }
-    return new Band(isLeft, bySubject.values().stream().max(Comparator.comparingInt(List::size)).orElse(List.of()));
+    return new Band(
+        isLeft,
+        bySubject.values().stream().max(Comparator.comparingInt(List::size)).orElse(List.of()));
   }
 
   static List<Type.Kind> kindsOf(Expression condition, List<Type> types) {
-    return Lists.transform(Expressions.typesOf(condition.getCall().getArgumentsList(), types), Type::getKind);
+    return Lists.transform(
+        Expressions.typesOf(condition.getCall().getArgumentsList(), types), Type::getKind);
   }
 
   private static Edge edge(Expression condition, List<JoinOperand> pair, Call.Operator operator) {

@@ -1,9 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.SortKey;
-import org.muster.engine.memory.expressions.Decimals;
-import org.muster.engine.rows.Field;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,16 +8,20 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
+import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Decimals;
 import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.operators.Combiner;
 import org.muster.engine.rows.operators.KeyTable;
 
 /**
  * An aggregate in the form that the in-memory engine runs. It reads its keys and then the arguments
- * of each measure. A FILTER has become a CASE that makes the argument NULL. Decimals are grouped and
- * added as whole numbers, and addresses, whose codes are not in SQL's order, are compared as networks.
+ * of each measure. A FILTER has become a CASE that makes the argument NULL. Decimals are grouped
+ * and added as whole numbers, and addresses, whose codes are not in SQL's order, are compared as
+ * networks.
  *
  * @param columns expressions over the input of the original aggregate
  * @param aggregate the same aggregate, over those columns
@@ -44,11 +44,16 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
         Type type = Expressions.typeOf(argument, types);
         Expression read =
             switch (measure.getFunction()) {
-              case SUM -> Decimals.areAlike(type, measure.getType()) ? Decimals.toUnits(argument, type) : argument;
+              case SUM ->
+                  Decimals.areAlike(type, measure.getType())
+                      ? Decimals.toUnits(argument, type)
+                      : argument;
               case MIN, MAX -> comparable(argument, type);
               default -> argument;
             };
-        plain.addArguments(columns.size()).setType(read.equals(argument) ? measure.getType() : read.getType());
+        plain
+            .addArguments(columns.size())
+            .setType(read.equals(argument) ? measure.getType() : read.getType());
         columns.add(read);
       }
       for (SortKey key : measure.getOrderByList()) {
@@ -59,7 +64,10 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
     }
     List<Type> columnTypes = Expressions.typesOf(columns, types);
     return Combiner.forTotals(simple.build(), columnTypes)
-        .filter(_ -> Field.of(columnTypes.subList(0, aggregate.getKeysCount())).size() <= KeyTable.MOST_FIELDS)
+        .filter(
+            _ ->
+                Field.of(columnTypes.subList(0, aggregate.getKeysCount())).size()
+                    <= KeyTable.MOST_FIELDS)
         .map(combiner -> new Grouping(columns, simple.build(), combiner.resultTypes()));
   }
 
@@ -75,7 +83,11 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
       Type type = wanted.get(column);
       Expression value = outputs.get(column);
       if (type.getKind() != types.get(column).getKind()) {
-        outputs.set(column, type.getKind() == Type.Kind.DECIMAL ? Decimals.ofUnits(value, type) : Expressions.call(type, Call.Operator.CAST, List.of(value)));
+        outputs.set(
+            column,
+            type.getKind() == Type.Kind.DECIMAL
+                ? Decimals.ofUnits(value, type)
+                : Expressions.call(type, Call.Operator.CAST, List.of(value)));
       }
     }
     return groups.project(outputs);
@@ -85,14 +97,22 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
   private static Expression hashable(Expression key, Type type) {
     return switch (type.getKind()) {
       case DECIMAL -> Decimals.toUnits(key, type);
-      case DOUBLE -> Expressions.call(type, Call.Operator.ADD, List.of(key, Expressions.literal(Type.Kind.DOUBLE, Literal.newBuilder().setFloating(0))));
+      case DOUBLE ->
+          Expressions.call(
+              type,
+              Call.Operator.ADD,
+              List.of(
+                  key, Expressions.literal(Type.Kind.DOUBLE, Literal.newBuilder().setFloating(0))));
       default -> key;
     };
   }
 
   private static Expression comparable(Expression value, Type type) {
     return type.getKind() == Type.Kind.INET
-        ? Expressions.call(Type.newBuilder().setKind(Type.Kind.CIDR).setNullable(true).build(), Call.Operator.CAST, List.of(value))
+        ? Expressions.call(
+            Type.newBuilder().setKind(Type.Kind.CIDR).setNullable(true).build(),
+            Call.Operator.CAST,
+            List.of(value))
         : value;
   }
 

@@ -1,11 +1,13 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -16,9 +18,6 @@ import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.operators.KeyTable;
-
-import java.util.function.BiPredicate;
-import com.google.common.math.LongMath;
 
 /**
  * A join of any kind. One side is built into a {@link JoinTable} by its keys, and the other probes
@@ -58,9 +57,15 @@ public final class HashJoin {
         return Optional.empty();
       }
       List<JoinOperand> pair = JoinOperand.pairOf(condition, left.size());
-      if (equates(condition) && !pair.isEmpty() && Set.copyOf(Band.kindsOf(condition, types)).size() == 1) {
+      if (equates(condition)
+          && !pair.isEmpty()
+          && Set.copyOf(Band.kindsOf(condition, types)).size() == 1) {
         List<JoinOperand> sides = pair.getFirst().isOnLeft() ? pair : pair.reversed();
-        keys.add(new Key(sides.getFirst().expression(), sides.getLast().expression(), condition.getCall().getOperator() != Call.Operator.EQUAL));
+        keys.add(
+            new Key(
+                sides.getFirst().expression(),
+                sides.getLast().expression(),
+                condition.getCall().getOperator() != Call.Operator.EQUAL));
       } else {
         others.add(condition);
       }
@@ -93,7 +98,8 @@ public final class HashJoin {
 
   /** Whether the result has rows of this side that are in no pair. */
   static boolean givesSingles(Join.Kind kind, boolean isLeft) {
-    return kind == Join.Kind.FULL || (kind != Join.Kind.INNER && isLeft == (kind != Join.Kind.RIGHT));
+    return kind == Join.Kind.FULL
+        || (kind != Join.Kind.INNER && isLeft == (kind != Join.Kind.RIGHT));
   }
 
   public Pipeline run(Pipeline left, Pipeline right, Resources resources) {
@@ -112,7 +118,12 @@ public final class HashJoin {
     OpenInput second = new OpenInput(right, keepsCodes && givesPairs(kind), resources);
     Band band =
         network.orElseGet(
-            () -> Band.ofSide(givesPairs(kind) && isSmaller(first.pages(), second.pages()), others, types, left.outputs().size()));
+            () ->
+                Band.ofSide(
+                    givesPairs(kind) && isSmaller(first.pages(), second.pages()),
+                    others,
+                    types,
+                    left.outputs().size()));
     List<Expression> rest = band.others(others);
     // An inner join's pairs are filtered as any rows are, which decodes only what is read.
     List<Expression> tested = kind == Join.Kind.INNER ? List.of() : rest;
@@ -121,17 +132,26 @@ public final class HashJoin {
         band.isOnLeft()
             ? new JoinTable(first, second, keys, band, readsRows, resources)
             : new JoinTable(second, first, keys, band, readsRows, resources);
-    Pipeline result = result(first, second, new JoinProbe(kind, table, tested, resources), band.isOnLeft(), resources);
+    Pipeline result =
+        result(
+            first,
+            second,
+            new JoinProbe(kind, table, tested, resources),
+            band.isOnLeft(),
+            resources);
     return kind == Join.Kind.INNER ? result.filter(rest) : result;
   }
 
-  private Pipeline result(OpenInput left, OpenInput right, JoinProbe probe, boolean buildsLeft, Resources resources) {
+  private Pipeline result(
+      OpenInput left, OpenInput right, JoinProbe probe, boolean buildsLeft, Resources resources) {
     List<Type> types = new ArrayList<>(orNull(left.types(), givesSingles(kind, false)));
     int leftWidth = types.size();
     long mostRows = left.pages().mostRows();
     if (givesPairs(kind)) {
       types.addAll(orNull(right.types(), givesSingles(kind, true)));
-      mostRows = Math.min(1L << 60, LongMath.saturatedMultiply(mostRows + 1, right.pages().mostRows() + 1));
+      mostRows =
+          Math.min(
+              1L << 60, LongMath.saturatedMultiply(mostRows + 1, right.pages().mostRows() + 1));
     } else if (kind == Join.Kind.MARK) {
       types.add(Expressions.truth().getType());
     }
@@ -144,7 +164,9 @@ public final class HashJoin {
   }
 
   private static List<Type> orNull(List<Type> types, boolean mayBeNull) {
-    return mayBeNull ? types.stream().map(type -> type.toBuilder().setNullable(true).build()).toList() : types;
+    return mayBeNull
+        ? types.stream().map(type -> type.toBuilder().setNullable(true).build()).toList()
+        : types;
   }
 
   /** A code is never NULL, and only an inner join has its pairs tested after they are decoded. */
@@ -152,21 +174,33 @@ public final class HashJoin {
     Predicate<Type> isAddress = type -> type.getKind() == Type.Kind.INET;
     boolean testsAddress =
         kind != Join.Kind.INNER
-            && others.stream().flatMap(each -> Expressions.columnsOf(each).stream()).map(types::get).anyMatch(isAddress);
+            && others.stream()
+                .flatMap(each -> Expressions.columnsOf(each).stream())
+                .map(types::get)
+                .anyMatch(isAddress);
     BiPredicate<Pipeline, Boolean> suits =
-        (side, isLeft) -> givesSingles(kind, !isLeft) ? side.types().stream().noneMatch(isAddress) : OpenInput.canKeepCodes(side);
-    return !testsAddress && suits.test(left, true) && (!givesPairs(kind) || suits.test(right, false));
+        (side, isLeft) ->
+            givesSingles(kind, !isLeft)
+                ? side.types().stream().noneMatch(isAddress)
+                : OpenInput.canKeepCodes(side);
+    return !testsAddress
+        && suits.test(left, true)
+        && (!givesPairs(kind) || suits.test(right, false));
   }
 
   private static boolean isSmaller(Pages one, Pages other) {
     boolean counts = Math.min(one.mostRows(), other.mostRows()) > FEW_ROWS;
-    ToLongFunction<Pages> size = pages -> counts && pages instanceof StoredPages stored ? stored.count() : pages.mostRows();
+    ToLongFunction<Pages> size =
+        pages -> counts && pages instanceof StoredPages stored ? stored.count() : pages.mostRows();
     return size.applyAsLong(one) < size.applyAsLong(other);
   }
 
   /** The rows with constants beside them, if the other side is one row, as that of the site is. */
-  private static Optional<Pipeline> withOnlyRow(Pipeline rows, Pipeline other, boolean otherIsLeft, Resources resources) {
-    if (!(other.source() instanceof Pipeline.Held held) || held.count() != 1 || !other.conditions().isEmpty()) {
+  private static Optional<Pipeline> withOnlyRow(
+      Pipeline rows, Pipeline other, boolean otherIsLeft, Resources resources) {
+    if (!(other.source() instanceof Pipeline.Held held)
+        || held.count() != 1
+        || !other.conditions().isEmpty()) {
       return Optional.empty();
     }
     try {

@@ -41,7 +41,7 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
         && sort.getKeys(0).getDescending()
         && sort.getKeys(0).getColumn() >= grouping.keyCount()
         && WEIGHED.contains(rankedMeasure(grouping, sort).getFunction())
-&& rankedMeasure(grouping, sort).getType().getKind() != Type.Kind.DOUBLE
+        && rankedMeasure(grouping, sort).getType().getKind() != Type.Kind.DOUBLE
         && wanted(sort) * MARGINS.getLast() <= BUCKETS_FOR_LEADERS / 2
         && GroupSketch.suits(input, grouping.columns().subList(0, grouping.keyCount()));
   }

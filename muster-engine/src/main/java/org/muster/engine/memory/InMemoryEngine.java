@@ -26,7 +26,6 @@ import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
-import org.muster.engine.rows.ordering.SqlOrder;
 
 /**
  * The operators of the in-memory engine, for one step of one query. Each gives the rows that DuckDB
@@ -59,8 +58,9 @@ public final class InMemoryEngine {
         && Math.min(sort.getLimit(), sort.getOffset()) >= 0
         && Math.max(sort.getLimit(), sort.getOffset()) <= MOST_LEADING
         && sort.getKeysCount() > 0
-        && sort.getKeysList().stream().allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size())
- && TopRows.canCompare(types.get(sort.getKeys(0).getColumn()));
+        && sort.getKeysList().stream()
+            .allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size())
+        && TopRows.canCompare(types.get(sort.getKeys(0).getColumn()));
   }
 
   static boolean canRankBy(SortKey key, List<Type> types) {
@@ -107,7 +107,8 @@ public final class InMemoryEngine {
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
-          case Pipeline.Encoded encoded when encoded.codes().isCounted() -> pipeline.countOfEncoded();
+          case Pipeline.Encoded encoded when encoded.codes().isCounted() ->
+              pipeline.countOfEncoded();
           default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
     Scalar outputs = outputsOf(pipeline);
@@ -239,7 +240,9 @@ public final class InMemoryEngine {
 
   /** Unpacking received rows again would cost more than holding them does. */
   Pipeline toReadTwice(Pipeline input) {
-    return input.source() instanceof Pipeline.Streamed ? Pipeline.of(hold(input)) : input.keepingGroups();
+    return input.source() instanceof Pipeline.Streamed
+        ? Pipeline.of(hold(input))
+        : input.keepingGroups();
   }
 
   /** A projection of all the rows. The columns that it only passes on are not copied. */
@@ -255,11 +258,12 @@ public final class InMemoryEngine {
         resources.requireHeap(run.size(), Long.BYTES * added.vectors().size());
         new RunPages(held.types(), HeldRows.of(run), List.of(), resources)
             .read()
-            .forEachRemaining(page -> {
-  Rows values = new Rows(scalars.evaluate(page));
-  values.vectors().forEach(vector -> resources.requireHeap(vector.textBytes(), 1));
-  added.append(values);
-});
+            .forEachRemaining(
+                page -> {
+                  Rows values = new Rows(scalars.evaluate(page));
+                  values.vectors().forEach(vector -> resources.requireHeap(vector.textBytes(), 1));
+                  added.append(values);
+                });
       }
       wider.accept(
           new Rows(Stream.concat(run.vectors().stream(), added.vectors().stream()).toList()));

@@ -41,7 +41,8 @@ final class JoinKeys {
   private int distinctCodes;
 
   /** There must be a key. If any has codes on the probing side, the first should. */
-  JoinKeys(OpenInput built, OpenInput probing, List<HashJoin.Key> keys, boolean buildsLeft, Heap heap) {
+  JoinKeys(
+      OpenInput built, OpenInput probing, List<HashJoin.Key> keys, boolean buildsLeft, Heap heap) {
     this.keys = keys;
     for (HashJoin.Key key : keys) {
       Expression own = key.of(buildsLeft);
@@ -68,7 +69,10 @@ final class JoinKeys {
     }
     firstCode = fromCode;
     distinctCodes = 0;
-    table = dictionary.isPresent() && keys.size() == 1 ? Optional.empty() : Optional.of(new KeyTable(fields));
+    table =
+        dictionary.isPresent() && keys.size() == 1
+            ? Optional.empty()
+            : Optional.of(new KeyTable(fields));
   }
 
   int count() {
@@ -90,7 +94,14 @@ final class JoinKeys {
       }
     }
     if (dictionary.isPresent()) {
-      distinctCodes = Matching.number(all.getFirst().values(), page.size(), firstCode, numberOfCode, distinctCodes, numbers);
+      distinctCodes =
+          Matching.number(
+              all.getFirst().values(),
+              page.size(),
+              firstCode,
+              numberOfCode,
+              distinctCodes,
+              numbers);
     }
     table.ifPresent(hashed -> hashed.add(all, numbers));
     dropNulls(strict, numbers);
@@ -108,7 +119,11 @@ final class JoinKeys {
   /** Makes candidates of the page's rows whose keys have numbers. The supplier gives their page. */
   void find(Page page, Matching matches, Supplier<Page> candidates) {
     if (probingCodes.isPresent()) {
-      matches.takeNumbered(probingCodes.get().evaluate(page).getFirst().values(), page.size(), firstCode, numberOfCode);
+      matches.takeNumbered(
+          probingCodes.get().evaluate(page).getFirst().values(),
+          page.size(),
+          firstCode,
+          numberOfCode);
     } else {
       matches.takeAll(page.size());
     }
@@ -119,23 +134,27 @@ final class JoinKeys {
   }
 
   /** An address as its code in another dictionary, or as -1 if that lacks it. */
-  private static Scalar translated(OpenInput side, Expression address, AddressDictionary theirs, Heap heap) {
+  private static Scalar translated(
+      OpenInput side, Expression address, AddressDictionary theirs, Heap heap) {
     Optional<AddressDictionary> own = side.dictionaryOf(address);
     if (own.equals(Optional.of(theirs))) {
       return side.compile(List.of(side.coded(address)));
     }
     Optional<int[]> table =
-        own.filter(ours -> (ours.size() + theirs.size()) / CODES_PER_SEARCH <= side.pages().mostRows())
+        own.filter(
+                ours -> (ours.size() + theirs.size()) / CODES_PER_SEARCH <= side.pages().mostRows())
             .map(theirs::codesOf);
     table.ifPresent(codes -> heap.requireHeap(codes.length, Integer.BYTES));
-    Scalar read = side.compile(List.of(table.isPresent() ? side.coded(address) : side.overSource(address)));
+    Scalar read =
+        side.compile(List.of(table.isPresent() ? side.coded(address) : side.overSource(address)));
     Vector result = new Vector(Field.INTEGER);
     return page -> {
       List<Vector> fields = read.evaluate(page);
       result.clear();
       result.grow(page.size());
       long[] codes = result.values();
-      table.ifPresent(all -> KeyWords.lookUp(fields.getFirst().values(), page.size(), 0, all, codes));
+      table.ifPresent(
+          all -> KeyWords.lookUp(fields.getFirst().values(), page.size(), 0, all, codes));
       for (int row = 0; table.isEmpty() && row < page.size(); row++) {
         codes[row] = fields.getFirst().isNull(row) ? -1 : theirs.codeOf(fields, row);
       }

@@ -18,6 +18,7 @@ import org.muster.core.plan.Join;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.kernels.Matching;
+import org.muster.engine.memory.RunPages.Run;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
@@ -26,8 +27,6 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-
-import org.muster.engine.memory.RunPages.Run;
 
 /**
  * Makes a join's rows, as the probing side's pages meet a {@link JoinTable}. For each page come its
@@ -138,7 +137,9 @@ final class JoinProbe {
 
   /** Each round tries more pairs of the rows that have no match yet. Most need only their first. */
   private void findOneMatchEach(Page.Block pairs) {
-    for (int most = 1; matches.close(matchedCandidates); most = Math.min(4 * most, Page.MOST_ROWS)) {
+    for (int most = 1;
+        matches.close(matchedCandidates);
+        most = Math.min(4 * most, Page.MOST_ROWS)) {
       for (int count = takePairs(most); count > 0; count = takePairs(most)) {
         keepMatches(pairs, count);
       }
@@ -191,13 +192,20 @@ final class JoinProbe {
 
   private Run singlesOf(Page page) {
     boolean[] matched = new boolean[page.size()];
-    Matching.mark(matches.rows(), picks, Matching.select(matchedCandidates, true, matches.count(), picks), matched);
+    Matching.mark(
+        matches.rows(),
+        picks,
+        Matching.select(matchedCandidates, true, matches.count(), picks),
+        matched);
     return singles(!table.isLeft(), fieldsOf(page), matched);
   }
 
   private Run singles(boolean isLeft, IntFunction<Vector> fields, boolean[] matched) {
     int[] chosen = Rows.numbers(0, matched.length);
-    int size = kind == Join.Kind.MARK ? matched.length : Matching.select(matched, kind == Join.Kind.SEMI, matched.length, chosen);
+    int size =
+        kind == Join.Kind.MARK
+            ? matched.length
+            : Matching.select(matched, kind == Join.Kind.SEMI, matched.length, chosen);
     return new Run(
         (field, target, rows, count) -> {
           Matching.pick(chosen, rows, count, picks);
@@ -218,6 +226,7 @@ final class JoinProbe {
 
   /** The last run is made only once the others have been read. */
   private static Iterator<Run> followedBy(Iterator<Run> runs, Supplier<Run> last) {
-    return Iterators.concat(runs, Iterators.transform(Iterators.singletonIterator(last), Supplier::get));
+    return Iterators.concat(
+        runs, Iterators.transform(Iterators.singletonIterator(last), Supplier::get));
   }
 }

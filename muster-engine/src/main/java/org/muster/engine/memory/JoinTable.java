@@ -54,7 +54,13 @@ final class JoinTable {
   private boolean isWhole;
 
   /** The built side is the band's. Its own columns are held only if they are to be read. */
-  JoinTable(OpenInput built, OpenInput probing, List<HashJoin.Key> equal, Band band, boolean readsRows, Heap heap) {
+  JoinTable(
+      OpenInput built,
+      OpenInput probing,
+      List<HashJoin.Key> equal,
+      Band band,
+      boolean readsRows,
+      Heap heap) {
     this.built = built;
     this.probing = probing;
     this.band = band;
@@ -76,11 +82,13 @@ final class JoinTable {
     List<Expression> held = readsRows ? built.held() : List.of();
     columns = built.compile(held);
     rows = Rows.empty(Field.of(built.typesOf(held)));
-    List<Expression> banded = Lists.transform(band.edges(), edge -> built.overSource(edge.subject()));
+    List<Expression> banded =
+        Lists.transform(band.edges(), edge -> built.overSource(edge.subject()));
     subjectsOf = built.compile(banded);
     subjects = Rows.empty(Field.of(built.typesOf(banded)));
     unsortedSubjects = Rows.empty(subjects.fields());
-    bounds = probing.compile(Lists.transform(band.edges(), edge -> probing.overSource(edge.bound())));
+    bounds =
+        probing.compile(Lists.transform(band.edges(), edge -> probing.overSource(edge.bound())));
     room = new HeapPeak(heap);
     somePage = probing.newPage();
   }
@@ -138,7 +146,10 @@ final class JoinTable {
   /** Finds the matches of a page's rows, and gives the page of the candidates. */
   Page match(Page page, Matching matches) {
     Supplier<Page> candidates =
-        () -> matches.count() == page.size() ? page : somePage.turnToSome(page, matches.rows(), matches.count());
+        () ->
+            matches.count() == page.size()
+                ? page
+                : somePage.turnToSome(page, matches.rows(), matches.count());
     keys.find(page, matches, candidates);
     matches.spanKeys(starts);
     Page found = candidates.get();
@@ -162,7 +173,8 @@ final class JoinTable {
       unsortedSubjects.append(banded, 0, page.size());
       rows.append(new Rows(columns.evaluate(page)), 0, page.size());
       // Sorting takes three times what the numbers do.
-      room.reach(keys.bytes() + rows.bytes() + 2 * unsortedSubjects.bytes() + 4 * numberOfRow.bytes());
+      room.reach(
+          keys.bytes() + rows.bytes() + 2 * unsortedSubjects.bytes() + 4 * numberOfRow.bytes());
     }
     starts = starts.length <= keys.count() ? new int[keys.count() + keys.count() / 4 + 1] : starts;
     Matching.findStarts(numberOfRow.values(), size(), keys.count(), starts);
@@ -177,10 +189,14 @@ final class JoinTable {
   }
 
   private int ownCode(int probingCode) {
-    return probingCode == 0 ? 0 : dictionary(isLeft()).countBefore(dictionary(!isLeft()), probingCode);
+    return probingCode == 0
+        ? 0
+        : dictionary(isLeft()).countBefore(dictionary(!isLeft()), probingCode);
   }
 
   private AddressDictionary dictionary(boolean ofLeft) {
-    return (ofLeft == isLeft() ? built : probing).dictionaryOf(rangeKey.orElseThrow().of(ofLeft)).orElseThrow();
+    return (ofLeft == isLeft() ? built : probing)
+        .dictionaryOf(rangeKey.orElseThrow().of(ofLeft))
+        .orElseThrow();
   }
 }

@@ -54,7 +54,9 @@ final class OpenInput {
     List<Type> types = rows.types();
     return IntStream.range(0, types.size())
         .filter(column -> types.get(column).getKind() == Type.Kind.INET)
-        .allMatch(column -> rows.source() instanceof CodedSource && rows.outputs().get(column).hasColumn());
+        .allMatch(
+            column ->
+                rows.source() instanceof CodedSource && rows.outputs().get(column).hasColumn());
   }
 
   Pages pages() {
@@ -140,7 +142,8 @@ final class OpenInput {
   }
 
   /** The runs of a range, from those of shorter ones. The function says where each of them ends. */
-  static Iterator<RunPages.Run> inSteps(int fromCode, int toCode, IntUnaryOperator end, RunsOfRange step) {
+  static Iterator<RunPages.Run> inSteps(
+      int fromCode, int toCode, IntUnaryOperator end, RunsOfRange step) {
     return Iterators.concat(
         new AbstractIterator<Iterator<RunPages.Run>>() {
           private int next = fromCode;

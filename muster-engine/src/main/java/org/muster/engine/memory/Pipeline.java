@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Expression;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
@@ -126,7 +125,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   /** Rows that an operator gives. */
   sealed interface Computed extends Source permits Held, Produced, Grouped {
- /** Only an upper bound, unless it {@link #isCounted}. */
+    /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 
     default boolean isCounted() {

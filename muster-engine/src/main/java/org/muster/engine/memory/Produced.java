@@ -19,7 +19,11 @@ final class Produced implements Pipeline.Computed {
   private Optional<Pipeline.Held> kept = Optional.empty();
 
   private Produced(
-      List<Type> types, long mostRows, Iterable<RunPages.Run> runs, Optional<RunPages.Ranges> ranges, Resources resources) {
+      List<Type> types,
+      long mostRows,
+      Iterable<RunPages.Run> runs,
+      Optional<RunPages.Ranges> ranges,
+      Resources resources) {
     this.types = types;
     this.mostRows = mostRows;
     this.runs = runs;
@@ -37,7 +41,8 @@ final class Produced implements Pipeline.Computed {
       Resources resources) {
     List<Type> held = CodedSource.asHeld(columns, dictionaries.keySet());
     return Pipeline.of(
-        Pipeline.Encoded.of(columns, new Produced(held, mostRows, runs, ranges, resources), dictionaries));
+        Pipeline.Encoded.of(
+            columns, new Produced(held, mostRows, runs, ranges, resources), dictionaries));
   }
 
   /** Makes the rows once for all later readings, or throws {@link Fallback}. */

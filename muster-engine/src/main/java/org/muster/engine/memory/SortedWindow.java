@@ -57,16 +57,25 @@ final class SortedWindow {
     this.functions = functions;
     columns = new ArrayList<>(input.held());
     // A replay must give the same rows, in whatever order the logs are then read.
-    ties = SqlOrder.ascending(IntStream.range(0, input.pages().coded().isPresent() ? columns.size() : 0).boxed().toList());
+    ties =
+        SqlOrder.ascending(
+            IntStream.range(0, input.pages().coded().isPresent() ? columns.size() : 0)
+                .boxed()
+                .toList());
     WindowCall first = functions.getFirst().call();
     for (int column : first.getPartitionByList()) {
-      partitionBy.add(SortKey.newBuilder().setColumn(placeOf(input.coded(Expressions.column(column)))).build());
+      partitionBy.add(
+          SortKey.newBuilder().setColumn(placeOf(input.coded(Expressions.column(column)))).build());
     }
     for (SortKey key : first.getOrderByList()) {
-      orderBy.add(key.toBuilder().setColumn(placeOf(input.overSource(Expressions.column(key.getColumn())))).build());
+      orderBy.add(
+          key.toBuilder()
+              .setColumn(placeOf(input.overSource(Expressions.column(key.getColumn()))))
+              .build());
     }
     for (WindowFunction function : functions) {
-      argumentColumns.add(function.arguments().stream().map(input::overSource).map(this::placeOf).toList());
+      argumentColumns.add(
+          function.arguments().stream().map(input::overSource).map(this::placeOf).toList());
       results.add(Rows.empty(Field.of(function.computedType())));
     }
     types = input.typesOf(columns);
@@ -78,7 +87,9 @@ final class SortedWindow {
   /** The input's columns, and then what each function computes. */
   static Pipeline run(Pipeline rows, List<WindowFunction> functions, Resources resources) {
     List<Type> added = Lists.transform(functions, WindowFunction::computedType);
-    boolean keepsCodes = OpenInput.canKeepCodes(rows) && added.stream().noneMatch(type -> type.getKind() == Type.Kind.INET);
+    boolean keepsCodes =
+        OpenInput.canKeepCodes(rows)
+            && added.stream().noneMatch(type -> type.getKind() == Type.Kind.INET);
     OpenInput input = new OpenInput(rows, keepsCodes, resources);
     SortedWindow window = new SortedWindow(input, functions, resources);
     Optional<Integer> codes =
@@ -107,12 +118,18 @@ final class SortedWindow {
   private Iterator<RunPages.Run> runs(int fromCode, int toCode) {
     Pages pages = input.pages();
     return OpenInput.inSteps(
-        fromCode, toCode, from -> pages.endOfRange(from, toCode - from, ROWS_IN_RANGE), (from, to) -> runsOf(pages.read(from, to)));
+        fromCode,
+        toCode,
+        from -> pages.endOfRange(from, toCode - from, ROWS_IN_RANGE),
+        (from, to) -> runsOf(pages.read(from, to)));
   }
 
   private Iterator<RunPages.Run> runsOf(Iterator<Page> wholePartitions) {
     rows.clear();
-    int lanes = orderBy.size() + partitionBy.size() + results.stream().mapToInt(result -> result.vectors().size()).sum();
+    int lanes =
+        orderBy.size()
+            + partitionBy.size()
+            + results.stream().mapToInt(result -> result.vectors().size()).sum();
     long bytesPerRow = WORKING_BYTES_PER_ROW + (long) Long.BYTES * lanes;
     while (wholePartitions.hasNext()) {
       rows.append(new Rows(values.evaluate(wholePartitions.next())));
@@ -122,18 +139,23 @@ final class SortedWindow {
       return Collections.emptyIterator();
     }
     WindowOrder sorted = new WindowOrder(rows, types, partitionBy, orderBy, ties, sorter);
-    List<Vector> fields = new ArrayList<>(rows.vectors().subList(0, Field.of(types.subList(0, input.held().size())).size()));
+    List<Vector> fields =
+        new ArrayList<>(
+            rows.vectors().subList(0, Field.of(types.subList(0, input.held().size())).size()));
     for (int function = 0; function < functions.size(); function++) {
       Interruption.check();
       Rows result = results.get(function);
       result.clear();
-      functions.get(function).compute(sorted, Lists.transform(argumentColumns.get(function), this::column), result);
+      functions
+          .get(function)
+          .compute(sorted, Lists.transform(argumentColumns.get(function), this::column), result);
       fields.addAll(result.vectors());
     }
     return Iterators.singletonIterator(RunPages.Run.of(new Rows(fields)));
   }
 
   private Rows column(int place) {
-    return new Rows(Arrays.stream(Field.positions(types, List.of(place))).mapToObj(rows::vector).toList());
+    return new Rows(
+        Arrays.stream(Field.positions(types, List.of(place))).mapToObj(rows::vector).toList());
   }
 }

@@ -1,13 +1,11 @@
 package org.muster.engine.memory;
 
+import com.google.common.math.LongMath;
 import java.util.Iterator;
 import java.util.List;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
-import org.muster.core.runtime.Interruption;
-import org.muster.engine.kernels.LaneSort;
-import org.muster.engine.kernels.OrderLanes;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -17,7 +15,6 @@ import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ordering.SqlOrder;
-import com.google.common.math.LongMath;
 
 /**
  * ORDER BY, with any limit and offset. Equal rows keep their order. With a limit it holds little
@@ -35,7 +32,8 @@ public final class Sorting {
   private Sorting(List<Type> types, Sort sort, Heap heap) {
     this.types = types;
     keys = sort.getKeysList();
-    wanted = sort.hasLimit() ? LongMath.saturatedAdd(sort.getOffset(), sort.getLimit()) : Long.MAX_VALUE;
+    wanted =
+        sort.hasLimit() ? LongMath.saturatedAdd(sort.getOffset(), sort.getLimit()) : Long.MAX_VALUE;
     room = new HeapPeak(heap);
     kept = Rows.empty(Field.of(types));
   }
@@ -60,7 +58,9 @@ public final class Sorting {
   private void take(Rows page) {
     kept.append(page);
     // Sorting takes lanes, its own three arrays, and a copy of the rows.
-    room.reach(kept.bytes() + (long) kept.size() * Long.BYTES * (3 + 2 * keys.size() + kept.vectors().size()));
+    room.reach(
+        kept.bytes()
+            + (long) kept.size() * Long.BYTES * (3 + 2 * keys.size() + kept.vectors().size()));
     if (kept.size() >= LEAST_ROWS_TO_CUT && kept.size() / 2 >= wanted) {
       kept = sorted(0);
     }

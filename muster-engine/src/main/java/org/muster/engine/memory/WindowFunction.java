@@ -26,7 +26,8 @@ import org.muster.engine.rows.ordering.SqlOrder;
  */
 record WindowFunction(WindowCall call, List<Expression> arguments, long constant) {
   private static final long MOST_DISTANCE = 1L << 60;
-  private static final Set<Type.Kind> WHOLE = EnumSet.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.HUGEINT);
+  private static final Set<Type.Kind> WHOLE =
+      EnumSet.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.HUGEINT);
 
   /** Empty for what DuckDB must compute, such as a moving sum of doubles. */
   static Optional<WindowFunction> of(WindowCall call, List<Type> types) {
@@ -39,9 +40,13 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
     return switch (call.getFunction()) {
       case ROW_NUMBER, RANK, DENSE_RANK -> bare.filter(_ -> WHOLE.contains(type.getKind()));
       case PERCENT_RANK, CUME_DIST -> bare.filter(_ -> type.getKind() == Type.Kind.DOUBLE);
-      case NTILE -> constantAt(0, given, 1).map(tiles -> new WindowFunction(call, List.of(), tiles));
-      case LAG, LEAD -> constantAt(1, given, -MOST_DISTANCE).flatMap(offset -> picking(call, given, offset, types));
-      case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> constantAt(1, given, 1).flatMap(place -> picking(call, given, place, types));
+      case NTILE ->
+          constantAt(0, given, 1).map(tiles -> new WindowFunction(call, List.of(), tiles));
+      case LAG, LEAD ->
+          constantAt(1, given, -MOST_DISTANCE)
+              .flatMap(offset -> picking(call, given, offset, types));
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE ->
+          constantAt(1, given, 1).flatMap(place -> picking(call, given, place, types));
       case MEASURE -> ofMeasure(call, types);
       case UNRECOGNIZED -> Optional.empty();
     };
@@ -68,25 +73,31 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
     };
   }
 
-  private static Optional<WindowFunction> picking(WindowCall call, List<Expression> given, long constant, List<Type> types) {
+  private static Optional<WindowFunction> picking(
+      WindowCall call, List<Expression> given, long constant, List<Type> types) {
     Expression none = Expressions.nullOf(call.getType());
-    List<Expression> arguments = List.of(Iterables.get(given, 0, none), Iterables.get(given, 2, none));
+    List<Expression> arguments =
+        List.of(Iterables.get(given, 0, none), Iterables.get(given, 2, none));
     return Expressions.typesOf(arguments, types).stream().allMatch(type -> isOfType(type, call))
         ? Optional.of(new WindowFunction(call, arguments, constant))
         : Optional.empty();
   }
 
   private static boolean isOfType(Type type, WindowCall call) {
-    return type.getKind() == call.getType().getKind() && type.getScale() == call.getType().getScale();
+    return type.getKind() == call.getType().getKind()
+        && type.getScale() == call.getType().getScale();
   }
 
   /** One if the argument is absent. */
   private static Optional<Long> constantAt(int position, List<Expression> arguments, long least) {
-    return position < arguments.size() ? number(arguments.get(position).getLiteral(), least) : Optional.of(1L);
+    return position < arguments.size()
+        ? number(arguments.get(position).getLiteral(), least)
+        : Optional.of(1L);
   }
 
   private static Optional<Long> number(Literal literal, long least) {
-    return Optional.of(literal.getInteger()).filter(number -> literal.hasInteger() && number >= least && number <= MOST_DISTANCE);
+    return Optional.of(literal.getInteger())
+        .filter(number -> literal.hasInteger() && number >= least && number <= MOST_DISTANCE);
   }
 
   private static boolean isKnown(WindowCall.Bound bound, WindowCall call, List<Type> types) {
@@ -95,7 +106,8 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
       case PRECEDING, FOLLOWING ->
           number(bound.getDistance(), 0).isPresent()
               && (call.getRows()
-                  || (call.getOrderByCount() == 1 && hasDistances(types.get(call.getOrderBy(0).getColumn()).getKind())));
+                  || (call.getOrderByCount() == 1
+                      && hasDistances(types.get(call.getOrderBy(0).getColumn()).getKind())));
       case UNRECOGNIZED -> false;
     };
   }
@@ -106,7 +118,8 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
 
   /** The type of what {@link #compute} gives. */
   Type computedType() {
-    return (addsDecimals() ? arguments.getFirst().getType() : call.getType()).toBuilder().setNullable(true).build();
+    return (addsDecimals() ? arguments.getFirst().getType() : call.getType())
+        .toBuilder().setNullable(true).build();
   }
 
   /** The call's value, from what has been computed. */
@@ -130,7 +143,11 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
       case FIRST_VALUE, NTH_VALUE, LAST_VALUE -> {
         WindowOrder.Spans frames = sorted.frames(call);
         boolean isLast = call.getFunction() == WindowCall.Function.LAST_VALUE;
-        pick(sorted.pickAfter(isLast ? frames.ends() : frames.firsts(), isLast ? -1 : constant - 1, frames), values, result);
+        pick(
+            sorted.pickAfter(
+                isLast ? frames.ends() : frames.firsts(), isLast ? -1 : constant - 1, frames),
+            values,
+            result);
       }
       case MEASURE -> measure(sorted, values, result);
       default -> rank(sorted, result.vector(0));
@@ -143,7 +160,11 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
     if (function != Measure.Function.COUNT && function != Measure.Function.SUM) {
       boolean greatest = function == Measure.Function.MAX || function == Measure.Function.BOOL_OR;
       List<SortKey> best = List.of(SortKey.newBuilder().setDescending(greatest).build());
-      pick(sorted.pickFirst(SqlOrder.lanesOf(values.getFirst(), List.of(call.getType()), best), frames), values, result);
+      pick(
+          sorted.pickFirst(
+              SqlOrder.lanesOf(values.getFirst(), List.of(call.getType()), best), frames),
+          values,
+          result);
       return;
     }
     Vector argument = values.getFirst().vector(0);
@@ -171,7 +192,8 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
     int[] order = sorted.order();
     WindowOrder.Spans partitions = sorted.partitions();
     WindowCall.Function function = call.getFunction();
-    boolean readsPeers = function != WindowCall.Function.ROW_NUMBER && function != WindowCall.Function.NTILE;
+    boolean readsPeers =
+        function != WindowCall.Function.ROW_NUMBER && function != WindowCall.Function.NTILE;
     WindowOrder.Spans peers = readsPeers ? sorted.peers() : partitions;
     for (int place = 0; place < sorted.size(); place++) {
       int first = partitions.firsts()[place];
@@ -180,9 +202,12 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
       ranks[order[place]] =
           switch (function) {
             case RANK -> before + 1;
-            case DENSE_RANK -> place == first ? 1 : ranks[order[place - 1]] + (first + before == place ? 1 : 0);
-            case PERCENT_RANK -> Double.doubleToRawLongBits((double) before / Math.max(1, rows - 1));
-            case CUME_DIST -> Double.doubleToRawLongBits((double) (peers.ends()[place] - first) / rows);
+            case DENSE_RANK ->
+                place == first ? 1 : ranks[order[place - 1]] + (first + before == place ? 1 : 0);
+            case PERCENT_RANK ->
+                Double.doubleToRawLongBits((double) before / Math.max(1, rows - 1));
+            case CUME_DIST ->
+                Double.doubleToRawLongBits((double) (peers.ends()[place] - first) / rows);
             case NTILE -> tile(place - first, rows);
             default -> place - first + 1;
           };

@@ -1,6 +1,7 @@
 package org.muster.engine.memory;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ObjectArrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.muster.core.plan.SortKey;
@@ -15,7 +16,6 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.SqlOrder;
-import com.google.common.collect.ObjectArrays;
 
 /** Some whole partitions in the order of a window, in the terms of {@link Frames}. */
 final class WindowOrder {
@@ -36,14 +36,22 @@ final class WindowOrder {
    *
    * @param ties order the rows that are peers
    */
-  WindowOrder(Rows rows, List<Type> types, List<SortKey> partitionBy, List<SortKey> orderBy, List<SortKey> ties, LaneSort sorter) {
+  WindowOrder(
+      Rows rows,
+      List<Type> types,
+      List<SortKey> partitionBy,
+      List<SortKey> orderBy,
+      List<SortKey> ties,
+      LaneSort sorter) {
     this.rows = rows;
     this.types = types;
     this.orderBy = orderBy;
     size = rows.size();
     partitionLanes = SqlOrder.lanesOf(rows, types, partitionBy);
-    long[][] peerLanes = ObjectArrays.concat(partitionLanes, SqlOrder.lanesOf(rows, types, orderBy), long[].class);
-    sorter.sort(ObjectArrays.concat(peerLanes, SqlOrder.lanesOf(rows, types, ties), long[].class), size);
+    long[][] peerLanes =
+        ObjectArrays.concat(partitionLanes, SqlOrder.lanesOf(rows, types, orderBy), long[].class);
+    sorter.sort(
+        ObjectArrays.concat(peerLanes, SqlOrder.lanesOf(rows, types, ties), long[].class), size);
     order = sorter.order();
     partitions = spansOfEquals(partitionLanes);
     peers = Suppliers.memoize(() -> spansOfEquals(peerLanes));
@@ -71,7 +79,9 @@ final class WindowOrder {
 
   /** A frame that ends before it begins is empty. */
   Spans frames(WindowCall call) {
-    return new Spans(edges(call.getLower(), call.getRows(), false), edges(call.getUpper(), call.getRows(), true));
+    return new Spans(
+        edges(call.getLower(), call.getRows(), false),
+        edges(call.getUpper(), call.getRows(), true));
   }
 
   /** As {@link Frames#pickAfter}. */
@@ -134,7 +144,10 @@ final class WindowOrder {
     }
     boolean[] nulls = keys.nulls();
     Spans spans =
-        nulls == null ? partitions : spansOfEquals(ObjectArrays.concat(partitionLanes, OrderLanes.ofNulls(nulls, 1, size)));
+        nulls == null
+            ? partitions
+            : spansOfEquals(
+                ObjectArrays.concat(partitionLanes, OrderLanes.ofNulls(nulls, 1, size)));
     long[] ascending = OrderLanes.flipped(values, key.getDescending() ? -1 : 0, size);
     Frames.reach(ascending, step, order, spans.firsts, spans.ends, size, edges);
     for (int place = 0; nulls != null && place < size; place++) {

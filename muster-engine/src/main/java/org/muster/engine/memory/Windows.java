@@ -23,8 +23,8 @@ import org.muster.engine.rows.operators.KeyTable;
 
 /**
  * The calls of a window, in <em>passes</em> that each add some columns. Calls with the same
- * partitions and order are one {@link SortedWindow}. Measures of whole partitions need no order: the
- * rows are grouped, and are then joined to their groups.
+ * partitions and order are one {@link SortedWindow}. Measures of whole partitions need no order:
+ * the rows are grouped, and are then joined to their groups.
  */
 public final class Windows {
   /** Each pass may hold all the rows. */
@@ -34,7 +34,9 @@ public final class Windows {
     Pipeline run(Pipeline rows, InMemoryEngine engine);
   }
 
-  /** What the calls of one pass share. The order is absent if they are measures of whole partitions. */
+  /**
+   * What the calls of one pass share. The order is absent if they are measures of whole partitions.
+   */
   private record Arrangement(List<Integer> partitionBy, Optional<List<SortKey>> orderBy) {}
 
   private final List<Pass> passes = new ArrayList<>();
@@ -45,12 +47,17 @@ public final class Windows {
   private Windows() {}
 
   public static Optional<Windows> of(Window window, List<Type> types) {
-    List<WindowCall> calls = window.getCallsList().stream().map(call -> sharingSort(call, window, types)).toList();
+    List<WindowCall> calls =
+        window.getCallsList().stream().map(call -> sharingSort(call, window, types)).toList();
     Map<Arrangement, List<Integer>> places = new LinkedHashMap<>();
     for (int place = 0; place < calls.size(); place++) {
       WindowCall call = calls.get(place);
-      Optional<List<SortKey>> order = Optional.of(call.getOrderByList()).filter(_ -> !isOfWhole(call));
-      places.computeIfAbsent(new Arrangement(call.getPartitionByList(), order), _ -> new ArrayList<>()).add(place);
+      Optional<List<SortKey>> order =
+          Optional.of(call.getOrderByList()).filter(_ -> !isOfWhole(call));
+      places
+          .computeIfAbsent(
+              new Arrangement(call.getPartitionByList(), order), _ -> new ArrayList<>())
+          .add(place);
     }
     if (types.isEmpty() || places.size() > MOST_PASSES) {
       return Optional.empty();
@@ -59,7 +66,8 @@ public final class Windows {
     places.forEach(
         (arrangement, ofPass) -> {
           List<WindowCall> some = Lists.transform(ofPass, calls::get);
-          (arrangement.orderBy.isPresent() ? bySorting(some, types) : byGrouping(some, types)).ifPresent(windows.passes::add);
+          (arrangement.orderBy.isPresent() ? bySorting(some, types) : byGrouping(some, types))
+              .ifPresent(windows.passes::add);
           windows.added.addAll(ofPass);
         });
     return Optional.of(windows).filter(_ -> windows.passes.size() == places.size());
@@ -71,7 +79,8 @@ public final class Windows {
       rows = pass.run(rows, engine);
     }
     int width = input.outputs().size();
-    return withColumns(rows, width, added.size(), call -> Expressions.column(width + added.indexOf(call)));
+    return withColumns(
+        rows, width, added.size(), call -> Expressions.column(width + added.indexOf(call)));
   }
 
   private static boolean isOfWhole(WindowCall call) {
@@ -89,17 +98,28 @@ public final class Windows {
   private static WindowCall sharingSort(WindowCall call, Window window, List<Type> types) {
     Interruption.check();
     return window.getCallsList().stream()
-        .filter(other -> other.getOrderByCount() > 0 && other.getPartitionByList().equals(call.getPartitionByList()))
+        .filter(
+            other ->
+                other.getOrderByCount() > 0
+                    && other.getPartitionByList().equals(call.getPartitionByList()))
         .findFirst()
         .filter(_ -> isOfWhole(call))
-        .map(other -> call.toBuilder().addAllOrderBy(other.getOrderByList()).clearLower().clearUpper().build())
+        .map(
+            other ->
+                call.toBuilder()
+                    .addAllOrderBy(other.getOrderByList())
+                    .clearLower()
+                    .clearUpper()
+                    .build())
         .filter(ordered -> WindowFunction.of(ordered, types).isPresent())
         .orElse(call);
   }
 
   private static Optional<Pass> bySorting(List<WindowCall> calls, List<Type> types) {
-    List<WindowFunction> functions = calls.stream().flatMap(call -> WindowFunction.of(call, types).stream()).toList();
-    List<Expression> arguments = functions.stream().flatMap(function -> function.arguments().stream()).toList();
+    List<WindowFunction> functions =
+        calls.stream().flatMap(call -> WindowFunction.of(call, types).stream()).toList();
+    List<Expression> arguments =
+        functions.stream().flatMap(function -> function.arguments().stream()).toList();
     if (functions.size() < calls.size() || !Pipeline.outline(types).supports(arguments)) {
       return Optional.empty();
     }
@@ -118,25 +138,46 @@ public final class Windows {
   private static Optional<Pass> byGrouping(List<WindowCall> calls, List<Type> types) {
     List<Integer> partitionBy = calls.getFirst().getPartitionByList();
     List<HashJoin.Key> keys = new ArrayList<>();
-    partitionBy.forEach(column -> keys.add(new HashJoin.Key(Expressions.column(column), Expressions.column(keys.size()), true)));
+    partitionBy.forEach(
+        column ->
+            keys.add(
+                new HashJoin.Key(
+                    Expressions.column(column), Expressions.column(keys.size()), true)));
     HashJoin join = new HashJoin(Join.Kind.INNER, keys, Optional.empty(), List.of());
-    Aggregate aggregate = Aggregate.newBuilder().addAllKeys(partitionBy).addAllMeasures(Lists.transform(calls, WindowCall::getMeasure)).build();
+    Aggregate aggregate =
+        Aggregate.newBuilder()
+            .addAllKeys(partitionBy)
+            .addAllMeasures(Lists.transform(calls, WindowCall::getMeasure))
+            .build();
     List<Type> keyTypes = Lists.transform(partitionBy, types::get);
- List<Type> groupTypes = HashJoin.concat(keyTypes, Lists.transform(calls, WindowCall::getType));
+    List<Type> groupTypes = HashJoin.concat(keyTypes, Lists.transform(calls, WindowCall::getType));
     return Grouping.of(aggregate, types)
-        .filter(grouping -> KeyTable.suits(keyTypes) && Pipeline.outline(types).supports(grouping.columns()))
+        .filter(
+            grouping ->
+                KeyTable.suits(keyTypes) && Pipeline.outline(types).supports(grouping.columns()))
         .map(
             grouping ->
                 (input, engine) -> {
                   Pipeline rows = engine.toReadTwice(input);
                   int width = rows.outputs().size();
-                  Pipeline joined = join.run(rows, Grouping.asTyped(engine.aggregate(rows, grouping), groupTypes), engine.resources());
-                  return withColumns(joined, width, calls.size(), call -> Expressions.column(width + keys.size() + call));
+                  Pipeline joined =
+                      join.run(
+                          rows,
+                          Grouping.asTyped(engine.aggregate(rows, grouping), groupTypes),
+                          engine.resources());
+                  return withColumns(
+                      joined,
+                      width,
+                      calls.size(),
+                      call -> Expressions.column(width + keys.size() + call));
                 });
   }
 
   /** The first so many columns, and then one for each call. */
-  private static Pipeline withColumns(Pipeline rows, int width, int calls, IntFunction<Expression> ofCall) {
-    return rows.project(HashJoin.concat(Expressions.columns(width), IntStream.range(0, calls).mapToObj(ofCall).toList()));
+  private static Pipeline withColumns(
+      Pipeline rows, int width, int calls, IntFunction<Expression> ofCall) {
+    return rows.project(
+        HashJoin.concat(
+            Expressions.columns(width), IntStream.range(0, calls).mapToObj(ofCall).toList()));
   }
 }

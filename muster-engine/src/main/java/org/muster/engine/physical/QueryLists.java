@@ -3,7 +3,6 @@ package org.muster.engine.physical;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.protobuf.ByteString;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

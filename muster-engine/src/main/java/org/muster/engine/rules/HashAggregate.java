@@ -1,9 +1,8 @@
 package org.muster.engine.rules;
 
-import org.muster.core.plan.Type;
-
 import java.util.List;
 import java.util.Optional;
+import org.muster.core.plan.Type;
 import org.muster.engine.memory.Grouping;
 import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.Pipeline;
@@ -20,7 +19,8 @@ record HashAggregate(Grouping grouping, List<Type> types) implements Operator.In
         .map(
             grouping ->
                 step.computedBy(
-                    new HashAggregate(grouping, step.types()), Grouping.asTyped(Pipeline.outline(grouping.resultTypes()), step.types())));
+                    new HashAggregate(grouping, step.types()),
+                    Grouping.asTyped(Pipeline.outline(grouping.resultTypes()), step.types())));
   }
 
   @Override

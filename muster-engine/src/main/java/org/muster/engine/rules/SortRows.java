@@ -13,7 +13,9 @@ import org.muster.engine.physical.Step;
 record SortRows(Sort sort) implements Operator.InMemory {
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Sort sort = step.relation().getSort();
-    return step.input().inMemory() && !step.types().isEmpty() && Math.min(sort.getOffset(), sort.getLimit()) >= 0
+    return step.input().inMemory()
+            && !step.types().isEmpty()
+            && Math.min(sort.getOffset(), sort.getLimit()) >= 0
         ? Optional.of(step.computedBy(new SortRows(sort), Pipeline.outline(step.input().types())))
         : Optional.empty();
   }

@@ -1,10 +1,9 @@
 package org.muster.engine.rules;
 
-import org.muster.engine.memory.Grouping;
-
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Sort;
+import org.muster.engine.memory.Grouping;
 import org.muster.engine.memory.HeavyGroups;
 import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.PlanExecutor;
@@ -37,7 +36,7 @@ record TopGroups(HashAggregate whole, Sort sort) implements Operator {
         inputs ->
             executor
                 .shortcut(() -> heavy.leaders(inputs.getFirst(), whole.grouping(), sort))
-.map(groups -> Grouping.asTyped(groups, whole.types()))
-.orElseGet(() -> whole.compute(inputs, executor.engine())));
+                .map(groups -> Grouping.asTyped(groups, whole.types()))
+                .orElseGet(() -> whole.compute(inputs, executor.engine())));
   }
 }

@@ -126,7 +126,8 @@ final class Measures {
                 + Literals.quote(measure.getSeparator())
                 + orderBy(measure.getOrderByList(), input)
             : "";
-    String call = function + "(" + distinct + operand(measure, input) + joining + ")" + filter + over;
+    String call =
+        function + "(" + distinct + operand(measure, input) + joining + ")" + filter + over;
     // DuckDB gives a frame that ends before it begins a negative count.
     boolean countsFrame = !over.isEmpty() && measure.getArgumentsCount() == 0;
     return Value.unpack(countsFrame ? "greatest(" + call + ", 0)" : call, type);

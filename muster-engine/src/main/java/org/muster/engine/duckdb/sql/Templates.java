@@ -1,7 +1,5 @@
 package org.muster.engine.duckdb.sql;
 
-import org.muster.engine.rows.DigitsFunction;
-
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.common.collect.ImmutableMap;
@@ -12,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.Type;
+import org.muster.engine.rows.DigitsFunction;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.text.TextFunction;
 
@@ -66,7 +65,11 @@ final class Templates {
     String template =
         switch (operator) {
           case SHIFT_LEFT, SHIFT_RIGHT -> shift(operator, type);
-          default -> TextFunction.of(operator).map(Templates::call).or(() -> DigitsFunction.of(operator).map(Templates::call)).orElse(TEMPLATES.get(operator));
+          default ->
+              TextFunction.of(operator)
+                  .map(Templates::call)
+                  .or(() -> DigitsFunction.of(operator).map(Templates::call))
+                  .orElse(TEMPLATES.get(operator));
         };
     if (template == null) {
       throw QueryException.invalidPlan("an operator that this peer does not know");

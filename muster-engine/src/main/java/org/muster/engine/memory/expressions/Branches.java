@@ -42,10 +42,15 @@ final class Branches implements Scalar {
     for (int next = 0, left = size; left > 0; next += 2) {
       boolean isLast = next == arguments.size() - 1;
       int count =
-          isLast ? left : split(arguments.get(next).evaluate(only(page, undecided, left)).getFirst().values(), left);
+          isLast
+              ? left
+              : split(
+                  arguments.get(next).evaluate(only(page, undecided, left)).getFirst().values(),
+                  left);
       int[] rows = isLast ? undecided : chosen;
       if (count > 0) {
-        List<Vector> value = arguments.get(isLast ? next : next + 1).evaluate(only(page, rows, count));
+        List<Vector> value =
+            arguments.get(isLast ? next : next + 1).evaluate(only(page, rows, count));
         if (count == size) {
           return value;
         }

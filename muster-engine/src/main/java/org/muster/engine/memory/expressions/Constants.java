@@ -1,15 +1,13 @@
 package org.muster.engine.memory.expressions;
 
+import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.regex.Pattern;
-import org.muster.engine.rows.Numerics;
-
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Network;
@@ -19,6 +17,7 @@ import org.muster.core.schema.IpNetwork;
 import org.muster.core.schema.Timestamps;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -41,13 +40,14 @@ public final class Constants {
           switch (kind) {
             case INTEGER -> number == (int) number;
             case BIGINT, HUGEINT, INTERVAL -> true;
- case DATE -> Dates.isUsual(number);
+            case DATE -> Dates.isUsual(number);
             case TIMESTAMP ->
                 number >= Timestamps.MIN_MILLIS * 1000 && number <= Timestamps.MAX_MILLIS * 1000;
             default -> false;
           };
       case DIGITS ->
-          (kind == Type.Kind.HUGEINT || kind == Type.Kind.DECIMAL) && fits(literal.getDigits(), kind == Type.Kind.DECIMAL ? type.getScale() : 0);
+          (kind == Type.Kind.HUGEINT || kind == Type.Kind.DECIMAL)
+              && fits(literal.getDigits(), kind == Type.Kind.DECIMAL ? type.getScale() : 0);
       case FLOATING -> kind == Type.Kind.DOUBLE && Double.isFinite(literal.getFloating());
       case TEXT -> kind == Type.Kind.TEXT && literal.getText().indexOf('\0') < 0;
       case NETWORK ->
@@ -62,7 +62,8 @@ public final class Constants {
       return false;
     }
     BigDecimal number = new BigDecimal(digits);
-    return number.scale() <= scale && Math.max(0, number.precision() - number.scale()) + scale < Numerics.MAX_SCALE;
+    return number.scale() <= scale
+        && Math.max(0, number.precision() - number.scale()) + scale < Numerics.MAX_SCALE;
   }
 
   /** One row for each of some plain literals. */
@@ -165,7 +166,8 @@ public final class Constants {
       return;
     }
     long low = number.longValue();
-    long carry = number.toBigInteger().subtract(BigInteger.valueOf(low)).shiftRight(Long.SIZE).longValue();
+    long carry =
+        number.toBigInteger().subtract(BigInteger.valueOf(low)).shiftRight(Long.SIZE).longValue();
     target.repeat(low, count);
     for (int row = target.size() - count; carry != 0 && row < target.size(); row++) {
       target.setCarry(row, carry);

@@ -1,5 +1,9 @@
 package org.muster.engine.memory.expressions;
 
+import static org.muster.core.plan.Type.Kind.DATE;
+import static org.muster.core.plan.Type.Kind.TEXT;
+import static org.muster.core.plan.Type.Kind.TIMESTAMP;
+
 import com.google.common.collect.ImmutableMap;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -18,10 +22,6 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Fallback;
 
-import static org.muster.core.plan.Type.Kind.DATE;
-import static org.muster.core.plan.Type.Kind.TEXT;
-import static org.muster.core.plan.Type.Kind.TIMESTAMP;
-
 /** The functions of the calendar. A page seldom has more than one day, which is worked out once. */
 final class Dates {
   private static final long DAY = 86_400_000_000L;
@@ -32,8 +32,17 @@ final class Dates {
   /** Java's pattern for each of strftime's letters. */
   private static final ImmutableMap<Character, String> PATTERNS =
       ImmutableMap.<Character, String>builder()
-          .put('Y', "uuuu").put('m', "MM").put('d', "dd").put('H', "HH").put('I', "hh").put('M', "mm")
-          .put('S', "ss").put('g', "SSS").put('f', "SSSSSS").put('a', "EEE").put('b', "MMM")
+          .put('Y', "uuuu")
+          .put('m', "MM")
+          .put('d', "dd")
+          .put('H', "HH")
+          .put('I', "hh")
+          .put('M', "mm")
+          .put('S', "ss")
+          .put('g', "SSS")
+          .put('f', "SSSSSS")
+          .put('a', "EEE")
+          .put('b', "MMM")
           .buildOrThrow();
 
   private Dates() {}
@@ -60,8 +69,8 @@ final class Dates {
   /** Empty if the format is long, or has a letter that is not known here. */
   static Optional<DateTimeFormatter> formatter(String strftime) {
     if (strftime.length() > LONGEST_FORMAT) {
- return Optional.empty();
- }
+      return Optional.empty();
+    }
     DateTimeFormatterBuilder format = new DateTimeFormatterBuilder();
     for (int at = 0; at < strftime.length(); at++) {
       if (strftime.charAt(at) != '%') {

@@ -1,17 +1,5 @@
 package org.muster.engine.memory.expressions;
 
-import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
-import org.muster.core.plan.Call;
-import org.muster.core.plan.Expression;
-import org.muster.core.plan.Literal;
-import org.muster.core.plan.Type;
-import org.muster.core.runtime.Interruption;
-
 import static org.muster.core.plan.Call.Operator.ABS;
 import static org.muster.core.plan.Call.Operator.ADD;
 import static org.muster.core.plan.Call.Operator.CASE;
@@ -25,6 +13,18 @@ import static org.muster.core.plan.Call.Operator.ROUND;
 import static org.muster.core.plan.Call.Operator.SUBTRACT;
 import static org.muster.core.plan.Type.Kind.DECIMAL;
 
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Type;
+import org.muster.core.runtime.Interruption;
+
 /**
  * Rewrites arithmetic on decimals as that of whole numbers, in units of the last digit. Rows hold a
  * decimal as its text, which is then read or spelled only where an expression begins or ends.
@@ -35,7 +35,8 @@ public final class Decimals {
 
   private static final int MOST_DIGITS = 18;
 
-  private static final Type WHOLE = Type.newBuilder().setKind(Type.Kind.HUGEINT).setNullable(true).build();
+  private static final Type WHOLE =
+      Type.newBuilder().setKind(Type.Kind.HUGEINT).setNullable(true).build();
   private static final Type FLOATING = WHOLE.toBuilder().setKind(Type.Kind.DOUBLE).build();
 
   /** A whole number times a constant. Constants are kept apart, since they often cancel. */
@@ -51,7 +52,9 @@ public final class Decimals {
 
   /** Whether both are decimals with the same scale. */
   public static boolean areAlike(Type one, Type other) {
-    return one.getKind() == DECIMAL && other.getKind() == DECIMAL && one.getScale() == other.getScale();
+    return one.getKind() == DECIMAL
+        && other.getKind() == DECIMAL
+        && one.getScale() == other.getScale();
   }
 
   /** A decimal of the given type, in units of its last digit. */
@@ -63,7 +66,8 @@ public final class Decimals {
   /** The reverse of {@link #toUnits}. */
   public static Expression ofUnits(Expression units, Type type) {
     Literal.Builder unit = Literal.newBuilder().setDigits(unit(type.getScale()).toPlainString());
-    return call(type, MULTIPLY, units, Expression.newBuilder().setType(type).setLiteral(unit).build());
+    return call(
+        type, MULTIPLY, units, Expression.newBuilder().setType(type).setLiteral(unit).build());
   }
 
   /** An expression with the same values. */
@@ -73,7 +77,9 @@ public final class Decimals {
     }
     Expression known = rewritten.get(expression);
     if (known == null) {
-      known = inWholeNumbers(expression).orElseGet(() -> withArguments(expression, expression.getType(), this::rewrite));
+      known =
+          inWholeNumbers(expression)
+              .orElseGet(() -> withArguments(expression, expression.getType(), this::rewrite));
       rewritten.put(expression, known);
     }
     return known;
@@ -92,9 +98,11 @@ public final class Decimals {
     Type type = expression.getType();
     List<Expression> arguments = expression.getCall().getArgumentsList();
     if (type.getKind() == DECIMAL) {
-      return computed(expression).map(number -> ofUnits(units(number, type.getScale(), ROUND), type));
+      return computed(expression)
+          .map(number -> ofUnits(units(number, type.getScale(), ROUND), type));
     }
-    if (!arguments.stream().allMatch(this::isShort) || arguments.stream().noneMatch(this::isDecimal)) {
+    if (!arguments.stream().allMatch(this::isShort)
+        || arguments.stream().noneMatch(this::isDecimal)) {
       return Optional.empty();
     }
     if (Kernels.WHOLE.contains(type.getKind())) {
@@ -102,7 +110,15 @@ public final class Decimals {
     }
     int scale = greatestScale(arguments);
     return switch (expression.getCall().getOperator()) {
-      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, IS_NOT_DISTINCT_FROM, IS_NULL, IN ->
+      case EQUAL,
+          NOT_EQUAL,
+          LESS,
+          LESS_OR_EQUAL,
+          GREATER,
+          GREATER_OR_EQUAL,
+          IS_NOT_DISTINCT_FROM,
+          IS_NULL,
+          IN ->
           Optional.of(withArguments(expression, type, each -> units(each, scale)));
       case CAST ->
           type.getKind() == Type.Kind.DOUBLE
@@ -139,7 +155,10 @@ public final class Decimals {
           case MULTIPLY -> product(multiple(numbers.getFirst()), multiple(numbers.getLast()));
           case ADD, SUBTRACT, MODULO, NEGATE, ABS, CASE, COALESCE ->
               new Multiple(
-                  withArguments(expression, WHOLE, each -> isShort(each) ? units(each, scale) : rewrite(each)),
+                  withArguments(
+                      expression,
+                      WHOLE,
+                      each -> isShort(each) ? units(each, scale) : rewrite(each)),
                   unit(scale));
           case ROUND, TRUNC, FLOOR, CEIL ->
               new Multiple(units(multiple(numbers.getFirst()), 0, operator), BigDecimal.ONE);
@@ -153,7 +172,8 @@ public final class Decimals {
     if (number.hasLiteral() && Constants.isPlain(literal, type)) {
       return switch (literal.getValueCase()) {
         case DIGITS -> new Multiple(constant(BigDecimal.ONE), new BigDecimal(literal.getDigits()));
-        case INTEGER -> new Multiple(constant(BigDecimal.ONE), BigDecimal.valueOf(literal.getInteger()));
+        case INTEGER ->
+            new Multiple(constant(BigDecimal.ONE), BigDecimal.valueOf(literal.getInteger()));
         default -> new Multiple(number.toBuilder().setType(WHOLE).build(), BigDecimal.ONE);
       };
     }
@@ -162,7 +182,11 @@ public final class Decimals {
     }
     int scale = type.getScale();
     return computed(number)
-        .map(exact -> exact.unit.scale() <= scale ? exact : new Multiple(units(exact, scale, ROUND), unit(scale)))
+        .map(
+            exact ->
+                exact.unit.scale() <= scale
+                    ? exact
+                    : new Multiple(units(exact, scale, ROUND), unit(scale)))
         .orElseGet(() -> new Multiple(toUnits(rewrite(number), type), unit(scale)));
   }
 
@@ -188,21 +212,34 @@ public final class Decimals {
     Expression zero = constant(BigDecimal.ZERO);
     return switch (rounding) {
       case TRUNC -> quotient;
-      case FLOOR -> call(WHOLE, SUBTRACT, quotient, call(WHOLE, CAST, Expressions.condition(LESS, rest, zero)));
-      case CEIL -> call(WHOLE, ADD, quotient, call(WHOLE, CAST, Expressions.condition(GREATER, rest, zero)));
-      default -> call(WHOLE, ADD, quotient, call(WHOLE, DIVIDE, call(WHOLE, ADD, rest, rest), divisor));
+      case FLOOR ->
+          call(
+              WHOLE,
+              SUBTRACT,
+              quotient,
+              call(WHOLE, CAST, Expressions.condition(LESS, rest, zero)));
+      case CEIL ->
+          call(WHOLE, ADD, quotient, call(WHOLE, CAST, Expressions.condition(GREATER, rest, zero)));
+      default ->
+          call(WHOLE, ADD, quotient, call(WHOLE, DIVIDE, call(WHOLE, ADD, rest, rest), divisor));
     };
   }
 
-  /** As in DuckDB, which converts the whole part by itself if a double cannot hold all the digits. */
+  /**
+   * As in DuckDB, which converts the whole part by itself if a double cannot hold all the digits.
+   */
   private static Expression toDouble(Expression units, int scale) {
     BigDecimal power = BigDecimal.TEN.pow(scale);
-    Expression divisor = Expressions.literal(Type.Kind.DOUBLE, Literal.newBuilder().setFloating(power.doubleValue()));
-    UnaryOperator<Expression> fraction = whole -> call(FLOATING, DIVIDE, call(FLOATING, CAST, whole), divisor);
+    Expression divisor =
+        Expressions.literal(
+            Type.Kind.DOUBLE, Literal.newBuilder().setFloating(power.doubleValue()));
+    UnaryOperator<Expression> fraction =
+        whole -> call(FLOATING, DIVIDE, call(FLOATING, CAST, whole), divisor);
     return call(
         FLOATING,
         CASE,
-        Expressions.condition(GREATER, call(WHOLE, ABS, units), constant(BigDecimal.valueOf(1L << 53))),
+        Expressions.condition(
+            GREATER, call(WHOLE, ABS, units), constant(BigDecimal.valueOf(1L << 53))),
         call(
             FLOATING,
             ADD,
@@ -217,11 +254,17 @@ public final class Decimals {
 
   private boolean isShort(Expression number) {
     Type type = typeOf(number);
-    return number.getLiteral().getDigits().length() <= MOST_DIGITS && (Kernels.WHOLE.contains(type.getKind()) || (type.getKind() == DECIMAL && type.getScale() <= MOST_SCALE));
+    return number.getLiteral().getDigits().length() <= MOST_DIGITS
+        && (Kernels.WHOLE.contains(type.getKind())
+            || (type.getKind() == DECIMAL && type.getScale() <= MOST_SCALE));
   }
 
   private int greatestScale(List<Expression> numbers) {
-    return numbers.stream().filter(this::isDecimal).mapToInt(each -> typeOf(each).getScale()).max().orElse(0);
+    return numbers.stream()
+        .filter(this::isDecimal)
+        .mapToInt(each -> typeOf(each).getScale())
+        .max()
+        .orElse(0);
   }
 
   private Type typeOf(Expression expression) {
@@ -244,12 +287,15 @@ public final class Decimals {
   }
 
   private static Expression constant(BigDecimal whole) {
-    return Expressions.literal(Type.Kind.HUGEINT, Literal.newBuilder().setDigits(whole.toPlainString()));
+    return Expressions.literal(
+        Type.Kind.HUGEINT, Literal.newBuilder().setDigits(whole.toPlainString()));
   }
 
-  private static Expression withArguments(Expression expression, Type type, UnaryOperator<Expression> change) {
+  private static Expression withArguments(
+      Expression expression, Type type, UnaryOperator<Expression> change) {
     Call call = expression.getCall();
-    return Expressions.call(type, call.getOperator(), call.getArgumentsList().stream().map(change).toList());
+    return Expressions.call(
+        type, call.getOperator(), call.getArgumentsList().stream().map(change).toList());
   }
 
   private static Expression call(Type type, Call.Operator operator, Expression... arguments) {

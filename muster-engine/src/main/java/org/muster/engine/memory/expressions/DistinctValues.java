@@ -27,7 +27,8 @@ final class DistinctValues implements Scalar {
   private int[] numbers = {};
   private int[] firstRows = {};
 
-  DistinctValues(List<Type> keyTypes, Scalar keys, Type type, Scalar expression, Page unknown, Heap heap) {
+  DistinctValues(
+      List<Type> keyTypes, Scalar keys, Type type, Scalar expression, Page unknown, Heap heap) {
     this.keyTypes = keyTypes;
     this.keys = keys;
     this.expression = expression;

@@ -1,7 +1,6 @@
 package org.muster.engine.memory.expressions;
 
 import java.util.ArrayList;
-
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

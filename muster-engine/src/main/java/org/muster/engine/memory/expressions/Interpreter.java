@@ -37,15 +37,23 @@ public final class Interpreter {
   /** These may fail, or cost far more than picking out the rows that need them does. */
   private static final Set<Call.Operator> WORTH_AVOIDING =
       EnumSet.of(
-          Call.Operator.DIVIDE, Call.Operator.MODULO, Call.Operator.FAIL_IF, Call.Operator.SQRT,
-          Call.Operator.LN, Call.Operator.LOG10, Call.Operator.EXP, Call.Operator.POWER,
+          Call.Operator.DIVIDE,
+          Call.Operator.MODULO,
+          Call.Operator.FAIL_IF,
+          Call.Operator.SQRT,
+          Call.Operator.LN,
+          Call.Operator.LOG10,
+          Call.Operator.EXP,
+          Call.Operator.POWER,
           Call.Operator.SIGNIFICANT_DIGITS);
 
   /** The values of other kinds, such as times and sums, seldom come twice. */
   private static final Set<Type.Kind> RECURRING =
-      EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT, Type.Kind.INET, Type.Kind.CIDR);
+      EnumSet.of(
+          Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT, Type.Kind.INET, Type.Kind.CIDR);
 
-  private static final Set<Type.Kind> OFTEN_FEW = EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT);
+  private static final Set<Type.Kind> OFTEN_FEW =
+      EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.INTEGER, Type.Kind.TEXT);
 
   /** How far a program's caller has already thinned out the rows. */
   private enum Input {
@@ -68,10 +76,12 @@ public final class Interpreter {
         || isSupported(new Decimals(columns).rewrite(expression), columns, new HashSet<>());
   }
 
-  private static boolean isSupported(Expression expression, List<Type> columns, Set<Expression> seen) {
+  private static boolean isSupported(
+      Expression expression, List<Type> columns, Set<Expression> seen) {
     if (!expression.hasCall()) {
       return expression.hasColumn()
-          || (expression.hasLiteral() && Constants.isPlain(expression.getLiteral(), expression.getType()));
+          || (expression.hasLiteral()
+              && Constants.isPlain(expression.getLiteral(), expression.getType()));
     }
     if (!seen.add(expression)) {
       return true;
@@ -79,7 +89,8 @@ public final class Interpreter {
     Interruption.check();
     List<Type> types = argumentTypes(expression, columns);
     if (seen.size() > MOST_DISTINCT_CALLS
-        || (Kernels.find(expression, types).isEmpty() && RowKernels.find(expression, types).isEmpty())) {
+        || (Kernels.find(expression, types).isEmpty()
+            && RowKernels.find(expression, types).isEmpty())) {
       return false;
     }
     for (Expression operand : operands(expression)) {
@@ -92,7 +103,8 @@ public final class Interpreter {
 
   /** The fields of all the expressions, one after another. */
   public Scalar compile(List<Expression> expressions) {
-    return new Program(Lists.transform(expressions, new Decimals(columns)::rewrite), Input.ALL_ROWS);
+    return new Program(
+        Lists.transform(expressions, new Decimals(columns)::rewrite), Input.ALL_ROWS);
   }
 
   /** The scalar throws {@link Fallback} where DuckDB might fail, or if the heap has no room. */
@@ -108,7 +120,7 @@ public final class Interpreter {
     private long pages;
 
     Program(List<Expression> expressions, Input input) {
- this.input = input;
+      this.input = input;
       outputs = scalarsOf(expressions);
     }
 
@@ -148,11 +160,15 @@ public final class Interpreter {
     /** Empty unless this is the outermost call that reads only columns with few values. */
     private Optional<Scalar> forEachCombination(Expression expression) {
       List<Integer> read = input == Input.ALL_ROWS ? Expressions.columnsOf(expression) : List.of();
-      if (read.isEmpty() || !OFTEN_FEW.containsAll(Lists.transform(read, column -> columns.get(column).getKind()))) {
+      if (read.isEmpty()
+          || !OFTEN_FEW.containsAll(
+              Lists.transform(read, column -> columns.get(column).getKind()))) {
         return Optional.empty();
       }
       Scalar ofRows = new Program(List.of(expression), Input.PERHAPS_COMBINATIONS);
-      return Optional.of(new OncePerCombination(ofRows, Field.positions(columns, read), columns, expression.getType()));
+      return Optional.of(
+          new OncePerCombination(
+              ofRows, Field.positions(columns, read), columns, expression.getType()));
     }
 
     private Scalar call(Expression expression) {
@@ -169,12 +185,15 @@ public final class Interpreter {
       List<Type> types = argumentTypes(expression, columns);
       Optional<Supplier<Kernel>> quick = Kernels.find(expression, types);
       Optional<Scalar> remembered =
-          quick.isPresent() || input == Input.DISTINCT_ROWS ? Optional.empty() : forEachDistinctValue(expression);
+          quick.isPresent() || input == Input.DISTINCT_ROWS
+              ? Optional.empty()
+              : forEachDistinctValue(expression);
       if (remembered.isPresent()) {
         return remembered.get();
       }
       Kernel kernel =
-          quick.or(() -> RowKernels.find(expression, types))
+          quick
+              .or(() -> RowKernels.find(expression, types))
               .orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION))
               .get();
       return applying(kernel, scalarsOf(operands), expression.getType());
@@ -253,7 +272,8 @@ public final class Interpreter {
     }
     Scalar ofDistinct = new Program(List.of(expression), Input.DISTINCT_ROWS);
     return Optional.of(
-        new DistinctValues(types, compile(keys), expression.getType(), ofDistinct, new Page(columns), heap));
+        new DistinctValues(
+            types, compile(keys), expression.getType(), ofDistinct, new Page(columns), heap));
   }
 
   private boolean isWorthAvoiding(List<Expression> expressions) {

@@ -1,8 +1,5 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.rows.Fallback;
-import org.muster.engine.rows.Vector;
-
 import static java.util.stream.Collectors.toSet;
 import static org.muster.core.plan.Type.Kind.BIGINT;
 import static org.muster.core.plan.Type.Kind.BOOLEAN;
@@ -28,7 +25,9 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
+import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
 import org.muster.engine.rows.ordering.KeyHashes;
 
@@ -63,7 +62,10 @@ final class Kernels {
       return Optional.empty();
     }
     Kernels table = new Kernels(call, argumentTypes);
-    return table.find().or(() -> NumberKernels.find(call, table.kinds)).or(() -> Dates.find(call, table.kinds));
+    return table
+        .find()
+        .or(() -> NumberKernels.find(call, table.kinds))
+        .or(() -> Dates.find(call, table.kinds));
   }
 
   private Optional<Supplier<Kernel>> find() {
@@ -91,7 +93,8 @@ final class Kernels {
       case FAIL_IF -> when(kind == BOOLEAN && kinds.getFirst() == BOOLEAN, () -> Kernels::failIf);
       case MULTIPLY ->
           strict(
-              isWholeArithmetic() || (kind == INTERVAL && count == 2 && WHOLE.contains(kinds.getLast())),
+              isWholeArithmetic()
+                  || (kind == INTERVAL && count == 2 && WHOLE.contains(kinds.getLast())),
               () -> Arithmetic.binary(operator, kind));
       case DIVIDE, MODULO, BIT_AND, BIT_OR ->
           strict(isWholeArithmetic(), () -> Arithmetic.binary(operator, kind));
@@ -144,17 +147,21 @@ final class Kernels {
 
   private Optional<Supplier<Kernel>> cast(Type.Kind from) {
     if (isResultType(types.getFirst())) {
-      return when(true, () -> (arguments, result, _) -> {
-        Rows copy = new Rows(result);
-        copy.clear();
-        copy.append(new Rows(arguments.getFirst()));
-      });
+      return when(
+          true,
+          () ->
+              (arguments, result, _) -> {
+                Rows copy = new Rows(result);
+                copy.clear();
+                copy.append(new Rows(arguments.getFirst()));
+              });
     }
     if (ADDRESSES.contains(from) && ADDRESSES.contains(kind)) {
       return strict(true, () -> Addresses::convert);
     }
     return strict(
-        (WHOLE.contains(from) || from == BOOLEAN || from == INTERVAL) && (WHOLE.contains(kind) || kind == INTERVAL),
+        (WHOLE.contains(from) || from == BOOLEAN || from == INTERVAL)
+            && (WHOLE.contains(kind) || kind == INTERVAL),
         () -> Arithmetic.cast(kind));
   }
 
@@ -227,7 +234,7 @@ final class Kernels {
 
   private boolean isTimeArithmetic() {
     return (kind == TIMESTAMP && kinds.equals(List.of(TIMESTAMP, INTERVAL)))
- || (kinds.size() == 2 && allAre(INTERVAL))
+        || (kinds.size() == 2 && allAre(INTERVAL))
         || (kind == INTERVAL
             && call.getOperator() == Call.Operator.SUBTRACT
             && kinds.equals(List.of(TIMESTAMP, TIMESTAMP)));

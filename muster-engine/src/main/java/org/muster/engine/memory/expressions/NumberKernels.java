@@ -1,5 +1,15 @@
 package org.muster.engine.memory.expressions;
 
+import static org.muster.core.plan.Type.Kind.BIGINT;
+import static org.muster.core.plan.Type.Kind.BOOLEAN;
+import static org.muster.core.plan.Type.Kind.DOUBLE;
+import static org.muster.core.plan.Type.Kind.HUGEINT;
+import static org.muster.core.plan.Type.Kind.INTEGER;
+import static org.muster.core.plan.Type.Kind.INTERVAL;
+import static org.muster.engine.memory.expressions.Kernels.WHOLE;
+import static org.muster.engine.memory.expressions.Kernels.strict;
+import static org.muster.engine.memory.expressions.Kernels.when;
+
 import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.Optional;
@@ -13,16 +23,6 @@ import org.muster.engine.kernels.Wholes;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
-
-import static org.muster.core.plan.Type.Kind.BIGINT;
-import static org.muster.core.plan.Type.Kind.BOOLEAN;
-import static org.muster.core.plan.Type.Kind.DOUBLE;
-import static org.muster.core.plan.Type.Kind.HUGEINT;
-import static org.muster.core.plan.Type.Kind.INTEGER;
-import static org.muster.core.plan.Type.Kind.INTERVAL;
-import static org.muster.engine.memory.expressions.Kernels.WHOLE;
-import static org.muster.engine.memory.expressions.Kernels.strict;
-import static org.muster.engine.memory.expressions.Kernels.when;
 
 /** The kernels of doubles, and of the signs and shifts of whole numbers. */
 final class NumberKernels {
@@ -71,7 +71,8 @@ final class NumberKernels {
       case CEIL -> giving(kind, Doubles::ceil);
       case TRUNC -> giving(kind, Doubles::truncate);
       case ROUND -> giving(kind, Doubles::round);
-      case SIGNIFICANT_DIGITS -> when(kind == DOUBLE, () -> finite(unary(Doubles::keepSignificantDigits)));
+      case SIGNIFICANT_DIGITS ->
+          when(kind == DOUBLE, () -> finite(unary(Doubles::keepSignificantDigits)));
       case ROUND_TO_EVEN ->
           giving(
               kind,
@@ -90,7 +91,8 @@ final class NumberKernels {
       Call.Operator operator, List<Type.Kind> kinds, Type.Kind kind) {
     Type.Kind first = kinds.getFirst();
     int width = kind == INTEGER ? Integer.SIZE : Long.SIZE;
-    boolean shifts = kinds.size() == 2 && WHOLE.containsAll(kinds) && kind == first && kind != HUGEINT;
+    boolean shifts =
+        kinds.size() == 2 && WHOLE.containsAll(kinds) && kind == first && kind != HUGEINT;
     return switch (operator) {
       case CAST ->
           strict(
@@ -99,12 +101,22 @@ final class NumberKernels {
       case NEGATE, ABS ->
           strict(
               kind == first && (WHOLE.contains(kind) || kind == INTERVAL),
-              () -> unary((values, target, size) ->
-                  require(Wholes.negate(values, operator == Call.Operator.NEGATE, width, target, size))));
+              () ->
+                  unary(
+                      (values, target, size) ->
+                          require(
+                              Wholes.negate(
+                                  values, operator == Call.Operator.NEGATE, width, target, size))));
       case SHIFT_LEFT ->
-          strict(shifts, () -> binary((values, by, to, size) -> Wholes.shiftLeft(values, by, width, to, size)));
+          strict(
+              shifts,
+              () ->
+                  binary((values, by, to, size) -> Wholes.shiftLeft(values, by, width, to, size)));
       case SHIFT_RIGHT ->
-          strict(shifts, () -> binary((values, by, to, size) -> Wholes.shiftRight(values, by, width, to, size)));
+          strict(
+              shifts,
+              () ->
+                  binary((values, by, to, size) -> Wholes.shiftRight(values, by, width, to, size)));
       default -> Optional.empty();
     };
   }

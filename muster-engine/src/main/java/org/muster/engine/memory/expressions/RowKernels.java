@@ -1,5 +1,18 @@
 package org.muster.engine.memory.expressions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.muster.core.plan.Type.Kind.BIGINT;
+import static org.muster.core.plan.Type.Kind.BOOLEAN;
+import static org.muster.core.plan.Type.Kind.CIDR;
+import static org.muster.core.plan.Type.Kind.DECIMAL;
+import static org.muster.core.plan.Type.Kind.DOUBLE;
+import static org.muster.core.plan.Type.Kind.HUGEINT;
+import static org.muster.core.plan.Type.Kind.INET;
+import static org.muster.core.plan.Type.Kind.INTEGER;
+import static org.muster.core.plan.Type.Kind.INTERVAL;
+import static org.muster.core.plan.Type.Kind.TEXT;
+import static org.muster.core.plan.Type.Kind.TIMESTAMP;
+
 import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -26,19 +39,6 @@ import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.SqlOrder;
 import org.muster.engine.text.TextFunction;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.muster.core.plan.Type.Kind.BIGINT;
-import static org.muster.core.plan.Type.Kind.BOOLEAN;
-import static org.muster.core.plan.Type.Kind.CIDR;
-import static org.muster.core.plan.Type.Kind.DECIMAL;
-import static org.muster.core.plan.Type.Kind.DOUBLE;
-import static org.muster.core.plan.Type.Kind.HUGEINT;
-import static org.muster.core.plan.Type.Kind.INET;
-import static org.muster.core.plan.Type.Kind.INTEGER;
-import static org.muster.core.plan.Type.Kind.INTERVAL;
-import static org.muster.core.plan.Type.Kind.TEXT;
-import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 
 /**
  * The kernels that make an object for each row: those of texts, and of numbers that are spelled
@@ -72,10 +72,13 @@ final class RowKernels {
   @SuppressWarnings("deprecation") // SQL's md5 protects nothing.
   private Optional<OfRow> find() {
     return switch (call.getOperator()) {
-      case LENGTH -> when(is(INTEGER, TEXT), in -> in.text(0).codePointCount(0, in.text(0).length()));
+      case LENGTH ->
+          when(is(INTEGER, TEXT), in -> in.text(0).codePointCount(0, in.text(0).length()));
       case BYTE_LENGTH -> when(is(INTEGER, TEXT), in -> in.text(0).getBytes(UTF_8).length);
-      case CODE_POINT -> when(is(INTEGER, TEXT), in -> in.text(0).codePoints().findFirst().orElse(0));
-      case MD5 -> when(is(TEXT, TEXT), in -> Hashing.md5().hashString(in.text(0), UTF_8).toString());
+      case CODE_POINT ->
+          when(is(INTEGER, TEXT), in -> in.text(0).codePoints().findFirst().orElse(0));
+      case MD5 ->
+          when(is(TEXT, TEXT), in -> Hashing.md5().hashString(in.text(0), UTF_8).toString());
       case CONCAT -> when(kind == TEXT && Set.of(TEXT).containsAll(kinds), RowOperands::joined);
       case HOST -> when(is(TEXT, INET) || is(TEXT, CIDR), in -> in.address().toString());
       case EQUAL -> comparison(order -> order == 0);
@@ -90,9 +93,12 @@ final class RowKernels {
       case NEGATE -> when(is(DECIMAL, DECIMAL), in -> spelled(in.exact(0).negate()));
       case ABS -> when(is(DECIMAL, DECIMAL), in -> spelled(in.exact(0).abs()));
       case CAST -> kinds.size() == 1 ? cast(kinds.getFirst()) : Optional.empty();
-      case DOUBLE_DIGITS -> when(is(TEXT, DOUBLE), in -> Numerics.of(in.floating(0)).toPlainString());
+      case DOUBLE_DIGITS ->
+          when(is(TEXT, DOUBLE), in -> Numerics.of(in.floating(0)).toPlainString());
       case INTERVAL_TEXT ->
-          when(is(TEXT, INTERVAL, BIGINT), in -> JsonRows.interval(in.number(0), Math.toIntExact(in.number(1))));
+          when(
+              is(TEXT, INTERVAL, BIGINT),
+              in -> JsonRows.interval(in.number(0), Math.toIntExact(in.number(1))));
       case FORMAT_TIME ->
           is(TEXT, TIMESTAMP, TEXT) && call.getArguments(1).getLiteral().hasText()
               ? Dates.formatter(call.getArguments(1).getLiteral().getText())
@@ -119,7 +125,9 @@ final class RowKernels {
       case INTEGER, BIGINT, HUGEINT ->
           from == TEXT
               ? when(true, in -> inRange(new BigInteger(in.digits())))
-              : when(from == DECIMAL, in -> inRange(in.exact(0).setScale(0, RoundingMode.HALF_UP).toBigInteger()));
+              : when(
+                  from == DECIMAL,
+                  in -> inRange(in.exact(0).setScale(0, RoundingMode.HALF_UP).toBigInteger()));
       case DECIMAL ->
           from == TEXT
               ? when(true, in -> spelled(Numerics.parse(in.digits())))
@@ -136,11 +144,14 @@ final class RowKernels {
   private Optional<OfRow> comparison(IntPredicate holds) {
     return is(BOOLEAN, TEXT, TEXT)
         ? when(true, in -> holds.test(SqlOrder.compareTexts(in.text(0), in.text(1))))
-        : when(kind == BOOLEAN && areTwoExact(), in -> holds.test(in.exact(0).compareTo(in.exact(1))));
+        : when(
+            kind == BOOLEAN && areTwoExact(), in -> holds.test(in.exact(0).compareTo(in.exact(1))));
   }
 
   private Optional<OfRow> arithmetic(BinaryOperator<BigDecimal> operator) {
-    return when(kind == DECIMAL && areTwoExact() && kinds.contains(DECIMAL), in -> spelled(operator.apply(in.exact(0), in.exact(1))));
+    return when(
+        kind == DECIMAL && areTwoExact() && kinds.contains(DECIMAL),
+        in -> spelled(operator.apply(in.exact(0), in.exact(1))));
   }
 
   private boolean areTwoExact() {
@@ -150,7 +161,8 @@ final class RowKernels {
   private String spelled(BigDecimal number) {
     BigDecimal rounded = number.setScale(type.getScale(), RoundingMode.HALF_UP);
     Fallback.unless(
-        Math.max(rounded.precision(), rounded.scale()) < Numerics.MAX_SCALE, Fallback.Reason.UNUSUAL_VALUE);
+        Math.max(rounded.precision(), rounded.scale()) < Numerics.MAX_SCALE,
+        Fallback.Reason.UNUSUAL_VALUE);
     return rounded.toPlainString();
   }
 
@@ -195,7 +207,10 @@ final class RowKernels {
         }
         case Object number -> ((Number) number).longValue();
       };
-    } catch (QueryException | IllegalArgumentException | ArithmeticException | StackOverflowError perhapsForAnUnwantedRow) {
+    } catch (QueryException
+        | IllegalArgumentException
+        | ArithmeticException
+        | StackOverflowError perhapsForAnUnwantedRow) {
       throw new Fallback(Fallback.Reason.UNUSUAL_VALUE);
     }
   }

@@ -19,7 +19,9 @@ interface Accumulator {
     int[] fields = Field.positions(inputTypes, measure.getArgumentsList());
     if (measure.hasFilter()
         || measure.getArgumentsCount() != (function == Measure.Function.COVARIANCE ? 2 : 1)
-        || measure.getArgumentsList().stream().map(inputTypes::get).anyMatch(each -> each.getKind() != kind || each.getScale() != type.getScale())) {
+        || measure.getArgumentsList().stream()
+            .map(inputTypes::get)
+            .anyMatch(each -> each.getKind() != kind || each.getScale() != type.getScale())) {
       return Optional.empty();
     }
     boolean addsDoubles = kind == Type.Kind.DOUBLE && !measure.getDistinct();
@@ -29,7 +31,8 @@ interface Accumulator {
           case SUM -> addsDoubles ? () -> new DoubleSum(fields[0]) : null;
           case COVARIANCE -> addsDoubles ? () -> new Covariance(fields[0], fields[1]) : null;
           case MIN, MAX -> () -> new Extreme(fields[0], type, function == Measure.Function.MAX);
-          case BIT_AND, BIT_OR -> hasBits ? () -> new BitTotal(fields[0], function == Measure.Function.BIT_AND) : null;
+          case BIT_AND, BIT_OR ->
+              hasBits ? () -> new BitTotal(fields[0], function == Measure.Function.BIT_AND) : null;
           case STRING_AGG -> () -> new JoinedTexts(measure, inputTypes);
           default -> null;
         });
@@ -37,7 +40,8 @@ interface Accumulator {
 
   /** Whether the measure's accumulators may throw {@link org.muster.engine.rows.Fallback}. */
   static boolean mayFallBack(Measure measure) {
-    return measure.getFunction() == Measure.Function.COVARIANCE || measure.getFunction() == Measure.Function.STRING_AGG;
+    return measure.getFunction() == Measure.Function.COVARIANCE
+        || measure.getFunction() == Measure.Function.STRING_AGG;
   }
 
   void resize(int groups);

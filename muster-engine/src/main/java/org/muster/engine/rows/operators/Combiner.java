@@ -10,9 +10,7 @@ import org.muster.core.plan.Measure;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 
-/**
- * An aggregate whose measures {@link Totals} can keep. Every other aggregate is DuckDB's.
- */
+/** An aggregate whose measures {@link Totals} can keep. Every other aggregate is DuckDB's. */
 public final class Combiner {
   private static final Set<Field> WHOLE = EnumSet.of(Field.INTEGER, Field.BIGINT, Field.HUGEINT);
   private static final Set<Field> SIGNED =
@@ -23,8 +21,8 @@ public final class Combiner {
 
   private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
- private final List<Totals.Further> further = new ArrayList<>();
- private final List<Field> measureFields = new ArrayList<>();
+  private final List<Totals.Further> further = new ArrayList<>();
+  private final List<Field> measureFields = new ArrayList<>();
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
@@ -39,8 +37,7 @@ public final class Combiner {
     }
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
     boolean simple =
-aggregate.getMeasuresList().stream()
-                .allMatch(measure -> combiner.add(measure, inputTypes));
+        aggregate.getMeasuresList().stream().allMatch(measure -> combiner.add(measure, inputTypes));
     return simple ? Optional.of(combiner) : Optional.empty();
   }
 

@@ -96,10 +96,15 @@ final class Covariance implements Accumulator {
     int ofSums = firsts.exponent(group) + seconds.exponent(group);
     int least = Math.min(ofProducts, ofSums);
     BigInteger difference =
-        products.digits(group).multiply(BigInteger.valueOf(counts[group])).shiftLeft(ofProducts - least)
-            .subtract(firsts.digits(group).multiply(seconds.digits(group)).shiftLeft(ofSums - least));
+        products
+            .digits(group)
+            .multiply(BigInteger.valueOf(counts[group]))
+            .shiftLeft(ofProducts - least)
+            .subtract(
+                firsts.digits(group).multiply(seconds.digits(group)).shiftLeft(ofSums - least));
     int dropped = Math.max(0, difference.bitLength() - Long.SIZE);
     double rows = (double) counts[group];
-    return Math.scalb(difference.shiftRight(dropped).doubleValue() / (rows * rows), least + dropped);
+    return Math.scalb(
+        difference.shiftRight(dropped).doubleValue() / (rows * rows), least + dropped);
   }
 }

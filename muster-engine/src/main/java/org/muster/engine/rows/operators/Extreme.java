@@ -80,7 +80,10 @@ final class Extreme implements Accumulator {
       for (int i = 0; i < count; i++) {
         int group = groups[i];
         if (present[group]) {
-          target.values()[first + i] = isText() ? target.intern(Objects.requireNonNull(texts[group])) : numbers[field][group];
+          target.values()[first + i] =
+              isText()
+                  ? target.intern(Objects.requireNonNull(texts[group]))
+                  : numbers[field][group];
           target.setCarry(first + i, kind == Type.Kind.HUGEINT ? numbers[1][group] : 0);
         } else {
           target.setNull(first + i);
@@ -124,6 +127,8 @@ final class Extreme implements Accumulator {
 
   private int compare(String one, String other) {
     Interruption.check();
-    return kind == Type.Kind.TEXT ? SqlOrder.compareTexts(one, other) : Numerics.parse(one).compareTo(Numerics.parse(other));
+    return kind == Type.Kind.TEXT
+        ? SqlOrder.compareTexts(one, other)
+        : Numerics.parse(one).compareTo(Numerics.parse(other));
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
@@ -13,7 +14,6 @@ import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.SqlOrder;
-import java.util.StringJoiner;
 
 /** string_agg, which also makes arrays. It keeps its rows, and sorts them when it is drained. */
 final class JoinedTexts implements Accumulator {
@@ -25,7 +25,8 @@ final class JoinedTexts implements Accumulator {
 
   private final Measure measure;
   private final int[] inputFields;
-  private final List<Type> types = Lists.newArrayList(Type.newBuilder().setKind(Type.Kind.INTEGER).build());
+  private final List<Type> types =
+      Lists.newArrayList(Type.newBuilder().setKind(Type.Kind.INTEGER).build());
   private final List<SortKey> order = new ArrayList<>(SqlOrder.ascending(List.of(GROUP)));
 
   /** The group and the text of each row, and then its sort keys. */
@@ -77,7 +78,9 @@ final class JoinedTexts implements Accumulator {
     int first = target.grow(count);
     for (int i = 0; i < count; i++) {
       int row = first + i;
-      joined(groups[i], sorted).ifPresentOrElse(text -> target.values()[row] = target.intern(text), () -> target.setNull(row));
+      joined(groups[i], sorted)
+          .ifPresentOrElse(
+              text -> target.values()[row] = target.intern(text), () -> target.setNull(row));
       Fallback.unless(target.textBytes() <= RowSink.RUN_BYTES, Fallback.Reason.TOO_MUCH_TEXT);
     }
     rows.clear();
@@ -87,11 +90,14 @@ final class JoinedTexts implements Accumulator {
     Vector texts = rows.vector(TEXT);
     StringJoiner all = new StringJoiner(measure.getSeparator());
     long last = -1;
-    for (int place = firstPlaces[group]; place < rows.size() && rows.vector(GROUP).value(sorted[place]) == group; place++) {
+    for (int place = firstPlaces[group];
+        place < rows.size() && rows.vector(GROUP).value(sorted[place]) == group;
+        place++) {
       int row = sorted[place];
       if (!texts.isNull(row) && !(measure.getDistinct() && texts.value(row) == last)) {
         last = texts.value(row);
-        Fallback.unless(all.add(texts.text(row)).length() <= MOST_CHARACTERS, Fallback.Reason.TOO_MUCH_TEXT);
+        Fallback.unless(
+            all.add(texts.text(row)).length() <= MOST_CHARACTERS, Fallback.Reason.TOO_MUCH_TEXT);
       }
     }
     return last < 0 ? Optional.empty() : Optional.of(all.toString());

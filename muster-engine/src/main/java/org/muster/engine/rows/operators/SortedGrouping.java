@@ -71,7 +71,8 @@ public final class SortedGrouping {
     }
     int[] keys = Field.positions(types, aggregate.getKeysList());
     if (aggregate.getMeasuresList().stream().anyMatch(Accumulator::mayFallBack)
-        || aggregate.getKeysList().stream().anyMatch(key -> types.get(key).getKind() == Type.Kind.DOUBLE)) {
+        || aggregate.getKeysList().stream()
+            .anyMatch(key -> types.get(key).getKind() == Type.Kind.DOUBLE)) {
       return Optional.empty();
     }
     return Combiner.forTotals(summing.build(), withMarks)

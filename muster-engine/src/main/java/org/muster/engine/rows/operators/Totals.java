@@ -1,10 +1,9 @@
 package org.muster.engine.rows.operators;
 
-import java.util.function.Supplier;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Problem;
 import org.muster.engine.kernels.Accumulators;
@@ -76,8 +75,8 @@ public final class Totals {
       bytes += total.firstOccurrences == null ? 0 : total.firstOccurrences.bytes();
     }
     for (Accumulator accumulator : accumulators) {
- bytes += accumulator.bytes();
- }
+      bytes += accumulator.bytes();
+    }
     return bytes;
   }
 
@@ -92,8 +91,8 @@ public final class Totals {
       }
     }
     for (Accumulator accumulator : accumulators) {
- accumulator.add(groups, count, input);
- }
+      accumulator.add(groups, count, input);
+    }
     if (isOneGroup) {
       rowCounts[groups[0]] += count;
     } else if (uncounted) {

@@ -1,7 +1,6 @@
 package org.muster.engine.rows.ordering;
 
-import org.muster.engine.kernels.LaneSort;
-
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,12 +12,12 @@ import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.kernels.Doubles;
+import org.muster.engine.kernels.LaneSort;
 import org.muster.engine.kernels.OrderLanes;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** Turns values into lanes of signed numbers, which compare one after another as SQL compares. */
 public final class SqlOrder {
@@ -46,7 +45,11 @@ public final class SqlOrder {
         lanes.add(OrderLanes.ofNulls(nulls, key.getNullsFirst() ? -1 : 1, rows.size()));
       }
       for (int field : fields) {
-        addLanes(rows.vector(field), types.get(key.getColumn()).getKind(), key.getDescending() ? -1 : 0, lanes);
+        addLanes(
+            rows.vector(field),
+            types.get(key.getColumn()).getKind(),
+            key.getDescending() ? -1 : 0,
+            lanes);
       }
     }
     return lanes.toArray(long[][]::new);

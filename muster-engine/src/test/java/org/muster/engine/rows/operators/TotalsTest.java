@@ -52,6 +52,9 @@ class TotalsTest {
 
   private static Totals countsOf(int field) {
     return new Totals(
-        List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())), List.of(), List.of(Field.BIGINT), 2);
+        List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())),
+        List.of(),
+        List.of(Field.BIGINT),
+        2);
   }
 }
