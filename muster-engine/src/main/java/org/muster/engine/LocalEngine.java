@@ -178,8 +178,7 @@ public final class LocalEngine implements Engine {
   private Cancellable queue(Query query, Task<?> task) {
     Cancellable queued = workers.submit(query, task);
     return () -> {
-      task.cancel();
-      queued.cancel();
+      if (task.end()) { queued.cancel(); }
     };
   }
 }

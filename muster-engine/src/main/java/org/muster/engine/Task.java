@@ -28,8 +28,8 @@ final class Task<T> implements Workers.Work {
   private final Computed<T> ifShed;
   private final Consumer<Computed<T>> done;
 
-  /** Only the loop touches it. */
-  private boolean cancelled;
+  /** Whether it has been delivered or cancelled. Only the loop touches it. */
+ private boolean isOver;
 
   Task(
       Loop loop,
@@ -87,14 +87,13 @@ final class Task<T> implements Workers.Work {
     deliver(ifShed);
   }
 
-  void cancel() {
-    cancelled = true;
-  }
+  /** Returns false if there is nothing left to stop. */
+boolean end() { boolean wasOpen = !isOver; isOver = true; return wasOpen; }
 
   private void deliver(Computed<T> computed) {
     loop.execute(
         () -> {
-          if (!cancelled) {
+          if (end()) {
             done.accept(computed);
           }
         });

@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.duckdb.Execution;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
@@ -36,8 +37,7 @@ public final class Workers implements AutoCloseable {
   /** Fewer jobs run at once, down to two short ones, rather than have less memory than this. */
   private static final long LEAST_BYTES_FOR_A_THREAD = 160 << 20;
 
-  /** In this time, DuckDB can fill some tens of megabytes. */
-  private static final Duration LONG_ENOUGH_TO_SWELL = Duration.ofMillis(50);
+  
 
   /** As {@link Lanes.Work}, with a workspace that is this work's alone while it runs. */
   interface Work {
@@ -95,13 +95,12 @@ public final class Workers implements AutoCloseable {
           @Override
           public void run() {
             Workspace workspace = borrow();
-            Stopwatch busy = Stopwatch.createStarted();
+long largeBefore = Execution.largeStatements();
+            
             try {
               work.run(workspace);
             } finally {
-              if (busy.elapsed().compareTo(LONG_ENOUGH_TO_SWELL) > 0) {
-                workspace.giveMemoryBack();
-              }
+              if (Execution.largeStatements() != largeBefore) { workspace.giveMemoryBack(); }
               workspace.tidy();
               giveBack(workspace);
             }

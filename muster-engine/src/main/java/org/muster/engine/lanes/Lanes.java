@@ -86,6 +86,16 @@ public final class Lanes implements AutoCloseable {
     }
   }
 
+  /** How soon the supervisor looks at the jobs again. Waking it costs as much as a small job. */
+  private enum Watch {
+    /** When a job starts. */
+    NONE,
+    /** Before any job can have outgrown its lane, or when one is cancelled. */
+    LOOSE,
+    /** After one period, because a job has been told to stop. */
+    CLOSE
+  }
+
   private static final class Lane {
     final int places;
     final long limitNanos;
@@ -93,10 +103,7 @@ public final class Lanes implements AutoCloseable {
     final @Nullable Lane next;
     final Set<Run> running = new LinkedHashSet<>();
     final NavigableSet<Job> waiting =
-        new TreeSet<>(
-            Comparator.<Job>comparingLong(job -> job.precedence)
-                .thenComparingLong(job -> job.key)
-                .thenComparingLong(job -> job.number));
+        new TreeSet<>();
 
     /** A moving average of how long a job keeps its place, by the clock. */
     double typicalNanos;
@@ -114,19 +121,25 @@ public final class Lanes implements AutoCloseable {
     }
   }
 
-  private static final class Job {
+  private static final class Job implements Comparable<Job> {
     final long precedence;
     final long key;
     final long number;
     final Work work;
     boolean cancelled;
+ boolean isRunning;
 
-    Job(long precedence, long key, long number, Work work) {
+ Job(long precedence, long key, long number, Work work) {
       this.precedence = precedence;
       this.key = key;
       this.number = number;
-      this.work = work;
-    }
+      this.work = work; }
+
+@Override
+public int compareTo(Job other) {
+  if (precedence != other.precedence) { return Long.compare(precedence, other.precedence); }
+  return key != other.key ? Long.compare(key, other.key) : Long.compare(number, other.number);
+}
   }
 
   /** One attempt at a job. It is made on the thread that runs it. */
@@ -180,7 +193,8 @@ public final class Lanes implements AutoCloseable {
   private final Thread supervisor;
   private int idleThreads;
   private long submitted;
-  private boolean supervisorParked;
+  private Watch watch = Watch.NONE;
+  private boolean hasStartedSinceLook;
   private volatile boolean closed;
 
   /**
@@ -302,6 +316,10 @@ public final class Lanes implements AutoCloseable {
   private synchronized void cancel(Job job) {
     job.cancelled = true;
     lanes.forEach(lane -> lane.waiting.remove(job));
+    if (job.isRunning && watch != Watch.CLOSE) {
+      watch = Watch.CLOSE;
+      LockSupport.unpark(supervisor);
+    }
   }
 
   private void enqueue(Job job, Lane lane) {
@@ -318,7 +336,8 @@ public final class Lanes implements AutoCloseable {
 
   /** Makes sure that a thread is awake for each job that has a free place. */
   private void startWhatCanStart() {
-    int startable = lanes.stream().mapToInt(Lane::startable).sum();
+    int startable = 0;
+for (Lane lane : lanes) { startable += lane.startable(); }
     for (int i = 0; i < startable; i++) {
       notify();
     }
@@ -328,9 +347,10 @@ public final class Lanes implements AutoCloseable {
   }
 
   private List<Run> runs() {
-    return Stream.concat(lanes.stream().flatMap(lane -> lane.running.stream()), stuck.stream())
-        .distinct()
-        .toList();
+    Set<Run> runs = new LinkedHashSet<>();
+    for (Lane lane : lanes) { runs.addAll(lane.running); }
+    runs.addAll(stuck);
+    return new ArrayList<>(runs);
   }
 
   private void serve() {
@@ -375,16 +395,18 @@ public final class Lanes implements AutoCloseable {
     Run run = new Run(lane.waiting.removeFirst(), lane);
     enter(run, lane);
     idleThreads--;
-    if (supervisorParked) {
-      supervisorParked = false;
+    run.job.isRunning = true;
+    hasStartedSinceLook = true;
+    if (watch == Watch.NONE) {
+      watch = Watch.LOOSE;
       LockSupport.unpark(supervisor);
     }
     return run;
   }
 
   private synchronized void finish(Run run, boolean stopped) {
-    stuck.remove(run);
-    leaveLane(run);
+    run.job.isRunning = false;
+stuck.remove(run); leaveLane(run);
     idleThreads++;
     if (stopped && run.restartIn != null && !run.job.cancelled) {
       enqueue(run.job, run.restartIn);
@@ -409,8 +431,9 @@ public final class Lanes implements AutoCloseable {
   private void supervise() {
     while (true) {
       List<Run> toStop = new ArrayList<>();
-      boolean idle;
-      synchronized (this) {
+      long restNanos = SHORT_LIMIT.toNanos();
+ Watch next;
+ synchronized (this) {
         List<Run> runs = runs();
         // From the last lane back, so that a job can take the place that another has just left.
         for (Run run : runs.reversed()) {
@@ -419,18 +442,25 @@ public final class Lanes implements AutoCloseable {
             toStop.add(run);
             noteStillRunning(run);
           }
+          restNanos = Math.min(restNanos, run.lane.limitNanos - run.processorNanos());
         }
-        idle = runs.isEmpty();
-        supervisorParked = idle;
-        if (idle && closed) {
+        if (runs.isEmpty() && closed) {
           return;
         }
+        if (!toStop.isEmpty()) {
+          next = Watch.CLOSE;
+        } else {
+          next = runs.isEmpty() && !hasStartedSinceLook ? Watch.NONE : Watch.LOOSE;
+        }
+        watch = next;
+        hasStartedSinceLook = false;
       }
-      toStop.forEach(run -> run.interruption.request());
-      if (idle) {
-        LockSupport.park();
+      for (Run run : toStop) { run.interruption.request(); }
+      switch (next) {
+        case NONE -> LockSupport.park();
+        case LOOSE -> LockSupport.parkNanos(Math.max(restNanos, SUPERVISION_PERIOD.toNanos()));
+        case CLOSE -> LockSupport.parkNanos(SUPERVISION_PERIOD.toNanos());
       }
-      LockSupport.parkNanos(SUPERVISION_PERIOD.toNanos());
     }
   }
 

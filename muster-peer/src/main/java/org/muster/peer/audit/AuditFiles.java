@@ -96,7 +96,7 @@ public final class AuditFiles {
   private final OpenFiles.Opener opener;
   private @Nullable FairShares shares;
   private @Nullable OpenFiles open;
-  private volatile @Nullable Instant lastAppended;
+  private volatile @Nullable String lastAppendedAt;
   private volatile boolean fillingTooFast;
 
   AuditFiles(Path stateFolder, OpenFiles.Opener opener) {
@@ -130,9 +130,11 @@ public final class AuditFiles {
 
   /** How many bytes this text takes in an entry, at most. */
   public static long bytesOf(String text) {
-    return text.chars()
-        .mapToLong(c -> c == '\n' || c == '"' || c == '\\' ? 2 : c < ' ' || c > '~' ? 6 : 1)
-        .sum();
+    long bytes = 0;
+    for (char c : text.toCharArray()) {
+      bytes += c == '\n' || c == '"' || c == '\\' ? 2 : c < ' ' || c > '~' ? 6 : 1;
+    }
+    return bytes;
   }
 
   /**
@@ -194,7 +196,7 @@ public final class AuditFiles {
       bytesByAsker.merge(entry.asked().site(), lines.size() - before, Long::sum);
     }
     open().append(hourOf(entries.getLast().at()), lines.toByteArray(), bytesByAsker);
-    lastAppended = entries.getLast().time();
+    lastAppendedAt = entries.getLast().at();
   }
 
   /**
@@ -207,10 +209,8 @@ public final class AuditFiles {
     long keptBytes = limitBytes - reserveBytes;
     open().renewReserve(reserveBytes);
     FairShares known = closeFinishedFiles();
-    Instant now = lastAppended;
-    if (now == null) {
-      return Set.of();
-    }
+    String at = lastAppendedAt; if (at == null) { return Set.of(); }
+Instant now = Instant.parse(at);
     known.trim(keptBytes, now);
     if (known.totalBytes() > keptBytes) {
       open().finishCurrent();

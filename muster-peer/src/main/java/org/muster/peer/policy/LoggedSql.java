@@ -18,7 +18,9 @@ final class LoggedSql {
   /** It bounds what one question takes of the log, and of memory when an hour of that is read. */
   static final int MOST_BYTES = 11_000;
 
-  private static final String CUT = " /* ... cut ... */";
+  private static final long ALWAYS_FITTING_CHARACTERS = MOST_BYTES / AuditFiles.bytesOf("\0");
+
+private static final String CUT = " /* ... cut ... */";
 
   private LoggedSql() {}
 
@@ -62,7 +64,7 @@ final class LoggedSql {
   }
 
   private static boolean fits(String text) {
-    return text.length() <= MOST_BYTES && AuditFiles.bytesOf(text) <= MOST_BYTES;
+    return text.length() <= ALWAYS_FITTING_CHARACTERS || (text.length() <= MOST_BYTES && AuditFiles.bytesOf(text) <= MOST_BYTES);
   }
 
   /** The longest run of whole characters at the start that takes no more than so many bytes. */

@@ -31,10 +31,12 @@ public enum Resource {
   AUDIT_BYTES(Rule.AUDIT_BYTES, Long.MAX_VALUE, 4L << 20);
 
   private final Rule rule;
+private final String key;
   private final Policy.Allowance standard;
 
   Resource(Rule rule, long perQuery, long perHour) {
     this.rule = rule;
+this.key = MissingSites.nameOf(rule);
     this.standard = new Policy.Allowance(perQuery, perHour);
   }
 
@@ -60,6 +62,6 @@ public enum Resource {
 
   /** As in the configuration file. */
   String key() {
-    return MissingSites.nameOf(rule);
+    return key;
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.transfer;
 
+import java.util.ArrayList;
 import com.google.common.collect.Sets;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
@@ -38,7 +39,8 @@ final class Spills {
   }
 
   static boolean isSpilled(Bundle rows) {
-    return rows.getBatchesList().stream().anyMatch(Batch::getSpilled);
+    for (Batch batch : rows.getBatchesList()) { if (batch.getSpilled()) { return true; } }
+return false;
   }
 
   /** The same rows, without any claim of their sender that they are on a disk. */
@@ -49,7 +51,9 @@ final class Spills {
   }
 
   static long bytesOnHeap(List<Bundle> blocks) {
-    return onHeap(blocks).stream().mapToLong(Batch::getSerializedSize).sum();
+    long bytes = 0;
+for (Batch batch : onHeap(blocks)) { bytes += batch.getSerializedSize(); }
+return bytes;
   }
 
   long totalBytes() {
@@ -110,10 +114,9 @@ final class Spills {
   /** Each batch once, though one that is broadcast is in every block. */
   private static List<Batch> onHeap(List<Bundle> blocks) {
     Set<Batch> seen = Sets.newIdentityHashSet();
-    return blocks.stream()
-        .flatMap(block -> block.getBatchesList().stream())
-        .filter(batch -> !batch.getSpilled() && seen.add(batch))
-        .toList();
+    List<Batch> batches = new ArrayList<>();
+for (Bundle block : blocks) { for (Batch batch : block.getBatchesList()) { if (!batch.getSpilled() && seen.add(batch)) { batches.add(batch); } } }
+return batches;
   }
 
   private static List<Bundle> replaced(List<Bundle> blocks, List<Batch> batches, Bundle spilled) {
