@@ -58,7 +58,8 @@ public final class Admission {
   private final FloodRule rule;
   private long busyUntil = Long.MIN_VALUE;
   private long crowdedUntil = Long.MIN_VALUE;
-  private long reviewedAt = Long.MIN_VALUE / 2;
+  private long usualWaitMillis;
+private long reviewedAt = Long.MIN_VALUE / 2;
 
   public Admission(Overlay overlay, LongSupplier standstillMillis) {
     this.overlay = overlay;
@@ -139,7 +140,10 @@ public final class Admission {
     return wasBusySince(overlay.loop().now());
   }
 
-  public boolean wasBusySince(long moment) {
+  /** How long the pact's queries have lately taken. No one member can raise it. */
+public long usualWaitMillis() { return usualWaitMillis; }
+
+public boolean wasBusySince(long moment) {
     return moment < busyUntil;
   }
 
@@ -185,10 +189,13 @@ public final class Admission {
     if (behind > Math.max(1, CROWDED_SHARE * overlay.neighbours().size())) {
       crowdedUntil = overlay.loop().now() + BUSY_MEMORY_MILLIS;
     }
-    boolean othersSeeAFlood = pact.doOthersSeeAFlood();
+    List<Queue> views = pact.views();
+usualWaitMillis = Long.MAX_VALUE;
+for (Queue view : views) { usualWaitMillis = Math.min(usualWaitMillis, (long) view.measuredMillis()); }
+boolean othersSeeAFlood = pact.doOthersSeeAFlood();
     // Queries also pile up behind a partition, and there a refusal tells the analyst more.
     if (rule.isFlooded() || othersSeeAFlood || behind > 1 || isItselfBehind) {
-      rule.review(pact.views(), othersSeeAFlood);
+      rule.review(views, othersSeeAFlood);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.contributor;
 
+import org.muster.core.query.LookUps;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,7 +16,7 @@ import org.muster.protocol.dataflow.role.Context;
 
 /**
  * Takes one contribution through its steps, which stand here in their order: await the lists, be
- * admitted and logged, scan, hold, hash, await the witnesses, be released and logged, and sign.
+ * admitted and logged, scan, hold, await a train, hash, await the witnesses, be released and logged, and sign.
  */
 final class ContributionRun implements Cancellable {
   /** A signed contribution, and what must be asked before each copy of its rows leaves. */
@@ -23,7 +24,8 @@ final class ContributionRun implements Cancellable {
 
   private final Context context;
   private final Witnesses witnesses;
-  private final Query query;
+  private final Trains trains;
+private final Query query;
   private final Supplier<List<String>> aggregators;
   private final Consumer<Result> done;
   private final SitePolicy.Check check;
@@ -32,19 +34,21 @@ final class ContributionRun implements Cancellable {
   /** The query with its lists' contents, until the engine has it. */
   private Query withLists;
 
+private Cancellable expected = Cancellable.NOTHING;
+
   /**
    * @param aggregators gives those that wait for the contribution just then
    * @param done is not called before {@link #start} returns
    */
   ContributionRun(
       Context context,
-      Witnesses witnesses,
-      Query query,
+      Witnesses witnesses, Trains trains, Query query,
       Supplier<List<String>> aggregators,
       Consumer<Result> done) {
     this.context = context;
     this.witnesses = witnesses;
-    this.query = query;
+    this.trains = trains;
+this.query = query;
     this.aggregators = aggregators;
     this.done = done;
     withLists = query;
@@ -73,6 +77,8 @@ final class ContributionRun implements Cancellable {
   }
 
   private void scan() {
+expected = trains.expectResult();
+scope.add(expected);
     scope.add(context.engine().contribute(withLists, check::workStarted, this::hold));
     withLists = query;
   }
@@ -80,6 +86,7 @@ final class ContributionRun implements Cancellable {
   /** Rows for which neither the heap nor the disk has room are given up. */
   private void hold(Contribution computed) {
     check.workEnded();
+expected.cancel();
     if (!computed.hasRows()) {
       finish(check.withoutRows(computed));
       return;
@@ -92,10 +99,15 @@ final class ContributionRun implements Cancellable {
                 query,
                 List.of(rows.getBundle()),
                 orAbsent(
-                    Reason.OVERLOADED, held -> hash(rows.toBuilder().setBundle(held).build()))));
+                    Reason.OVERLOADED, held -> awaitTrain(rows.toBuilder().setBundle(held).build()))));
   }
 
-  private void hash(Contribution.Rows rows) {
+  private void awaitTrain(Contribution.Rows rows) {
+boolean isUrgent = !trains.areRunning() || LookUps.isLookUp(query.getPlan());
+scope.add(trains.release(() -> hash(rows), isUrgent));
+}
+
+private void hash(Contribution.Rows rows) {
     context
         .transfers()
         .digest(

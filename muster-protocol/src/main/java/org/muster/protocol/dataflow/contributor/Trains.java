@@ -1,0 +1,84 @@
+package org.muster.protocol.dataflow.contributor;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
+
+/**
+ * Has a site of a busy pact take each step for several queries in a row.
+ *
+ * <p>A step that runs alone finds none of its code in the processor's caches, and needs wake-ups
+ * and a sync of the audit log for itself. In a train, only the first step pays for those. No step
+ * waits for more than a small share of what queries take anyway, and in a quick pact none waits.
+ * journal/fixed-cost.md has the measurements.
+ */
+final class Trains {
+  static final long LONGEST_GAP_MILLIS = 250;
+  static final int SEATS = 32;
+
+  private static final long SLOW_PACT_MILLIS = 2_000;
+  private static final int GAPS_IN_A_WAIT = 16;
+
+  private final Loop loop;
+  private final LongSupplier usualWaitMillis;
+  private final Train requests = new Train();
+  private final Train results = new Train();
+  private int scans;
+
+  /**
+   * @param usualWaitMillis how long the pact's queries have lately taken
+   */
+  Trains(Loop loop, LongSupplier usualWaitMillis) {
+    this.loop = loop;
+    this.usualWaitMillis = usualWaitMillis;
+  }
+
+  boolean areRunning() {
+    return usualWaitMillis.getAsLong() >= SLOW_PACT_MILLIS;
+  }
+
+  /** Runs the step that takes a request up, which may be before this returns. */
+  Cancellable takeUp(Runnable step) {
+    return requests.board(step, false);
+  }
+
+  /** Has results wait for that of a scan, until this is cancelled. */
+  Cancellable expectResult() {
+    scans++;
+    Scope once = new Scope();
+    once.add(() -> scans--);
+    return once;
+  }
+
+  /** Runs the step that releases a result, which may be before this returns. */
+  Cancellable release(Runnable step, boolean isUrgent) {
+    return results.board(step, isUrgent || scans == 0);
+  }
+
+  private final class Train {
+    private final Deque<Runnable> steps = new ArrayDeque<>();
+    private Cancellable timer = Cancellable.NOTHING;
+
+    Cancellable board(Runnable step, boolean isLast) {
+      steps.add(step);
+      if (isLast || steps.size() == SEATS || !areRunning()) {
+        depart();
+      } else if (steps.size() == 1) {
+        long gap = Math.min(usualWaitMillis.getAsLong() / GAPS_IN_A_WAIT, LONGEST_GAP_MILLIS);
+        timer.cancel();
+        timer = loop.schedule(gap, this::depart);
+      }
+      return () -> steps.remove(step);
+    }
+
+    private void depart() {
+      timer.cancel();
+      while (!steps.isEmpty()) {
+        steps.remove().run();
+      }
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package org.muster.protocol.dataflow.contributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.muster.core.runtime.Cancellable;
+import org.muster.testkit.world.World;
+
+class TrainsTest {
+  private final World world = new World(1);
+  private long usualWaitMillis = 60_000;
+  private final Trains trains = new Trains(world.addHost("site").loop(), () -> usualWaitMillis);
+  private final List<String> done = new ArrayList<>();
+
+  @Test
+  void nothingWaitsInAQuickPact() {
+    usualWaitMillis = 1_000;
+    trains.expectResult();
+    trains.takeUp(step("request"));
+    trains.release(step("result"), false);
+
+    assertThat(done).containsExactly("request", "result");
+  }
+
+  @Test
+  void requestsGoTogetherOnceTheFirstHasWaitedLongEnough() {
+    trains.takeUp(step("first"));
+    world.runFor(Trains.LONGEST_GAP_MILLIS - 10);
+    trains.takeUp(step("abandoned")).cancel();
+    trains.takeUp(step("last"));
+    assertThat(done).isEmpty();
+
+    world.runFor(20);
+    assertThat(done).containsExactly("first", "last");
+  }
+
+  @Test
+  void aFullTrainLeavesAtOnce() {
+    for (int seat = 0; seat <= Trains.SEATS; seat++) {
+      trains.takeUp(step("request"));
+    }
+
+    assertThat(done).hasSize(Trains.SEATS);
+  }
+
+  @Test
+  void resultsWaitOnlyWhileAnotherIsExpected() {
+    Cancellable scan = trains.expectResult();
+    trains.release(step("first"), false);
+    assertThat(done).isEmpty();
+
+    scan.cancel();
+    scan.cancel();
+    trains.release(step("last"), false);
+    assertThat(done).containsExactly("first", "last");
+  }
+
+  @Test
+  void aLongScanHoldsNoUrgentResultAndNoOtherForLong() {
+    trains.expectResult();
+    trains.release(step("look-up"), true);
+    trains.release(step("ranking"), false);
+    assertThat(done).containsExactly("look-up");
+
+    world.runFor(Trains.LONGEST_GAP_MILLIS + 10);
+    assertThat(done).containsExactly("look-up", "ranking");
+  }
+
+  private Runnable step(String name) {
+    return () -> done.add(name);
+  }
+}
