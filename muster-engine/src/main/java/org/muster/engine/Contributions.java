@@ -43,11 +43,13 @@ final class Contributions {
     return Contribution.newBuilder().setAbsent(reason).build();
   }
 
-  Contribution ofNewest(Query query, Computation computation) throws SQLException, IOException {
+  Contribution ofCurrent(Query query, long leastSequence, Computation computation) throws SQLException, IOException {
     if (store.hasLostLogs()) {
       return absent(MissingSite.Reason.RECOVERING);
     }
-    try (Snapshot snapshot = store.pin()) {
+    // The last batch may be the one that keeps the site from being stale.
+long least = query.getTerms().hasMaxLagMillis() ? Long.MAX_VALUE : leastSequence;
+try (Snapshot snapshot = store.pinAtLeast(least)) {
       // Pinning may have opened the store anew.
       if (store.hasLostLogs()) {
         return absent(MissingSite.Reason.RECOVERING);

@@ -56,11 +56,11 @@ public final class LocalEngine implements Engine {
   }
 
   @Override
-  public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
+  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     Task.Calculation<Contribution> scan =
         workspace -> {
           started.run();
-          return contributions.ofNewest(query, computation(query, workspace));
+          return contributions.ofCurrent(query, leastSequence, computation(query, workspace));
         };
     Computed<Contribution> ifShed =
         new Computed.Value<>(Contributions.absent(MissingSite.Reason.OVERLOADED));

@@ -125,7 +125,10 @@ public record Head(
         : Optional.empty();
   }
 
-  Head after(Table table, HashCode content, RecordTimes added) {
+  boolean onlyAddsRecordsTo(Head earlier) {
+return sequence > earlier.sequence && blocklistSequence == earlier.blocklistSequence && cuts.equals(earlier.cuts) && doubts.equals(earlier.doubts); }
+
+Head after(Table table, HashCode content, RecordTimes added) {
     long blocklist = table == Table.BLOCKLIST ? sequence + 1 : blocklistSequence;
     return new Head(
         sequence + 1, link(table.getNumber(), content), blocklist, times.and(added), cuts, doubts);

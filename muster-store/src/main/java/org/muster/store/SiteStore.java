@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.util.function.Function;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -253,8 +254,13 @@ public final class SiteStore implements Closeable {
 
   /** Opens the newest snapshot, without running a statement. The caller must close it. */
   public Snapshot pin() throws StoreException {
-    return snapshot(pins::pin);
-  }
+    return snapshot(_ -> pins.pin()); }
+
+/**
+ * Opens the snapshot that this method opened last, if it holds that batch and was the newest a moment ago, and otherwise the newest.
+ */
+public Snapshot pinAtLeast(long sequence) throws StoreException {
+return snapshot(unstored -> pins.pinAtLeast(sequence, !unstored.isEmpty(), System.nanoTime())); }
 
   /**
    * Opens a snapshot that a manifest lists, less whatever has been dropped or withdrawn since.
@@ -278,10 +284,10 @@ public final class SiteStore implements Closeable {
               }
               return Optional.empty();
             });
-    return pinned.isPresent() ? Optional.of(snapshot(pinned::get)) : Optional.empty();
+    return pinned.isPresent() ? Optional.of(snapshot(_ -> pinned.get())) : Optional.empty();
   }
 
-  private Snapshot snapshot(Supplier<Head> pin) throws StoreException {
+  private Snapshot snapshot(Function<List<Gap>, Head> pin) throws StoreException {
     Open current = storage.current();
     Database database = current.database();
     Connection connection;
@@ -295,14 +301,14 @@ public final class SiteStore implements Closeable {
     }
     // Taken before the head, so that a gap which is committed meanwhile is in one of the two.
     List<Gap> unstored = unstoredGaps.shown();
-    Head head = pin.get();
+    Head head = pin.apply(unstored);
     return new Snapshot(
         site,
         head,
         unstored,
         current,
         connection,
-        () -> snapshot(() -> pins.pin(head)),
+        () -> snapshot(_ -> pins.pin(head)),
         () -> {
           database.readers().giveBack(connection);
           pins.release(head);

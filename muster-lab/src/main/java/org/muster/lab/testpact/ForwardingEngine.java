@@ -25,8 +25,8 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
-  public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
-    return engine.contribute(query, started, done);
+  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+    return engine.contribute(query, leastSequence, started, done);
   }
 
   @Override

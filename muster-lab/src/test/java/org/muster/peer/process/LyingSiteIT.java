@@ -126,10 +126,8 @@ class LyingSiteIT {
     }
 
     @Override
-    public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
-      return engine.contribute(
-          query,
-          started,
+    public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+      return engine.contribute(query, leastSequence, started,
           honest -> {
             Contribution.Builder forged = honest.toBuilder();
             if (honest.hasRows()) {

@@ -108,7 +108,9 @@ final class Announcer {
     whenAllHaveNoted(() -> {});
   }
 
-  /** Runs the task once a quorum has noted the batches up to this one, or never. */
+  long notedSequence() { return lastNoted.getSequence(); }
+
+/** Runs the task once a quorum has noted the batches up to this one, or never. */
   void whenQuorumHas(long sequence, Runnable task) {
     if (sequence <= lastNoted.getSequence() && !mayBeOvertaken) {
       task.run();

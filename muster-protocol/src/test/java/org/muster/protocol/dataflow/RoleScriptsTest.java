@@ -297,6 +297,9 @@ class RoleScriptsTest {
     @Override
     public void announce() {}
 
+@Override
+public long confirmedSequence() { return Long.MAX_VALUE; }
+
     @Override
     public void whenNoted(long sequence, Runnable task) {
       task.run();

@@ -70,7 +70,7 @@ this.query = query;
       return context.loop().schedule(0, () -> finish(absent(Reason.RECOVERING)));
     }
     withLists = full;
-    // The witnesses write while the engine computes.
+    // Until the witnesses have a new batch, queries that follow closely read the snapshot before.
     witnesses.announce();
     check.begin();
     return check;
@@ -79,7 +79,7 @@ this.query = query;
   private void scan() {
 expected = trains.expectResult();
 scope.add(expected);
-    scope.add(context.engine().contribute(withLists, check::workStarted, this::hold));
+    scope.add(context.engine().contribute(withLists, witnesses.confirmedSequence(), check::workStarted, this::hold));
     withLists = query;
   }
 
