@@ -2,7 +2,6 @@ package org.muster.engine.memory;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 
@@ -47,13 +46,6 @@ public record TimeWindow(long from, long until) {
 
   TimeWindow and(TimeWindow other) {
     return new TimeWindow(Math.max(from, other.from), Math.min(until, other.until));
-  }
-
-  /** The parts of this window that are not in the other, which must not be empty. */
-  List<TimeWindow> without(TimeWindow other) {
-    return Stream.of(and(before(other.from)), and(since(other.until)))
-        .filter(part -> !part.isEmpty())
-        .toList();
   }
 
   boolean isEmpty() {
