@@ -158,7 +158,7 @@ final class PostgresConnection {
             services.questions(),
             services.local(),
             StartupSettings.of(parameters),
-            caller.name(),
+            caller,
             database);
     interpreter = session;
     output.authenticated(cancelKey);

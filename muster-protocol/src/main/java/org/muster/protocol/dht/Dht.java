@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.query.Audience;
+import org.muster.core.query.Query;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Cells;
@@ -39,8 +41,14 @@ public final class Dht {
 
   private final Overlay overlay;
   private final Reputation reputation;
+  private final Audience audience;
 
   public Dht(Overlay overlay, Reputation reputation) {
+    this(overlay, reputation, Audience.ALL);
+  }
+
+  private Dht(Overlay overlay, Reputation reputation, Audience audience) {
+    this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
   }
@@ -48,6 +56,17 @@ public final class Dht {
   /** For users whose choice of owners does not depend on their load. */
   public static Dht of(Overlay overlay) {
     return new Dht(overlay, new Reputation(_ -> false, _ -> false));
+  }
+
+  /** The table as one query uses it: only the members that it addresses own keys, or relay. */
+  public Dht confinedTo(Query query) {
+    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
+  }
+
+  /** Whether the only known way to the site is through a member that may not relay. */
+  public boolean hasNoWayTo(String site) {
+    return !audience.isAll()
+        && overlay.calls().relayTo(site).filter(relay -> !mayRelay(relay)).isPresent();
   }
 
   /** The first owners of a point among the members' IDs: those that are nearest to it. */
@@ -73,12 +92,15 @@ public final class Dht {
     int slot = cells.slotOf(key.slot());
     FluentIterable<Integer> inTurn =
         FluentIterable.from(ContiguousSet.closedOpen(0, key.mayLeaveCell() ? cells.count() : 1))
-            .transform(step -> (key.cell() + step) % cells.count());
+            .transform(step -> (key.cell() + step) % cells.count())
+            .filter(
+                cell -> audience.isAll() || Iterables.any(cells.members(cell), audience::includes));
     return inTurn
         .transformAndConcat(cell -> cells.holders(slot, cell))
         .append(
             inTurn.transformAndConcat(
                 cell -> Iterables.skip(cells.ranked(slot, cell), cells.holders(slot, cell).size())))
+        .filter(audience::includes)
         .transform(Member::site);
   }
 
@@ -101,7 +123,7 @@ public final class Dht {
   /** Puts an item at one member. A member's name is a key that no other member can own. */
   public <Q extends MessageLite, R extends MessageLite> Session<Q> put(
       String member, Procedure<Q, R> namespace, Q item, long order, Session.Listener<R> listener) {
-    return overlay.calls().open(member, namespace, item, order, listener);
+    return overlay.calls().open(member, namespace, item, order, this::mayRelay, listener);
   }
 
   /**
@@ -110,7 +132,7 @@ public final class Dht {
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String member, Procedure<Q, R> namespace, Q request, long order, ReplyListener<R> listener) {
-    return overlay.calls().call(member, namespace, request, order, listener);
+    return overlay.calls().call(member, namespace, request, order, this::mayRelay, listener);
   }
 
   /** Has the handler told of each item that is put at this peer, and of each request. */
@@ -143,6 +165,10 @@ public final class Dht {
       penalty = 2 * penalty + (applies ? 1 : 0);
     }
     return penalty;
+  }
+
+  private boolean mayRelay(String site) {
+    return audience.includes(site, overlay.roster());
   }
 
   Overlay overlay() {

@@ -53,22 +53,6 @@ public final class Combiner {
     return Long.BYTES * (1 + keys.length + steps.size());
   }
 
-  /**
-   * Whether rows that were added can be taken out again, as they cannot from an extreme or a set.
-   */
-  public boolean isReversible() {
-    return steps.stream()
-        .allMatch(
-            step ->
-                step.distinct().isEmpty()
-                    && (step.kind() == Totals.Kind.COUNT || step.kind() == Totals.Kind.SUM));
-  }
-
-  /** Equal for combiners that keep the same totals of the same input. */
-  public List<? extends Record> measures() {
-    return steps;
-  }
-
   public Totals totals(int groups) {
     return new Totals(steps, groups);
   }

@@ -4,12 +4,14 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Questions;
@@ -35,30 +37,29 @@ public final class Settings {
   private static final String REQUIRE_SITES = "muster.require_sites";
   private static final String MAX_LAG = "muster.max_lag";
   private static final String AS_OF = "muster.as_of";
+  private static final String LOCAL = "muster.local";
+  private static final String SITES = "muster.sites";
+  private static final String KINDS = "muster.kinds";
+  private static final String REGIONS = "muster.regions";
   private static final String TIMEOUT = "statement_timeout";
 
   private static final ImmutableMap<String, String> DEFAULTS =
-      ImmutableMap.of(
-          MIN_COVERAGE,
-          Double.toString(Questions.DEFAULT_MIN_COVERAGE),
-          REQUIRE_SITES,
-          "",
-          MAX_LAG,
-          "",
-          AS_OF,
-          "",
-          TIMEOUT,
-          Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s",
-          "search_path",
-          "public",
-          "application_name",
-          "",
-          "transaction_isolation",
-          "read committed",
-          "transaction_read_only",
-          "on",
-          "max_identifier_length",
-          "63");
+      ImmutableMap.<String, String>builder()
+          .put(MIN_COVERAGE, Double.toString(Questions.DEFAULT_MIN_COVERAGE))
+          .put(REQUIRE_SITES, "")
+          .put(MAX_LAG, "")
+          .put(AS_OF, "")
+          .put(LOCAL, "off")
+          .put(SITES, "")
+          .put(KINDS, "")
+          .put(REGIONS, "")
+          .put(TIMEOUT, Questions.DEFAULT_DEADLINE_MILLIS / 1000 + "s")
+          .put("search_path", "public")
+          .put("application_name", "")
+          .put("transaction_isolation", "read committed")
+          .put("transaction_read_only", "on")
+          .put("max_identifier_length", "63")
+          .buildOrThrow();
 
   private static final int MOST_SETTINGS = 100;
   private static final int MOST_CHARACTERS = 1 << 18;
@@ -160,6 +161,15 @@ public final class Settings {
             sites(before).containsAll(sites(after))
                 ? before
                 : String.join(",", sites(before + "," + after)));
+    // Nor may the next try go to sites that were not meant to see it.
+    merged.merge(
+        LOCAL, later.getOrDefault(LOCAL, "off"), (before, after) -> isOn(after) ? after : before);
+    for (String list : List.of(SITES, KINDS, REGIONS)) {
+      merged.merge(
+          list,
+          later.getOrDefault(list, ""),
+          (before, after) -> sites(after).isEmpty() ? before : after);
+    }
     return merged;
   }
 
@@ -193,7 +203,14 @@ public final class Settings {
     if (!show(MAX_LAG).isEmpty()) {
       terms.setMaxLagMillis(millis(show(MAX_LAG)));
     }
-    return terms.build();
+    return isLocal()
+        ? terms.build()
+        : Audience.of(sites(show(SITES)), sites(show(KINDS)), sites(show(REGIONS)))
+            .address(terms.build());
+  }
+
+  boolean isLocal() throws SqlError {
+    return isOn(show(LOCAL));
   }
 
   long asOfMillis() throws SqlError {
@@ -219,6 +236,8 @@ public final class Settings {
     try {
       if (key.equals(MIN_COVERAGE)) {
         share(value);
+      } else if (key.equals(LOCAL)) {
+        isOn(value);
       } else if (key.equals(TIMEOUT) || (key.equals(MAX_LAG) && !value.isEmpty())) {
         millis(value);
       } else if (key.equals(AS_OF) && !value.isEmpty()) {
@@ -227,12 +246,20 @@ public final class Settings {
     } catch (IllegalArgumentException malformed) {
       throw new SqlError(State.INVALID_VALUE, "%s cannot be '%s'.".formatted(key, value))
           .withHint(
-              "A coverage is like 0.9, a duration like '5s', a time like '2027-01-04T13:00:00Z'.");
+              "A coverage is like 0.9, a switch is on or off, a duration like '5s', a time like '2027-01-04T13:00:00Z'.");
     }
   }
 
   private static ImmutableSet<String> sites(String names) {
     return ImmutableSet.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().split(names));
+  }
+
+  private static boolean isOn(String text) {
+    return switch (key(text)) {
+      case "on", "true", "yes", "1" -> true;
+      case "off", "false", "no", "0" -> false;
+      default -> throw new IllegalArgumentException(text);
+    };
   }
 
   private static double share(String text) {

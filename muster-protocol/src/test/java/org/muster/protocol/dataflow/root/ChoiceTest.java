@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
@@ -54,6 +55,7 @@ class ChoiceTest {
   private Choice choose(AggregateReport.Builder... seals) {
     return Choice.of(
         roster,
+        Audience.ALL,
         List.of(seals).stream().map(seal -> new Choice.Offer(null, null, seal.build())).toList(),
         _ -> MissingSite.Reason.UNREACHABLE);
   }
