@@ -44,13 +44,14 @@ final class Contributions {
     return Contribution.newBuilder().setAbsent(reason).build();
   }
 
-  Contribution ofCurrent(Query query, long leastSequence, Computation computation) throws SQLException, IOException {
+  Contribution ofCurrent(Query query, long leastSequence, Computation computation)
+      throws SQLException, IOException {
     if (store.hasLostLogs()) {
       return absent(MissingSite.Reason.RECOVERING);
     }
     // The last batch may be the one that keeps the site from being stale.
-long least = query.getTerms().hasMaxLagMillis() ? Long.MAX_VALUE : leastSequence;
-try (Snapshot snapshot = store.pinAtLeast(least)) {
+    long least = query.getTerms().hasMaxLagMillis() ? Long.MAX_VALUE : leastSequence;
+    try (Snapshot snapshot = store.pinAtLeast(least)) {
       // Pinning may have opened the store anew.
       if (store.hasLostLogs()) {
         return absent(MissingSite.Reason.RECOVERING);

@@ -57,7 +57,8 @@ public final class LocalEngine implements Engine {
   }
 
   @Override
-  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+  public Cancellable contribute(
+      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     Task.Calculation<Contribution> scan =
         workspace -> {
           started.run();
@@ -190,7 +191,9 @@ public final class LocalEngine implements Engine {
   private Cancellable queue(Query query, Task<?> task) {
     Cancellable queued = workers.submit(query, task);
     return () -> {
-      if (task.end()) { queued.cancel(); }
+      if (task.end()) {
+        queued.cancel();
+      }
     };
   }
 }

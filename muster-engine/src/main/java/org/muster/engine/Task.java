@@ -29,7 +29,7 @@ final class Task<T> implements Workers.Work {
   private final Consumer<Computed<T>> done;
 
   /** Whether it has been delivered or cancelled. Only the loop touches it. */
- private boolean isOver;
+  private boolean isOver;
 
   Task(
       Loop loop,
@@ -88,7 +88,11 @@ final class Task<T> implements Workers.Work {
   }
 
   /** Returns false if there is nothing left to stop. */
-boolean end() { boolean wasOpen = !isOver; isOver = true; return wasOpen; }
+  boolean end() {
+    boolean wasOpen = !isOver;
+    isOver = true;
+    return wasOpen;
+  }
 
   private void deliver(Computed<T> computed) {
     loop.execute(

@@ -1,7 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.duckdb.Execution;
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -18,6 +16,7 @@ import org.muster.core.memory.PeerMemory;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
+import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ScanThreads;
@@ -36,8 +35,6 @@ public final class Workers implements AutoCloseable {
 
   /** Fewer jobs run at once, down to two short ones, rather than have less memory than this. */
   private static final long LEAST_BYTES_FOR_A_THREAD = 160 << 20;
-
-  
 
   /** As {@link Lanes.Work}, with a workspace that is this work's alone while it runs. */
   interface Work {
@@ -95,12 +92,14 @@ public final class Workers implements AutoCloseable {
           @Override
           public void run() {
             Workspace workspace = borrow();
-long largeBefore = Execution.largeStatements();
-            
+            long largeBefore = Execution.largeStatements();
+
             try {
               work.run(workspace);
             } finally {
-              if (Execution.largeStatements() != largeBefore) { workspace.giveMemoryBack(); }
+              if (Execution.largeStatements() != largeBefore) {
+                workspace.giveMemoryBack();
+              }
               workspace.tidy();
               giveBack(workspace);
             }

@@ -14,10 +14,13 @@ record OwnStanding(BooleanSupplier rosterCaughtUp, Recovery recovery) implements
 
   @Override
   public void announce() {
-    recovery.announce(); }
+    recovery.announce();
+  }
 
-@Override
-public long confirmedSequence() { return recovery.confirmedSequence(); }
+  @Override
+  public long confirmedSequence() {
+    return recovery.confirmedSequence();
+  }
 
   @Override
   public void whenNoted(long sequence, Runnable task) {

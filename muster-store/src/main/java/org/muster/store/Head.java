@@ -126,9 +126,13 @@ public record Head(
   }
 
   boolean onlyAddsRecordsTo(Head earlier) {
-return sequence > earlier.sequence && blocklistSequence == earlier.blocklistSequence && cuts.equals(earlier.cuts) && doubts.equals(earlier.doubts); }
+    return sequence > earlier.sequence
+        && blocklistSequence == earlier.blocklistSequence
+        && cuts.equals(earlier.cuts)
+        && doubts.equals(earlier.doubts);
+  }
 
-Head after(Table table, HashCode content, RecordTimes added) {
+  Head after(Table table, HashCode content, RecordTimes added) {
     long blocklist = table == Table.BLOCKLIST ? sequence + 1 : blocklistSequence;
     return new Head(
         sequence + 1, link(table.getNumber(), content), blocklist, times.and(added), cuts, doubts);

@@ -1,22 +1,22 @@
 package org.muster.store;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The newest head, and the older ones that snapshots are still reading. Never blocks for long. */
 final class Pins {
   static final Duration LONGEST_REUSE = Duration.ofSeconds(1);
 
-private final Multiset<Head> pinned = HashMultiset.create();
+  private final Multiset<Head> pinned = HashMultiset.create();
   private Head newest;
 
-/** What {@link #pinAtLeast} gave last, unless more than log records have changed since. */
-private @Nullable Head reusable;
+  /** What {@link #pinAtLeast} gave last, unless more than log records have changed since. */
+  private @Nullable Head reusable;
 
-private long wasNewestAtNanos;
+  private long wasNewestAtNanos;
 
   Pins(Head head) {
     newest = head;
@@ -28,7 +28,9 @@ private long wasNewestAtNanos;
 
   /** Only for a head that is on disk. */
   synchronized void publish(Head head) {
-if (!head.onlyAddsRecordsTo(newest)) { reusable = null; }
+    if (!head.onlyAddsRecordsTo(newest)) {
+      reusable = null;
+    }
     newest = head;
   }
 
@@ -38,16 +40,23 @@ if (!head.onlyAddsRecordsTo(newest)) { reusable = null; }
   }
 
   /**
- * @param hasUnstoredGaps those are forgotten once a later batch has them, so this head must not be used after that batch
- */
-synchronized Head pinAtLeast(long sequence, boolean hasUnstoredGaps, long nowNanos) {
-if (reusable != null && !hasUnstoredGaps && reusable.sequence() >= sequence && reusable.sequence() < newest.sequence() && nowNanos - wasNewestAtNanos < LONGEST_REUSE.toNanos()) { return pin(reusable); }
-reusable = hasUnstoredGaps ? null : newest;
-wasNewestAtNanos = nowNanos;
-return pin();
-}
+   * @param hasUnstoredGaps those are forgotten once a later batch has them, so this head must not
+   *     be used after that batch
+   */
+  synchronized Head pinAtLeast(long sequence, boolean hasUnstoredGaps, long nowNanos) {
+    if (reusable != null
+        && !hasUnstoredGaps
+        && reusable.sequence() >= sequence
+        && reusable.sequence() < newest.sequence()
+        && nowNanos - wasNewestAtNanos < LONGEST_REUSE.toNanos()) {
+      return pin(reusable);
+    }
+    reusable = hasUnstoredGaps ? null : newest;
+    wasNewestAtNanos = nowNanos;
+    return pin();
+  }
 
-synchronized Head pin(Head earlier) {
+  synchronized Head pin(Head earlier) {
     pinned.add(earlier);
     return earlier;
   }

@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import java.util.function.Function;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -16,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
@@ -254,13 +253,16 @@ public final class SiteStore implements Closeable {
 
   /** Opens the newest snapshot, without running a statement. The caller must close it. */
   public Snapshot pin() throws StoreException {
-    return snapshot(_ -> pins.pin()); }
+    return snapshot(_ -> pins.pin());
+  }
 
-/**
- * Opens the snapshot that this method opened last, if it holds that batch and was the newest a moment ago, and otherwise the newest.
- */
-public Snapshot pinAtLeast(long sequence) throws StoreException {
-return snapshot(unstored -> pins.pinAtLeast(sequence, !unstored.isEmpty(), System.nanoTime())); }
+  /**
+   * Opens the snapshot that this method opened last, if it holds that batch and was the newest a
+   * moment ago, and otherwise the newest.
+   */
+  public Snapshot pinAtLeast(long sequence) throws StoreException {
+    return snapshot(unstored -> pins.pinAtLeast(sequence, !unstored.isEmpty(), System.nanoTime()));
+  }
 
   /**
    * Opens a snapshot that a manifest lists, less whatever has been dropped or withdrawn since.

@@ -1,17 +1,17 @@
 package org.muster.engine.duckdb;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.time.Duration;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +50,12 @@ public final class Execution {
   private static final long MOST_TEXT_IN_A_RUN = 4 * RowSink.RUN_BYTES;
 
   /** In this much processor time, DuckDB can fill some megabytes. */
-private static final Duration LONG_ENOUGH_TO_SWELL = Duration.ofMillis(20);
+  private static final Duration LONG_ENOUGH_TO_SWELL = Duration.ofMillis(20);
 
-private static final ThreadMXBean THREAD_TIMES = ManagementFactory.getThreadMXBean();
-private static final AtomicLong LARGE_STATEMENTS = new AtomicLong();
+  private static final ThreadMXBean THREAD_TIMES = ManagementFactory.getThreadMXBean();
+  private static final AtomicLong LARGE_STATEMENTS = new AtomicLong();
 
-/** Errors that would be the same on any peer. The others come from memory or the disk. */
+  /** Errors that would be the same on any peer. The others come from memory or the disk. */
   private static final List<String> QUERY_ERRORS =
       List.of(
           "Invalid Input",
@@ -178,7 +178,8 @@ private static final AtomicLong LARGE_STATEMENTS = new AtomicLong();
 
   private void run(ScopedValue.CallableOp<Boolean, SQLException> work) throws SQLException {
     long startNanos = THREAD_TIMES.getCurrentThreadCpuTime();
-try { var _ = call(work);
+    try {
+      var _ = call(work);
     } catch (UncheckedSqlException lackOfMemory) {
       throw lackOfMemory.failure();
     } catch (SQLException e) {
@@ -196,13 +197,19 @@ try { var _ = call(work);
           throw new QueryException(PROBLEMS.getOrDefault(kind, raised.problem()), raised.message());
         }
       }
-      throw e; } finally {
-if (THREAD_TIMES.getCurrentThreadCpuTime() - startNanos > LONG_ENOUGH_TO_SWELL.toNanos()) { LARGE_STATEMENTS.incrementAndGet(); }
-}
-outputs.forEach(Output::flush); }
+      throw e;
+    } finally {
+      if (THREAD_TIMES.getCurrentThreadCpuTime() - startNanos > LONG_ENOUGH_TO_SWELL.toNanos()) {
+        LARGE_STATEMENTS.incrementAndGet();
+      }
+    }
+    outputs.forEach(Output::flush);
+  }
 
-/** How many statements may have left much memory with the allocator that all databases share. */
-public static long largeStatements() { return LARGE_STATEMENTS.get(); }
+  /** How many statements may have left much memory with the allocator that all databases share. */
+  public static long largeStatements() {
+    return LARGE_STATEMENTS.get();
+  }
 
   static Execution current() {
     return CURRENT.get();

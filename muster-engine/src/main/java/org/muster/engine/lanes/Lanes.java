@@ -15,7 +15,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Interruption;
@@ -102,8 +101,7 @@ public final class Lanes implements AutoCloseable {
     final long bytesOfAPlace;
     final @Nullable Lane next;
     final Set<Run> running = new LinkedHashSet<>();
-    final NavigableSet<Job> waiting =
-        new TreeSet<>();
+    final NavigableSet<Job> waiting = new TreeSet<>();
 
     /** A moving average of how long a job keeps its place, by the clock. */
     double typicalNanos;
@@ -127,19 +125,22 @@ public final class Lanes implements AutoCloseable {
     final long number;
     final Work work;
     boolean cancelled;
- boolean isRunning;
+    boolean isRunning;
 
- Job(long precedence, long key, long number, Work work) {
+    Job(long precedence, long key, long number, Work work) {
       this.precedence = precedence;
       this.key = key;
       this.number = number;
-      this.work = work; }
+      this.work = work;
+    }
 
-@Override
-public int compareTo(Job other) {
-  if (precedence != other.precedence) { return Long.compare(precedence, other.precedence); }
-  return key != other.key ? Long.compare(key, other.key) : Long.compare(number, other.number);
-}
+    @Override
+    public int compareTo(Job other) {
+      if (precedence != other.precedence) {
+        return Long.compare(precedence, other.precedence);
+      }
+      return key != other.key ? Long.compare(key, other.key) : Long.compare(number, other.number);
+    }
   }
 
   /** One attempt at a job. It is made on the thread that runs it. */
@@ -337,7 +338,9 @@ public int compareTo(Job other) {
   /** Makes sure that a thread is awake for each job that has a free place. */
   private void startWhatCanStart() {
     int startable = 0;
-for (Lane lane : lanes) { startable += lane.startable(); }
+    for (Lane lane : lanes) {
+      startable += lane.startable();
+    }
     for (int i = 0; i < startable; i++) {
       notify();
     }
@@ -348,7 +351,9 @@ for (Lane lane : lanes) { startable += lane.startable(); }
 
   private List<Run> runs() {
     Set<Run> runs = new LinkedHashSet<>();
-    for (Lane lane : lanes) { runs.addAll(lane.running); }
+    for (Lane lane : lanes) {
+      runs.addAll(lane.running);
+    }
     runs.addAll(stuck);
     return new ArrayList<>(runs);
   }
@@ -406,7 +411,8 @@ for (Lane lane : lanes) { startable += lane.startable(); }
 
   private synchronized void finish(Run run, boolean stopped) {
     run.job.isRunning = false;
-stuck.remove(run); leaveLane(run);
+    stuck.remove(run);
+    leaveLane(run);
     idleThreads++;
     if (stopped && run.restartIn != null && !run.job.cancelled) {
       enqueue(run.job, run.restartIn);
@@ -432,8 +438,8 @@ stuck.remove(run); leaveLane(run);
     while (true) {
       List<Run> toStop = new ArrayList<>();
       long restNanos = SHORT_LIMIT.toNanos();
- Watch next;
- synchronized (this) {
+      Watch next;
+      synchronized (this) {
         List<Run> runs = runs();
         // From the last lane back, so that a job can take the place that another has just left.
         for (Run run : runs.reversed()) {
@@ -455,7 +461,9 @@ stuck.remove(run); leaveLane(run);
         watch = next;
         hasStartedSinceLook = false;
       }
-      for (Run run : toStop) { run.interruption.request(); }
+      for (Run run : toStop) {
+        run.interruption.request();
+      }
       switch (next) {
         case NONE -> LockSupport.park();
         case LOOSE -> LockSupport.parkNanos(Math.max(restNanos, SUPERVISION_PERIOD.toNanos()));

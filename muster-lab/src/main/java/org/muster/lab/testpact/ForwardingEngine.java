@@ -25,7 +25,8 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
-  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+  public Cancellable contribute(
+      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     return engine.contribute(query, leastSequence, started, done);
   }
 

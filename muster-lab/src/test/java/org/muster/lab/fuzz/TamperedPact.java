@@ -170,7 +170,8 @@ public final class TamperedPact {
     }
 
     @Override
-    public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+    public Cancellable contribute(
+        Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
       Contribution.Builder contribution = Contribution.newBuilder();
       contribution.getRowsBuilder().setBundle(bundle()).getSnapshotBuilder().setSite(site);
       return loop.schedule(0, () -> done.accept(contribution.build()));

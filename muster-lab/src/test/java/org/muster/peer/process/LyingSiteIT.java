@@ -126,8 +126,12 @@ class LyingSiteIT {
     }
 
     @Override
-    public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
-      return engine.contribute(query, leastSequence, started,
+    public Cancellable contribute(
+        Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+      return engine.contribute(
+          query,
+          leastSequence,
+          started,
           honest -> {
             Contribution.Builder forged = honest.toBuilder();
             if (honest.hasRows()) {

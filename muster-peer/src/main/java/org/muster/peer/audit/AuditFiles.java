@@ -209,8 +209,11 @@ public final class AuditFiles {
     long keptBytes = limitBytes - reserveBytes;
     open().renewReserve(reserveBytes);
     FairShares known = closeFinishedFiles();
-    String at = lastAppendedAt; if (at == null) { return Set.of(); }
-Instant now = Instant.parse(at);
+    String at = lastAppendedAt;
+    if (at == null) {
+      return Set.of();
+    }
+    Instant now = Instant.parse(at);
     known.trim(keptBytes, now);
     if (known.totalBytes() > keptBytes) {
       open().finishCurrent();

@@ -20,7 +20,7 @@ final class LoggedSql {
 
   private static final long ALWAYS_FITTING_CHARACTERS = MOST_BYTES / AuditFiles.bytesOf("\0");
 
-private static final String CUT = " /* ... cut ... */";
+  private static final String CUT = " /* ... cut ... */";
 
   private LoggedSql() {}
 
@@ -64,7 +64,8 @@ private static final String CUT = " /* ... cut ... */";
   }
 
   private static boolean fits(String text) {
-    return text.length() <= ALWAYS_FITTING_CHARACTERS || (text.length() <= MOST_BYTES && AuditFiles.bytesOf(text) <= MOST_BYTES);
+    return text.length() <= ALWAYS_FITTING_CHARACTERS
+        || (text.length() <= MOST_BYTES && AuditFiles.bytesOf(text) <= MOST_BYTES);
   }
 
   /** The longest run of whole characters at the start that takes no more than so many bytes. */

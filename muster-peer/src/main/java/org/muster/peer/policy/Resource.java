@@ -31,12 +31,12 @@ public enum Resource {
   AUDIT_BYTES(Rule.AUDIT_BYTES, Long.MAX_VALUE, 4L << 20);
 
   private final Rule rule;
-private final String key;
+  private final String key;
   private final Policy.Allowance standard;
 
   Resource(Rule rule, long perQuery, long perHour) {
     this.rule = rule;
-this.key = MissingSites.nameOf(rule);
+    this.key = MissingSites.nameOf(rule);
     this.standard = new Policy.Allowance(perQuery, perHour);
   }
 

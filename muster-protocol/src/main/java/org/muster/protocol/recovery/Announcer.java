@@ -108,9 +108,11 @@ final class Announcer {
     whenAllHaveNoted(() -> {});
   }
 
-  long notedSequence() { return lastNoted.getSequence(); }
+  long notedSequence() {
+    return lastNoted.getSequence();
+  }
 
-/** Runs the task once a quorum has noted the batches up to this one, or never. */
+  /** Runs the task once a quorum has noted the batches up to this one, or never. */
   void whenQuorumHas(long sequence, Runnable task) {
     if (sequence <= lastNoted.getSequence() && !mayBeOvertaken) {
       task.run();

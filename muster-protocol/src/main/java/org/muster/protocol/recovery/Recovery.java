@@ -54,8 +54,8 @@ public final class Recovery {
 
   private long provisionalSequence;
 
-/** The last batch whose sender may have been told that it is stored. */
-private long acknowledgedSequence;
+  /** The last batch whose sender may have been told that it is stored. */
+  private long acknowledgedSequence;
 
   /** Whether this run has found that its disk is empty or older. */
   private boolean wentBack;
@@ -97,7 +97,7 @@ private long acknowledgedSequence;
     run = loop.random().nextLong();
     atStart = history.newest();
     provisionalSequence = atStart.sequence();
-acknowledgedSequence = atStart.sequence();
+    acknowledgedSequence = atStart.sequence();
     inquiry = new WitnessInquiry(overlay, incarnation::isCredible, this::compare, () -> wentBack);
   }
 
@@ -197,7 +197,7 @@ acknowledgedSequence = atStart.sequence();
 
   /** Runs the task once others have noted every batch committed so far, or after a second. */
   public void whenNoted(Runnable task) {
-acknowledgedSequence = history.newest().sequence();
+    acknowledgedSequence = history.newest().sequence();
     Once once = new Once(task);
     limitWait(once);
     if (standing == Standing.INTACT) {
@@ -254,9 +254,11 @@ acknowledgedSequence = history.newest().sequence();
   }
 
   /** Returns the last batch that a quorum has noted, or that may have been acknowledged. */
-public long confirmedSequence() { return Math.max(acknowledgedSequence, announcer == null ? 0 : announcer.notedSequence()); }
+  public long confirmedSequence() {
+    return Math.max(acknowledgedSequence, announcer == null ? 0 : announcer.notedSequence());
+  }
 
-/** Protects batches that come during the check, and leaves the notes that it rests on alone. */
+  /** Protects batches that come during the check, and leaves the notes that it rests on alone. */
   private void noteProvisionally() {
     Note.Builder note = present();
     if (note.getSequence() == provisionalSequence) {

@@ -139,7 +139,8 @@ final class NameEngine implements Engine {
   }
 
   @Override
-  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+  public Cancellable contribute(
+      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     lastIssuedAt = query.getIssuedAtMillis();
     Contribution.Builder contribution = Contribution.newBuilder();
     contribution

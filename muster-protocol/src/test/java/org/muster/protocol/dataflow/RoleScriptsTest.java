@@ -297,8 +297,10 @@ class RoleScriptsTest {
     @Override
     public void announce() {}
 
-@Override
-public long confirmedSequence() { return Long.MAX_VALUE; }
+    @Override
+    public long confirmedSequence() {
+      return Long.MAX_VALUE;
+    }
 
     @Override
     public void whenNoted(long sequence, Runnable task) {

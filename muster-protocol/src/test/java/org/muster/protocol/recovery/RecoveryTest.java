@@ -96,21 +96,21 @@ class RecoveryTest {
   }
 
   @Test
-void aBatchIsConfirmedOnceItIsNotedOrAcknowledged() {
-Site site = startPact();
-site.batches.add(++contents);
-site.recovery.announce();
-assertThat(site.recovery.confirmedSequence()).isZero();
-world.runFor(1_000);
-assertThat(site.recovery.confirmedSequence()).isEqualTo(1);
+  void aBatchIsConfirmedOnceItIsNotedOrAcknowledged() {
+    Site site = startPact();
+    site.batches.add(++contents);
+    site.recovery.announce();
+    assertThat(site.recovery.confirmedSequence()).isZero();
+    world.runFor(1_000);
+    assertThat(site.recovery.confirmedSequence()).isEqualTo(1);
 
-world.network().partition(List.of(site.name));
-site.ingest();
-assertThat(site.recovery.confirmedSequence()).isEqualTo(2);
-}
+    world.network().partition(List.of(site.name));
+    site.ingest();
+    assertThat(site.recovery.confirmedSequence()).isEqualTo(2);
+  }
 
-@Test
-void aNoteOutlivesAPowerCutOfTheWholePact() {
+  @Test
+  void aNoteOutlivesAPowerCutOfTheWholePact() {
     Site site = startPact();
     Backup old = site.backUp();
     site.ingest();

@@ -53,7 +53,8 @@ public final class ModelEngine implements Engine {
   }
 
   @Override
-  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+  public Cancellable contribute(
+      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     Shape shape = Shape.of(query.getSql());
     double millis = site.charge(MILLIS_PER_JOB + shape.scanMillis() * site.scannedSize());
     return work.submit(query, millis, () -> done.accept(contribution(query, shape)));

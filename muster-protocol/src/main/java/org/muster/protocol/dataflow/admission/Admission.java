@@ -59,7 +59,7 @@ public final class Admission {
   private long busyUntil = Long.MIN_VALUE;
   private long crowdedUntil = Long.MIN_VALUE;
   private long usualWaitMillis;
-private long reviewedAt = Long.MIN_VALUE / 2;
+  private long reviewedAt = Long.MIN_VALUE / 2;
 
   public Admission(Overlay overlay, LongSupplier standstillMillis) {
     this.overlay = overlay;
@@ -141,9 +141,11 @@ private long reviewedAt = Long.MIN_VALUE / 2;
   }
 
   /** How long the pact's queries have lately taken. No one member can raise it. */
-public long usualWaitMillis() { return usualWaitMillis; }
+  public long usualWaitMillis() {
+    return usualWaitMillis;
+  }
 
-public boolean wasBusySince(long moment) {
+  public boolean wasBusySince(long moment) {
     return moment < busyUntil;
   }
 
@@ -190,9 +192,11 @@ public boolean wasBusySince(long moment) {
       crowdedUntil = overlay.loop().now() + BUSY_MEMORY_MILLIS;
     }
     List<Queue> views = pact.views();
-usualWaitMillis = Long.MAX_VALUE;
-for (Queue view : views) { usualWaitMillis = Math.min(usualWaitMillis, (long) view.measuredMillis()); }
-boolean othersSeeAFlood = pact.doOthersSeeAFlood();
+    usualWaitMillis = Long.MAX_VALUE;
+    for (Queue view : views) {
+      usualWaitMillis = Math.min(usualWaitMillis, (long) view.measuredMillis());
+    }
+    boolean othersSeeAFlood = pact.doOthersSeeAFlood();
     // Queries also pile up behind a partition, and there a refusal tells the analyst more.
     if (rule.isFlooded() || othersSeeAFlood || behind > 1 || isItselfBehind) {
       rule.review(views, othersSeeAFlood);

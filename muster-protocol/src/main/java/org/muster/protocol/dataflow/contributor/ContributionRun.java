@@ -1,11 +1,11 @@
 package org.muster.protocol.dataflow.contributor;
 
-import org.muster.core.query.LookUps;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.query.Contribution;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -16,7 +16,8 @@ import org.muster.protocol.dataflow.role.Context;
 
 /**
  * Takes one contribution through its steps, which stand here in their order: await the lists, be
- * admitted and logged, scan, hold, await a train, hash, await the witnesses, be released and logged, and sign.
+ * admitted and logged, scan, hold, await a train, hash, await the witnesses, be released and
+ * logged, and sign.
  */
 final class ContributionRun implements Cancellable {
   /** A signed contribution, and what must be asked before each copy of its rows leaves. */
@@ -25,7 +26,7 @@ final class ContributionRun implements Cancellable {
   private final Context context;
   private final Witnesses witnesses;
   private final Trains trains;
-private final Query query;
+  private final Query query;
   private final Supplier<List<String>> aggregators;
   private final Consumer<Result> done;
   private final SitePolicy.Check check;
@@ -34,7 +35,7 @@ private final Query query;
   /** The query with its lists' contents, until the engine has it. */
   private Query withLists;
 
-private Cancellable expected = Cancellable.NOTHING;
+  private Cancellable expected = Cancellable.NOTHING;
 
   /**
    * @param aggregators gives those that wait for the contribution just then
@@ -42,13 +43,15 @@ private Cancellable expected = Cancellable.NOTHING;
    */
   ContributionRun(
       Context context,
-      Witnesses witnesses, Trains trains, Query query,
+      Witnesses witnesses,
+      Trains trains,
+      Query query,
       Supplier<List<String>> aggregators,
       Consumer<Result> done) {
     this.context = context;
     this.witnesses = witnesses;
     this.trains = trains;
-this.query = query;
+    this.query = query;
     this.aggregators = aggregators;
     this.done = done;
     withLists = query;
@@ -77,16 +80,19 @@ this.query = query;
   }
 
   private void scan() {
-expected = trains.expectResult();
-scope.add(expected);
-    scope.add(context.engine().contribute(withLists, witnesses.confirmedSequence(), check::workStarted, this::hold));
+    expected = trains.expectResult();
+    scope.add(expected);
+    scope.add(
+        context
+            .engine()
+            .contribute(withLists, witnesses.confirmedSequence(), check::workStarted, this::hold));
     withLists = query;
   }
 
   /** Rows for which neither the heap nor the disk has room are given up. */
   private void hold(Contribution computed) {
     check.workEnded();
-expected.cancel();
+    expected.cancel();
     if (!computed.hasRows()) {
       finish(check.withoutRows(computed));
       return;
@@ -99,15 +105,16 @@ expected.cancel();
                 query,
                 List.of(rows.getBundle()),
                 orAbsent(
-                    Reason.OVERLOADED, held -> awaitTrain(rows.toBuilder().setBundle(held).build()))));
+                    Reason.OVERLOADED,
+                    held -> awaitTrain(rows.toBuilder().setBundle(held).build()))));
   }
 
   private void awaitTrain(Contribution.Rows rows) {
-boolean isUrgent = !trains.areRunning() || LookUps.isLookUp(query.getPlan());
-scope.add(trains.release(() -> hash(rows), isUrgent));
-}
+    boolean isUrgent = !trains.areRunning() || LookUps.isLookUp(query.getPlan());
+    scope.add(trains.release(() -> hash(rows), isUrgent));
+  }
 
-private void hash(Contribution.Rows rows) {
+  private void hash(Contribution.Rows rows) {
     context
         .transfers()
         .digest(

@@ -39,10 +39,10 @@ public final class Contributor {
   private static final long MOST_KEPT_BYTES = 32 << 20;
   private static final int MOST_QUERIES = 4_096;
 
-/** Requests that wait for a train are in no account of memory, so a larger one does not wait. */
-private static final int LARGEST_WAITING_REQUEST_BYTES = 64 << 10;
+  /** Requests that wait for a train are in no account of memory, so a larger one does not wait. */
+  private static final int LARGEST_WAITING_REQUEST_BYTES = 64 << 10;
 
-private static final long RELAXED_MILLIS = 1_000;
+  private static final long RELAXED_MILLIS = 1_000;
 
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
@@ -69,7 +69,7 @@ private static final long RELAXED_MILLIS = 1_000;
   private final SoftTable<ByteString, Entry> entries;
 
   private final DeltaQueue queue;
-private final Trains trains;
+  private final Trains trains;
 
   /** The requests whose replies have not left, whether they wait for the engine or the link. */
   private final Forecast owed;
@@ -83,7 +83,7 @@ private final Trains trains;
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.queue = new DeltaQueue(context);
-this.trains = new Trains(context.loop(), context.admission()::usualWaitMillis);
+    this.trains = new Trains(context.loop(), context.admission()::usualWaitMillis);
     this.owed = new Forecast(context.loop(), context.admission()::wasBusySince);
     context.admission().watch(queue::backlogMillis);
   }
@@ -94,15 +94,19 @@ this.trains = new Trains(context.loop(), context.admission()::usualWaitMillis);
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
-if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
-  // Other sites' replies wait for trains too, and probing for each would cost what trains save.
-  context.overlay().calls().relaxFor(RELAXED_MILLIS);
-  responder.onAbandoned(trains.takeUp(() -> open(request, responder))::cancel);
-} else { open(request, responder); }
-}
+    if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
+      // Other sites' replies wait for trains too, and probing for each would cost what trains save.
+      context.overlay().calls().relaxFor(RELAXED_MILLIS);
+      responder.onAbandoned(trains.takeUp(() -> open(request, responder))::cancel);
+    } else {
+      open(request, responder);
+    }
+  }
 
-private void open(ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
-context.signatures()
+  private void open(
+      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+    context
+        .signatures()
         .open(request.getQuery(), responder, absent(Reason.DECLINED), absent(Reason.OUTDATED))
         .ifPresent(query -> consider(query, request, responder));
   }
@@ -190,7 +194,10 @@ context.signatures()
     entries.put(key, entry, Timetable.longestWork(query));
     ContributionRun run =
         new ContributionRun(
-            context, witnesses, trains, query,
+            context,
+            witnesses,
+            trains,
+            query,
             () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
             result -> computed(key, entry, result));
     entry.work.add(run);

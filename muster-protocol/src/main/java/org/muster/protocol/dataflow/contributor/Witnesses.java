@@ -11,8 +11,10 @@ public interface Witnesses {
   /** Begins to have the newest batch noted. Only while the site may be counted. */
   void announce();
 
-/** The last batch that has been noted, or may have been acknowledged. A query must read that far. */
-long confirmedSequence();
+  /**
+   * The last batch that has been noted, or may have been acknowledged. A query must read that far.
+   */
+  long confirmedSequence();
 
   /** Runs the task once the batches up to this one are noted, or that has taken too long. */
   void whenNoted(long sequence, Runnable task);

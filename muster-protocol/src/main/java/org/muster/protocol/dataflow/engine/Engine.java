@@ -43,11 +43,13 @@ public interface Engine {
    *     they were committed within the last second, and no earlier contribution has read them
    * @param started called on any thread, each time that the work leaves a queue
    */
-  Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done);
+  Cancellable contribute(
+      Query query, long leastSequence, Runnable started, Consumer<Contribution> done);
 
-/** The same, on the newest snapshot. */
-default Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
-return contribute(query, Long.MAX_VALUE, started, done); }
+  /** The same, on the newest snapshot. */
+  default Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
+    return contribute(query, Long.MAX_VALUE, started, done);
+  }
 
   /**
    * Makes one bundle of some contributions. A contribution that no log could have produced is left

@@ -41,7 +41,8 @@ public final class WatchedEngine implements Engine {
   }
 
   @Override
-  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+  public Cancellable contribute(
+      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     return engine.contribute(query, leastSequence, started, moving(done));
   }
 

@@ -1,9 +1,9 @@
 package org.muster.protocol.dataflow.transfer;
 
-import java.util.ArrayList;
 import com.google.common.collect.Sets;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +39,12 @@ final class Spills {
   }
 
   static boolean isSpilled(Bundle rows) {
-    for (Batch batch : rows.getBatchesList()) { if (batch.getSpilled()) { return true; } }
-return false;
+    for (Batch batch : rows.getBatchesList()) {
+      if (batch.getSpilled()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The same rows, without any claim of their sender that they are on a disk. */
@@ -52,8 +56,10 @@ return false;
 
   static long bytesOnHeap(List<Bundle> blocks) {
     long bytes = 0;
-for (Batch batch : onHeap(blocks)) { bytes += batch.getSerializedSize(); }
-return bytes;
+    for (Batch batch : onHeap(blocks)) {
+      bytes += batch.getSerializedSize();
+    }
+    return bytes;
   }
 
   long totalBytes() {
@@ -115,8 +121,14 @@ return bytes;
   private static List<Batch> onHeap(List<Bundle> blocks) {
     Set<Batch> seen = Sets.newIdentityHashSet();
     List<Batch> batches = new ArrayList<>();
-for (Bundle block : blocks) { for (Batch batch : block.getBatchesList()) { if (!batch.getSpilled() && seen.add(batch)) { batches.add(batch); } } }
-return batches;
+    for (Bundle block : blocks) {
+      for (Batch batch : block.getBatchesList()) {
+        if (!batch.getSpilled() && seen.add(batch)) {
+          batches.add(batch);
+        }
+      }
+    }
+    return batches;
   }
 
   private static List<Bundle> replaced(List<Bundle> blocks, List<Batch> batches, Bundle spilled) {
