@@ -58,6 +58,7 @@ public final class Admission {
   private final FloodRule rule;
   private long busyUntil = Long.MIN_VALUE;
   private long crowdedUntil = Long.MIN_VALUE;
+  private long usualWaitMillis;
   private long reviewedAt = Long.MIN_VALUE / 2;
 
   public Admission(Overlay overlay, LongSupplier standstillMillis) {
@@ -139,6 +140,11 @@ public final class Admission {
     return wasBusySince(overlay.loop().now());
   }
 
+  /** How long the pact's queries have lately taken. No one member can raise it. */
+  public long usualWaitMillis() {
+    return usualWaitMillis;
+  }
+
   public boolean wasBusySince(long moment) {
     return moment < busyUntil;
   }
@@ -185,10 +191,15 @@ public final class Admission {
     if (behind > Math.max(1, CROWDED_SHARE * overlay.neighbours().size())) {
       crowdedUntil = overlay.loop().now() + BUSY_MEMORY_MILLIS;
     }
+    List<Queue> views = pact.views();
+    usualWaitMillis = Long.MAX_VALUE;
+    for (Queue view : views) {
+      usualWaitMillis = Math.min(usualWaitMillis, (long) view.measuredMillis());
+    }
     boolean othersSeeAFlood = pact.doOthersSeeAFlood();
     // Queries also pile up behind a partition, and there a refusal tells the analyst more.
     if (rule.isFlooded() || othersSeeAFlood || behind > 1 || isItselfBehind) {
-      rule.review(pact.views(), othersSeeAFlood);
+      rule.review(views, othersSeeAFlood);
     }
   }
 
