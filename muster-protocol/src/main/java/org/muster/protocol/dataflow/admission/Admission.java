@@ -29,7 +29,10 @@ public final class Admission {
   /** A peer with this much work waiting is behind. */
   private static final long BEHIND_MILLIS = 500;
 
-  private static final long REVIEW_GAP_MILLIS = 250;
+  private static final long REVIEW_GAP_MILLIS = 500;
+
+/** Fewer ends than this say little, so their mean is scaled down in proportion. */
+private static final double ENOUGH_ENDS = 20;
 
   /** The pact is busy if more than this share of the neighbours are behind. */
   private static final double BUSY_SHARE = 0.1;
@@ -66,7 +69,7 @@ private static final long NEVER = Long.MIN_VALUE / 2;
   private LongSupplier storingMillis = () -> 0;
   private LoadReport report = LoadReport.getDefaultInstance();
   private Cancellable reminder = Cancellable.NOTHING;
-  private int outside;
+  private int outside;private long usualWaitMillis;
   private long busyUntil = NEVER;
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
@@ -145,7 +148,10 @@ return counted;
     return wasBusySince(loop.now());
   }
 
-  public boolean wasBusySince(long moment) {
+  /** How long the pact's queries have lately taken. No one member can raise it by much. */
+public long usualWaitMillis() {return usualWaitMillis;}
+
+public boolean wasBusySince(long moment) {
     return moment < busyUntil;
   }
 
@@ -209,7 +215,8 @@ pact.heard(site, heard, cells.cellOf(site) == cells.cellOf(overlay.self()));
       busyUntil = loop.now() + BUSY_MEMORY_MILLIS;
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }
-    window.review();
+    usualWaitMillis = (long) (pact.count(LoadReport::getRecentWaitsMillis) / Math.max(ENOUGH_ENDS, pact.count(LoadReport::getRecentEnds)));
+window.review();
 steppingDown.review(engine.contributionMillis(), pact.median(LoadReport::getContributionMillis), this::stepDown);
 }
 

@@ -29,7 +29,7 @@ final class OwnLoad {
 
   private record Open(long number, Kind kind, long place, long since) {}
 
-  private record End(long at, Kind kind, Standing standing) {}
+  private record End(long at, int waitMillis, Kind kind, Standing standing) {}
 
   private final Loop loop;
   private final SequencedSet<Open> open = new LinkedHashSet<>();
@@ -46,7 +46,7 @@ final class OwnLoad {
     open.add(query);
     return standing -> {
       if (open.remove(query)) {
-        ends.add(new End(loop.now(), kind, standing));
+        ends.add(new End(loop.now(), (int) (loop.now() - query.since()), kind, standing));
       }
     };
   }
@@ -78,7 +78,7 @@ final class OwnLoad {
       case IN_TIME -> {
         report.setServed(report.getServed() + (end.kind() == Kind.LAST_PASS ? 1 : 0));
         report.setLookUpsServed(report.getLookUpsServed() + (end.kind() == Kind.LOOK_UP ? 1 : 0));
-        report.setRecentEnds(report.getRecentEnds() + (end.at() > loop.now() - RECENT_MILLIS ? 1 : 0));
+        if (end.at() > loop.now() - RECENT_MILLIS) {report.setRecentEnds(report.getRecentEnds() + 1).setRecentWaitsMillis(report.getRecentWaitsMillis() + end.waitMillis());}
       }
       case MISSED_BY_FEW -> report.setMissed(report.getMissed() + 1);
       case MISSED_BY_MANY -> report.setMissed(report.getMissed() + 1).setMissedByMany(report.getMissedByMany() + 1);

@@ -45,13 +45,15 @@ public long contributionMillis() {return (long) Math.ceil(contributionMillis);}
   }
 
   @Override
-  public Cancellable contribute(Query query, Runnable started, Consumer<Contribution> done) {
+
+  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     long since = loop.now();
-return engine.contribute(query, started, moving(contribution -> {
+return engine.contribute(query, leastSequence, started, moving(contribution -> {
 contributions = Math.min(contributions + 1, AVERAGED_CONTRIBUTIONS);
 contributionMillis += (loop.now() - since - contributionMillis) / contributions;
 done.accept(contribution);
 }));
+
   }
 
   @Override
