@@ -1,5 +1,6 @@
 package org.muster.sql;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -80,31 +81,18 @@ public final class Planner {
       Instant asOf,
       CostEstimator estimator,
       PassPlanner passes) {
-    return read(
-        sql,
-        (statement, kind) ->
-            firstPass(
-                statement, kind, attachments, asOf, estimator, passes, Distributor::distribute));
-  }
+    return firstPass(sql, attachments, asOf, estimator, passes, _ -> {}); }
+
+/** The same, and shows the reader the statement's tree as it was written. */
+public Pass firstPass(String sql, Attachments attachments, Instant asOf, CostEstimator estimator, PassPlanner passes, Consumer<QueryTree> reader) {
+return read(sql, (statement, kind) -> firstPass(bind(statement, asOf, attachments, reader), kind, asOf, estimator, passes, Distributor::distribute)); }
 
   /**
    * Plans a local question: in one pass, and for any number of rows. It throws as {@link
    * #firstPass} does.
    */
-  public Plan planLocally(
-      String sql, Attachments attachments, Instant asOf, CostEstimator estimator) {
-    return read(
-            sql,
-            (statement, kind) ->
-                firstPass(
-                    statement,
-                    kind,
-                    attachments,
-                    asOf,
-                    estimator,
-                    PassPlanner.NEVER,
-                    Distributor::distributeUnbounded))
-        .plan();
+  public Plan planLocally(String sql, Attachments attachments, Instant asOf, CostEstimator estimator, Consumer<QueryTree> reader) {
+return read(sql, (statement, kind) -> firstPass(bind(statement, asOf, attachments, reader), kind, asOf, estimator, PassPlanner.NEVER, Distributor::distributeUnbounded)).plan();
   }
 
   /**
@@ -133,15 +121,15 @@ public final class Planner {
     }
   }
 
-  private Pass firstPass(
-      Syntax statement,
-      Request.Kind kind,
-      Attachments attachments,
+  private static QueryTree bind(Syntax statement, Instant asOf, Attachments attachments, Consumer<QueryTree> reader) {
+QueryTree bound = QueryBinder.bind(statement, asOf, attachments); reader.accept(bound); return bound; }
+
+private Pass firstPass(QueryTree bound, Request.Kind kind,
       Instant asOf,
       CostEstimator estimator,
       PassPlanner passes,
       Function<QueryTree, Plan> distributor) {
-    QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
+    QueryTree query = Optimizer.prepare(bound);
     Plan plan = checked(distributor.apply(Optimizer.optimize(query)));
     var question = new PassPlanner.Question(query, plan, estimator, asOf);
     Function<Plan, List<String>> explain =

@@ -95,7 +95,7 @@ public final class CoverageText {
     List<List<String>> rows = new ArrayList<>();
     for (Missing site : manifest.missing()) {
       rows.add(
-          List.of(site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", ""));
+          List.of(site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", "", ""));
     }
     for (Answer.Covered site : manifest.covered()) {
       rows.add(
@@ -103,11 +103,11 @@ public final class CoverageText {
               site.site(),
               stateOf(site),
               Long.toString(site.sequence()),
-              Objects.requireNonNullElse(site.newestRecord(), ""),
+              Objects.requireNonNullElse(site.oldestRecord(), ""), Objects.requireNonNullElse(site.newestRecord(), ""),
               site.snapshot()));
     }
     return TextTable.of(
-        List.of("site", "state", "sequence", "newest record", "snapshot"),
+        List.of("site", "state", "sequence", "oldest record", "newest record", "snapshot"),
         rows,
         column -> column == 2);
   }

@@ -1,5 +1,8 @@
 package org.muster.lab.testpact;
 
+import java.sql.SQLException;
+import java.sql.DriverManager;
+import java.sql.Connection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -46,7 +49,9 @@ public final class RunningPact implements BeforeAllCallback, AfterEachCallback, 
     return get().site(number);
   }
 
-  /** One counter, summed over the sites that are given. */
+  public static Connection connect(PactSite site, String token) throws SQLException { return DriverManager.getConnection("jdbc:postgresql://" + site.sqlAddress() + "/muster", "any", token); }
+
+/** One counter, summed over the sites that are given. */
   public static long total(List<PactSite> sites, String counter) throws IOException {
     long total = 0;
     for (PactSite site : sites) {

@@ -147,8 +147,7 @@ class LocalQuestionsIT {
   }
 
   private static Connection connect(String token) throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster", "any", token);
+    return RunningPact.connect(pact.site(0), token);
   }
 
   /** What the site's audit log says of the questions that hold this text. */

@@ -107,10 +107,7 @@ class ScopedQuestionsIT {
   @Test
   void theSqlPortKeepsItsSitesAfterARollback() throws SQLException {
     try (Connection connection =
-            DriverManager.getConnection(
-                "jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster",
-                "any",
-                pact.site(0).token());
+            RunningPact.connect(pact.site(0), pact.site(0).token());
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");

@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import org.muster.core.roster.Roster;
 import java.time.Instant;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ final class LocalInquiry implements Lanes.Work {
    * @param audit is told of each query, on the loop
    */
   record Site(
-      String name,
+      String name, Supplier<Roster> roster,
       Loop loop,
       SharedResources resources,
       LocalEngine engine,
@@ -57,7 +58,7 @@ final class LocalInquiry implements Lanes.Work {
   }
 
   private final Site site;
-  private final Question question;
+  private final Question question; private final Cautioner cautioner = new Cautioner();
   private final Query.Builder query;
   private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
@@ -104,11 +105,11 @@ final class LocalInquiry implements Lanes.Work {
                   question.sql(),
                   attachments,
                   Instant.ofEpochMilli(question.asOfMillis()),
-                  new CostEstimator(site.statistics().get(), 1));
+                  new CostEstimator(site.statistics().get(), 1), tree -> cautioner.read(tree, site.roster().get().find(site.name()).stream().toList()));
       Query planned =
           query
               .clone()
-              .setPlan(plan)
+              .setPlan(plan).setCautions(cautioner.about(plan, question.asOfMillis()))
               .addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList())
               .build();
       site.loop().execute(() -> compute(planned));
@@ -126,7 +127,7 @@ final class LocalInquiry implements Lanes.Work {
   private void compute(Query planned) {
     Query asked =
         site.hasLostLogs().getAsBoolean()
-            ? planned.toBuilder().addWarnings(RECOVERING).build()
+            ? planned.toBuilder().setCautions(planned.getCautions().toBuilder().addWarnings(RECOVERING)).build()
             : planned;
     site.audit().accept(asked);
     CompletableFuture<Computed<OwnRows>> work = site.engine().readOwnLogs(asked);

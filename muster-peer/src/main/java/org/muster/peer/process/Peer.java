@@ -214,7 +214,7 @@ final class Peer implements Closeable {
 
   private LocalInquiry.Site ownLogs(ProtocolStack stack, StatisticsCache statistics) {
     return new LocalInquiry.Site(
-        configuration.site(),
+        configuration.site(), stack.overlay()::roster,
         loop,
         resources,
         engine,

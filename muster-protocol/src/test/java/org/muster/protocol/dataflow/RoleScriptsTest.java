@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow;
 
+import org.muster.core.query.Cautions;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -176,7 +177,7 @@ class RoleScriptsTest {
     asker.dataflow().dateQuestionsFrom(() -> rightTime, () -> rightTime);
     peers.values().forEach(peer -> peer.engine().hold());
     Terms terms = Terms.newBuilder().setDeadlineMillis(DEADLINE_MILLIS).build();
-    var question = new PlannedQuestion("", NameEngine.plan(), 0, terms, "alice", true);
+    var question = new PlannedQuestion("", NameEngine.plan(), 0, terms, "alice", true, Cautions.getDefaultInstance());
     var _ = asker.dataflow().ask(question, DEADLINE_MILLIS, _ -> {});
     world.runFor(1_000);
 

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.asking;
 
+import org.muster.core.query.Cautions;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Terms;
 
@@ -9,8 +10,8 @@ import org.muster.core.query.Terms;
  * @param isScout whether the answer only guides a later pass. It is then checked, but not stored
  */
 public record PlannedQuestion(
-    String sql, Plan plan, long asOfMillis, Terms terms, String analyst, boolean isScout) {
+    String sql, Plan plan, long asOfMillis, Terms terms, String analyst, boolean isScout, Cautions cautions) {
   public PlannedQuestion(String sql, Plan plan, long asOfMillis, Terms terms, String analyst) {
-    this(sql, plan, asOfMillis, terms, analyst, false);
+    this(sql, plan, asOfMillis, terms, analyst, false, Cautions.getDefaultInstance());
   }
 }
