@@ -2,12 +2,21 @@ package org.muster.store;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The newest head, and the older ones that snapshots are still reading. Never blocks for long. */
 final class Pins {
+  static final Duration LONGEST_REUSE = Duration.ofSeconds(1);
+
   private final Multiset<Head> pinned = HashMultiset.create();
   private Head newest;
+
+  /** What {@link #pinAtLeast} gave last, unless more than log records have changed since. */
+  private @Nullable Head reusable;
+
+  private long wasNewestAtNanos;
 
   Pins(Head head) {
     newest = head;
@@ -19,12 +28,32 @@ final class Pins {
 
   /** Only for a head that is on disk. */
   synchronized void publish(Head head) {
+    if (!head.onlyAddsRecordsTo(newest)) {
+      reusable = null;
+    }
     newest = head;
   }
 
   synchronized Head pin() {
     pinned.add(newest);
     return newest;
+  }
+
+  /**
+   * @param hasUnstoredGaps those are forgotten once a later batch has them, so this head must not
+   *     be used after that batch
+   */
+  synchronized Head pinAtLeast(long sequence, boolean hasUnstoredGaps, long nowNanos) {
+    if (reusable != null
+        && !hasUnstoredGaps
+        && reusable.sequence() >= sequence
+        && reusable.sequence() < newest.sequence()
+        && nowNanos - wasNewestAtNanos < LONGEST_REUSE.toNanos()) {
+      return pin(reusable);
+    }
+    reusable = hasUnstoredGaps ? null : newest;
+    wasNewestAtNanos = nowNanos;
+    return pin();
   }
 
   synchronized Head pin(Head earlier) {
