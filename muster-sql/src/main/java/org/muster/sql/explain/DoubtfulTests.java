@@ -107,7 +107,8 @@ public final class DoubtfulTests {
   }
 
   private boolean equatesSites(Term term) {
-    return term.argumentsOf(Operator.AND).stream().anyMatch(this::equatesSites)
+    // An IN of rows is bound to its test, and to a search for rows where that test is NULL.
+return Stream.of(Operator.AND, Operator.IS_NULL).flatMap(around -> term.argumentsOf(around).stream()).anyMatch(this::equatesSites)
         || (term.is(Operator.EQUAL) && term.argumentsOf(Operator.EQUAL).stream().allMatch(side -> nameOf(side).equals("site")));
   }
 
