@@ -10,10 +10,7 @@ import org.muster.core.plan.Measure;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 
-/**
- * An aggregate that is simple enough for {@link Totals}: counts, sums, extremes and logic over
- * whole numbers, by keys that are equal when their bits are. Every other aggregate is DuckDB's.
- */
+/** An aggregate whose measures {@link Totals} can keep. Every other aggregate is DuckDB's. */
 public final class Combiner {
   private static final Set<Field> WHOLE = EnumSet.of(Field.INTEGER, Field.BIGINT, Field.HUGEINT);
   private static final Set<Field> SIGNED =
@@ -24,6 +21,8 @@ public final class Combiner {
 
   private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
+  private final List<Totals.Further> further = new ArrayList<>();
+  private final List<Field> measureFields = new ArrayList<>();
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
@@ -33,14 +32,12 @@ public final class Combiner {
   }
 
   public static Optional<Combiner> forTotals(Aggregate aggregate, List<Type> inputTypes) {
-    if (aggregate.getKeysCount() + aggregate.getMeasuresCount() == 0 || inputTypes.isEmpty()) {
+    if (aggregate.getKeysCount() + aggregate.getMeasuresCount() == 0) {
       return Optional.empty();
     }
     Combiner combiner = new Combiner(inputTypes, aggregate.getKeysList());
     boolean simple =
-        !Field.of(combiner.resultTypes).contains(Field.DOUBLE)
-            && aggregate.getMeasuresList().stream()
-                .allMatch(measure -> combiner.add(measure, inputTypes));
+        aggregate.getMeasuresList().stream().allMatch(measure -> combiner.add(measure, inputTypes));
     return simple ? Optional.of(combiner) : Optional.empty();
   }
 
@@ -54,10 +51,20 @@ public final class Combiner {
   }
 
   public Totals totals(int groups) {
-    return new Totals(steps, groups);
+    return new Totals(steps, further, measureFields, groups);
   }
 
   private boolean add(Measure measure, List<Type> inputTypes) {
+    int first = measureFields.size();
+    measureFields.addAll(Field.of(measure.getType()));
+    resultTypes.add(measure.getType());
+    return addStep(measure, inputTypes)
+        || Accumulator.of(measure, inputTypes)
+            .map(maker -> further.add(new Totals.Further(maker, first, measureFields.size())))
+            .isPresent();
+  }
+
+  private boolean addStep(Measure measure, List<Type> inputTypes) {
     List<Type> distinct =
         measure.getDistinct()
             ? measure.getArgumentsList().stream()
@@ -90,7 +97,6 @@ public final class Combiner {
         };
     if (kind != null) {
       steps.add(new Totals.Step(kind, field, result, Field.of(distinct)));
-      resultTypes.add(measure.getType());
     }
     return kind != null;
   }
