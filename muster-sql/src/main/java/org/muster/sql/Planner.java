@@ -1,6 +1,5 @@
 package org.muster.sql;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListReference;
@@ -81,18 +81,50 @@ public final class Planner {
       Instant asOf,
       CostEstimator estimator,
       PassPlanner passes) {
-    return firstPass(sql, attachments, asOf, estimator, passes, _ -> {}); }
+    return firstPass(sql, attachments, asOf, estimator, passes, _ -> {});
+  }
 
-/** The same, and shows the reader the statement's tree as it was written. */
-public Pass firstPass(String sql, Attachments attachments, Instant asOf, CostEstimator estimator, PassPlanner passes, Consumer<QueryTree> reader) {
-return read(sql, (statement, kind) -> firstPass(bind(statement, asOf, attachments, reader), kind, asOf, estimator, passes, Distributor::distribute)); }
+  /** The same, and shows the reader the statement's tree as it was written. */
+  public Pass firstPass(
+      String sql,
+      Attachments attachments,
+      Instant asOf,
+      CostEstimator estimator,
+      PassPlanner passes,
+      Consumer<QueryTree> reader) {
+    return read(
+        sql,
+        (statement, kind) ->
+            firstPass(
+                bind(statement, asOf, attachments, reader),
+                kind,
+                asOf,
+                estimator,
+                passes,
+                Distributor::distribute));
+  }
 
   /**
    * Plans a local question: in one pass, and for any number of rows. It throws as {@link
    * #firstPass} does.
    */
-  public Plan planLocally(String sql, Attachments attachments, Instant asOf, CostEstimator estimator, Consumer<QueryTree> reader) {
-return read(sql, (statement, kind) -> firstPass(bind(statement, asOf, attachments, reader), kind, asOf, estimator, PassPlanner.NEVER, Distributor::distributeUnbounded)).plan();
+  public Plan planLocally(
+      String sql,
+      Attachments attachments,
+      Instant asOf,
+      CostEstimator estimator,
+      Consumer<QueryTree> reader) {
+    return read(
+            sql,
+            (statement, kind) ->
+                firstPass(
+                    bind(statement, asOf, attachments, reader),
+                    kind,
+                    asOf,
+                    estimator,
+                    PassPlanner.NEVER,
+                    Distributor::distributeUnbounded))
+        .plan();
   }
 
   /**
@@ -121,10 +153,16 @@ return read(sql, (statement, kind) -> firstPass(bind(statement, asOf, attachment
     }
   }
 
-  private static QueryTree bind(Syntax statement, Instant asOf, Attachments attachments, Consumer<QueryTree> reader) {
-QueryTree bound = QueryBinder.bind(statement, asOf, attachments); reader.accept(bound); return bound; }
+  private static QueryTree bind(
+      Syntax statement, Instant asOf, Attachments attachments, Consumer<QueryTree> reader) {
+    QueryTree bound = QueryBinder.bind(statement, asOf, attachments);
+    reader.accept(bound);
+    return bound;
+  }
 
-private Pass firstPass(QueryTree bound, Request.Kind kind,
+  private Pass firstPass(
+      QueryTree bound,
+      Request.Kind kind,
       Instant asOf,
       CostEstimator estimator,
       PassPlanner passes,

@@ -95,7 +95,8 @@ public final class CoverageText {
     List<List<String>> rows = new ArrayList<>();
     for (Missing site : manifest.missing()) {
       rows.add(
-          List.of(site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", "", ""));
+          List.of(
+              site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", "", ""));
     }
     for (Answer.Covered site : manifest.covered()) {
       rows.add(
@@ -103,7 +104,8 @@ public final class CoverageText {
               site.site(),
               stateOf(site),
               Long.toString(site.sequence()),
-              Objects.requireNonNullElse(site.oldestRecord(), ""), Objects.requireNonNullElse(site.newestRecord(), ""),
+              Objects.requireNonNullElse(site.oldestRecord(), ""),
+              Objects.requireNonNullElse(site.newestRecord(), ""),
               site.snapshot()));
     }
     return TextTable.of(

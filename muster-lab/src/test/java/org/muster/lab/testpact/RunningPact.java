@@ -1,8 +1,5 @@
 package org.muster.lab.testpact;
 
-import java.sql.SQLException;
-import java.sql.DriverManager;
-import java.sql.Connection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -10,6 +7,9 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -49,9 +49,12 @@ public final class RunningPact implements BeforeAllCallback, AfterEachCallback, 
     return get().site(number);
   }
 
-  public static Connection connect(PactSite site, String token) throws SQLException { return DriverManager.getConnection("jdbc:postgresql://" + site.sqlAddress() + "/muster", "any", token); }
+  public static Connection connect(PactSite site, String token) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + site.sqlAddress() + "/muster", "any", token);
+  }
 
-/** One counter, summed over the sites that are given. */
+  /** One counter, summed over the sites that are given. */
   public static long total(List<PactSite> sites, String counter) throws IOException {
     long total = 0;
     for (PactSite site : sites) {

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -106,8 +105,7 @@ class ScopedQuestionsIT {
 
   @Test
   void theSqlPortKeepsItsSitesAfterARollback() throws SQLException {
-    try (Connection connection =
-            RunningPact.connect(pact.site(0), pact.site(0).token());
+    try (Connection connection = RunningPact.connect(pact.site(0), pact.site(0).token());
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");

@@ -2,42 +2,56 @@ package org.muster.peer.api;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.sql.SQLException;
-import org.muster.lab.testpact.RunningPact;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.muster.lab.testpact.PactDesign;
-import java.util.stream.IntStream;
-import java.time.Instant;
-import java.io.IOException;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.net.http.HttpRequest.BodyPublishers;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.Connection;
-import java.sql.Statement;
-import org.muster.client.Question;
 import org.muster.client.Answer;
+import org.muster.client.Question;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.RunningPact;
 
-/** An empty answer under the default policy says why it may not mean "no". Only the last site has logs. */
+/**
+ * An empty answer under the default policy says why it may not mean "no". Only the last site has
+ * logs.
+ */
 class WarningsIT {
   private static final int SOURCES = 30_000;
   private static final String FLOOD = "SELECT DISTINCT src_ip FROM flows WHERE src_port = 11211";
 
   @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(2).withDefaultPolicy(true)).owning("10.0.0.0/8");
+  static final RunningPact pact =
+      new RunningPact(PactDesign.of(2).withDefaultPolicy(true)).owning("10.0.0.0/8");
 
   @BeforeAll
   static void flood() throws IOException {
     Instant now = Instant.now();
-    String flows = IntStream.range(0, SOURCES).mapToObj(source -> "%s,198.18.%d.%d,10.0.0.1,11211,17,1,1400".formatted(now.minusMillis(80L * source), source / 256, source % 256))
-        .collect(joining("\n", "ts,src_ip,dst_ip,src_port,proto,packets,bytes\n", "\n"));
+    String flows =
+        IntStream.range(0, SOURCES)
+            .mapToObj(
+                source ->
+                    "%s,198.18.%d.%d,10.0.0.1,11211,17,1,1400"
+                        .formatted(now.minusMillis(80L * source), source / 256, source % 256))
+            .collect(joining("\n", "ts,src_ip,dst_ip,src_port,proto,packets,bytes\n", "\n"));
     pact.site(1).client().ingest("flows", BodyPublishers.ofString(flows), "flood");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
       true                                                             | withheld       | lack those of site-0001
       direction = 'in'                                                 | never_matches  | external, inbound
       ts BETWEEN now() - INTERVAL '90 days' AND now() - INTERVAL '30 days' | partial_window | those of 2 none
@@ -45,8 +59,10 @@ class WarningsIT {
       proto = 6 AND ts > now() - INTERVAL '30 minutes'                 | partial_window | logs of 1 of 2
       dst_ip <<= '10.0.0.0/8'                                          | masked         | private address
       """)
-  void anEmptyAnswerHasJustTheWarningThatExplainsIt(String test, String code, String words) throws IOException {
-    Answer answer = pact.site(0).client().ask(Question.of(FLOOD + " AND " + test).withMinCoverage(0.5));
+  void anEmptyAnswerHasJustTheWarningThatExplainsIt(String test, String code, String words)
+      throws IOException {
+    Answer answer =
+        pact.site(0).client().ask(Question.of(FLOOD + " AND " + test).withMinCoverage(0.5));
     assertThat(answer.rows()).isEmpty();
     assertThat(answer.warnings()).extracting(Answer.Warning::code).containsExactly(code);
     assertThat(answer.warnings().getFirst().message()).contains(words);
@@ -54,14 +70,22 @@ class WarningsIT {
 
   @Test
   void anEverydayQuestionHasNone() throws IOException {
-    assertThat(pact.site(0).client().ask(Question.of("SELECT dst_ip, count(*) FROM flows GROUP BY 1")).warnings()).isEmpty();
+    assertThat(
+            pact.site(0)
+                .client()
+                .ask(Question.of("SELECT dst_ip, count(*) FROM flows GROUP BY 1"))
+                .warnings())
+        .isEmpty();
   }
 
   @Test
   void aDashboardSeesThatTheSiteItNamedIsMissing() throws SQLException {
-    try (Connection connection = RunningPact.connect(pact.site(0), pact.site(0).token()); Statement statement = connection.createStatement()) {
+    try (Connection connection = RunningPact.connect(pact.site(0), pact.site(0).token());
+        Statement statement = connection.createStatement()) {
       statement.execute("SET muster.min_coverage = 0.5; SET muster.max_lag = '1h'");
-      ResultSet rows = statement.executeQuery("SELECT count(*), muster_warnings() FROM flows WHERE site = 'site-0000'");
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT count(*), muster_warnings() FROM flows WHERE site = 'site-0000'");
       assertThat(rows.next()).isTrue();
       assertThat(rows.getString(2)).isEqualTo("named_site_missing");
     }

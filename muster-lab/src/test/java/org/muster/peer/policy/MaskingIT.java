@@ -125,7 +125,9 @@ class MaskingIT {
       Answer answer =
           ask(carrier, "SELECT DISTINCT site FROM firewall WHERE " + window + " AND " + test);
       assertThat(firstColumn(answer)).containsExactly(carrier.site());
-      assertThat(answer.warnings()).extracting(Answer.Warning::code).containsExactly("partial_window", "masked");
+      assertThat(answer.warnings())
+          .extracting(Answer.Warning::code)
+          .containsExactly("partial_window", "masked");
     }
   }
 
@@ -195,7 +197,8 @@ class MaskingIT {
   }
 
   @Test
-  void everyClientShowsTheWarningButOnlyIfAMaskedColumnIsCompared() throws Exception { String sql = "SELECT count(*) FROM firewall WHERE src_ip = '203.0.113.9'";
+  void everyClientShowsTheWarningButOnlyIfAMaskedColumnIsCompared() throws Exception {
+    String sql = "SELECT count(*) FROM firewall WHERE src_ip = '203.0.113.9'";
     String warning = "2 covered sites show their own hosts as pseudonyms";
     Result printed = through(carrier, "query", sql);
     assertThat(printed.out() + printed.err()).contains(warning);
@@ -207,7 +210,9 @@ class MaskingIT {
       assertThat((Iterable<Throwable>) statement.getWarnings())
           .anyMatch(each -> String.valueOf(each.getMessage()).contains(warning));
     }
-    assertThat(ask(carrier, "SELECT action, count(DISTINCT src_ip) FROM firewall GROUP BY 1").warnings())
+    assertThat(
+            ask(carrier, "SELECT action, count(DISTINCT src_ip) FROM firewall GROUP BY 1")
+                .warnings())
         .isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.core.roster.Roster;
 import java.time.Instant;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +13,7 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
+import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.engine.LocalEngine;
@@ -44,7 +44,8 @@ final class LocalInquiry implements Lanes.Work {
    * @param audit is told of each query, on the loop
    */
   record Site(
-      String name, Supplier<Roster> roster,
+      String name,
+      Supplier<Roster> roster,
       Loop loop,
       SharedResources resources,
       LocalEngine engine,
@@ -58,7 +59,8 @@ final class LocalInquiry implements Lanes.Work {
   }
 
   private final Site site;
-  private final Question question; private final Cautioner cautioner = new Cautioner();
+  private final Question question;
+  private final Cautioner cautioner = new Cautioner();
   private final Query.Builder query;
   private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
@@ -105,11 +107,15 @@ final class LocalInquiry implements Lanes.Work {
                   question.sql(),
                   attachments,
                   Instant.ofEpochMilli(question.asOfMillis()),
-                  new CostEstimator(site.statistics().get(), 1), tree -> cautioner.read(tree, site.roster().get().find(site.name()).stream().toList()));
+                  new CostEstimator(site.statistics().get(), 1),
+                  tree ->
+                      cautioner.read(
+                          tree, site.roster().get().find(site.name()).stream().toList()));
       Query planned =
           query
               .clone()
-              .setPlan(plan).setCautions(cautioner.about(plan, question.asOfMillis()))
+              .setPlan(plan)
+              .setCautions(cautioner.about(plan, question.asOfMillis()))
               .addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList())
               .build();
       site.loop().execute(() -> compute(planned));
@@ -127,7 +133,9 @@ final class LocalInquiry implements Lanes.Work {
   private void compute(Query planned) {
     Query asked =
         site.hasLostLogs().getAsBoolean()
-            ? planned.toBuilder().setCautions(planned.getCautions().toBuilder().addWarnings(RECOVERING)).build()
+            ? planned.toBuilder()
+                .setCautions(planned.getCautions().toBuilder().addWarnings(RECOVERING))
+                .build()
             : planned;
     site.audit().accept(asked);
     CompletableFuture<Computed<OwnRows>> work = site.engine().readOwnLogs(asked);

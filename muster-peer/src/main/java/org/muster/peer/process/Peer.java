@@ -214,7 +214,8 @@ final class Peer implements Closeable {
 
   private LocalInquiry.Site ownLogs(ProtocolStack stack, StatisticsCache statistics) {
     return new LocalInquiry.Site(
-        configuration.site(), stack.overlay()::roster,
+        configuration.site(),
+        stack.overlay()::roster,
         loop,
         resources,
         engine,

@@ -1,41 +1,47 @@
 package org.muster.protocol.answers;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.muster.core.query.MissingSite;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.ImmutableSet;
-import java.util.HashSet;
-import org.muster.core.query.Decline;
-import org.muster.core.query.Cautions;
-import java.util.List;
 import java.util.stream.Stream;
 import org.muster.core.masking.Pseudonyms;
-import org.muster.core.plan.Column;
-import org.muster.core.plan.Plan;
-import org.muster.core.plan.Relation;
-import org.muster.core.plan.RelationTrees;
-import org.muster.core.plan.Table;
+import org.muster.core.query.Cautions;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.query.Decline;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
-import org.muster.core.schema.Schema;
 
 /** What a reader should know about an answer, besides its manifest. */
 final class AnswerWarnings {
 
   /** Exporters report late, so a site's logs may end this long before a window does. */
-private static final long USUAL_LAG_MILLIS = 600_000;
+  private static final long USUAL_LAG_MILLIS = 600_000;
 
-private static final int NAMES_SHOWN = 5;
-private static final ImmutableSet<Decline.Rule> RULES_OF_SIZE = ImmutableSet.of(Decline.Rule.DISCLOSED_ROWS, Decline.Rule.DISCLOSED_BYTES, Decline.Rule.STATISTICS_BYTES, Decline.Rule.TRANSIT_BYTES);
+  private static final int NAMES_SHOWN = 5;
+  private static final ImmutableSet<Decline.Rule> RULES_OF_SIZE =
+      ImmutableSet.of(
+          Decline.Rule.DISCLOSED_ROWS,
+          Decline.Rule.DISCLOSED_BYTES,
+          Decline.Rule.STATISTICS_BYTES,
+          Decline.Rule.TRANSIT_BYTES);
 
-private AnswerWarnings() {}
+  private AnswerWarnings() {}
 
   static List<Warning> of(Query query, Manifest manifest) {
-    Cautions cautions = query.getCautions(); return Stream.of(cautions.getWarningsList(), ofDeclines(manifest), ofNamedSites(cautions, manifest), ofWindow(cautions, manifest), ofGaps(manifest), ofMasking(cautions, manifest))
+    Cautions cautions = query.getCautions();
+    return Stream.of(
+            cautions.getWarningsList(),
+            ofDeclines(manifest),
+            ofNamedSites(cautions, manifest),
+            ofWindow(cautions, manifest),
+            ofGaps(manifest),
+            ofMasking(cautions, manifest))
         .flatMap(List::stream)
         .toList();
   }
@@ -54,43 +60,76 @@ private AnswerWarnings() {}
                 + " some records of the time that this question reads. The manifest lists the gaps."));
   }
 
+  private static List<Warning> ofDeclines(Manifest manifest) {
+    return ofMissing(
+        manifest,
+        site -> RULES_OF_SIZE.contains(site.getDecline().getRule()),
+        "withheld",
+        "The rows lack those of %s, where this question needs more than the policy releases. Sites with many matches decline first, so they may be the ones that matter.");
+  }
 
-private static List<Warning> ofDeclines(Manifest manifest) {
-return ofMissing(manifest, site -> RULES_OF_SIZE.contains(site.getDecline().getRule()), "withheld",
-"The rows lack those of %s, where this question needs more than the policy releases. Sites with many matches decline first, so they may be the ones that matter.");
-}
+  private static List<Warning> ofNamedSites(Cautions cautions, Manifest manifest) {
+    Set<String> named = new HashSet<>(cautions.getNamedSitesList());
+    return ofMissing(
+        manifest,
+        site -> named.contains(site.getSite()),
+        "named_site_missing",
+        "The question names %s, which the answer does not cover.");
+  }
 
-private static List<Warning> ofNamedSites(Cautions cautions, Manifest manifest) {
-Set<String> named = new HashSet<>(cautions.getNamedSitesList());
-return ofMissing(manifest, site -> named.contains(site.getSite()), "named_site_missing", "The question names %s, which the answer does not cover.");
-}
+  private static List<Warning> ofMissing(
+      Manifest manifest, Predicate<MissingSite> test, String code, String sentence) {
+    List<String> sites =
+        manifest.getMissingList().stream().filter(test).map(MissingSite::getSite).toList();
+    String who =
+        String.join(", ", Iterables.limit(sites, NAMES_SHOWN))
+            + (sites.size() > NAMES_SHOWN ? " and " + (sites.size() - NAMES_SHOWN) + " more" : "");
+    return sites.isEmpty() ? List.of() : List.of(Warnings.of(code, sentence.formatted(who)));
+  }
 
-private static List<Warning> ofMissing(Manifest manifest, Predicate<MissingSite> test, String code, String sentence) {
-List<String> sites = manifest.getMissingList().stream().filter(test).map(MissingSite::getSite).toList();
-String who = String.join(", ", Iterables.limit(sites, NAMES_SHOWN)) + (sites.size() > NAMES_SHOWN ? " and " + (sites.size() - NAMES_SHOWN) + " more" : "");
-return sites.isEmpty() ? List.of() : List.of(Warnings.of(code, sentence.formatted(who)));
-}
+  private static List<Warning> ofWindow(Cautions cautions, Manifest manifest) {
+    int whole = 0;
+    int none = 0;
+    for (CoveredSite site : manifest.getCoveredList()) {
+      if (!site.hasOldestRecordMillis()
+          || site.getOldestRecordMillis() > cautions.getUntilMillis()
+          || site.getNewestRecordMillis() < cautions.getFromMillis()) {
+        none++;
+      } else if (site.getOldestRecordMillis() <= cautions.getFromMillis()
+          && site.getNewestRecordMillis() + USUAL_LAG_MILLIS >= cautions.getUntilMillis()) {
+        whole++;
+      }
+    }
+    int covered = manifest.getCoveredCount();
+    return !cautions.hasFromMillis() || whole == covered
+        ? List.of()
+        : List.of(
+            Warnings.of(
+                "partial_window",
+                "The logs of "
+                    + whole
+                    + " of "
+                    + covered
+                    + " covered sites span the whole time that this question reads, those of "
+                    + (covered - whole - none)
+                    + " a part, and those of "
+                    + none
+                    + " none of it. The manifest gives each site's oldest and newest record."));
+  }
 
-private static List<Warning> ofWindow(Cautions cautions, Manifest manifest) {
-int whole = 0;
-int none = 0;
-for (CoveredSite site : manifest.getCoveredList()) {
-if (!site.hasOldestRecordMillis() || site.getOldestRecordMillis() > cautions.getUntilMillis() || site.getNewestRecordMillis() < cautions.getFromMillis()) { none++; }
-else if (site.getOldestRecordMillis() <= cautions.getFromMillis() && site.getNewestRecordMillis() + USUAL_LAG_MILLIS >= cautions.getUntilMillis()) { whole++; }
-}
-int covered = manifest.getCoveredCount();
-return !cautions.hasFromMillis() || whole == covered ? List.of()
-: List.of(Warnings.of("partial_window", "The logs of " + whole + " of " + covered + " covered sites span the whole time that this question reads, those of " + (covered - whole - none) + " a part, and those of " + none + " none of it. The manifest gives each site's oldest and newest record."));
-}
-
-/** Nobody but a site knows whether an address is its own, so any comparison may be affected. */
-private static List<Warning> ofMasking(Cautions cautions, Manifest manifest) {
-long masking = manifest.getCoveredList().stream().filter(CoveredSite::getMasked).count();
-if (masking == 0 || cautions.getMasking() == Cautions.Masking.HARMLESS) { return List.of(); }
-String who = masking == 1 ? "1 covered site shows its" : masking + " covered sites show their";
-String effect = cautions.getMasking() == Cautions.Masking.PRIVATE
-? "So a test for a private address or network does not find them. Test direction instead, or ask a local question."
-: "A pseudonym does not match the host's real address in a filter, a network, or another site's records.";
-return List.of(Warnings.of("masked", who + " own hosts as pseudonyms in " + Pseudonyms.RANGE + ". " + effect));
-}
+  /** Nobody but a site knows whether an address is its own, so any comparison may be affected. */
+  private static List<Warning> ofMasking(Cautions cautions, Manifest manifest) {
+    long masking = manifest.getCoveredList().stream().filter(CoveredSite::getMasked).count();
+    if (masking == 0 || cautions.getMasking() == Cautions.Masking.HARMLESS) {
+      return List.of();
+    }
+    String who = masking == 1 ? "1 covered site shows its" : masking + " covered sites show their";
+    String effect =
+        cautions.getMasking() == Cautions.Masking.PRIVATE
+            ? "So a test for a private address or network does not find them. Test direction instead, or ask a local question."
+            : "A pseudonym does not match the host's real address in a filter, a network, or another site's records.";
+    return List.of(
+        Warnings.of(
+            "masked", who + " own hosts as pseudonyms in " + Pseudonyms.RANGE + ". " + effect));
+  }
 }

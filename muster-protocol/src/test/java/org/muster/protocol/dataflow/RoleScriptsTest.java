@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow;
 
-import org.muster.core.query.Cautions;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.checks.PlanVersion;
+import org.muster.core.query.Cautions;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.Outcome;
@@ -177,7 +177,9 @@ class RoleScriptsTest {
     asker.dataflow().dateQuestionsFrom(() -> rightTime, () -> rightTime);
     peers.values().forEach(peer -> peer.engine().hold());
     Terms terms = Terms.newBuilder().setDeadlineMillis(DEADLINE_MILLIS).build();
-    var question = new PlannedQuestion("", NameEngine.plan(), 0, terms, "alice", true, Cautions.getDefaultInstance());
+    var question =
+        new PlannedQuestion(
+            "", NameEngine.plan(), 0, terms, "alice", true, Cautions.getDefaultInstance());
     var _ = asker.dataflow().ask(question, DEADLINE_MILLIS, _ -> {});
     world.runFor(1_000);
 

@@ -1,25 +1,31 @@
 package org.muster.sql.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.muster.sql.tree.QueryTree;
-import org.muster.sql.Planner;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import java.time.Instant;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.muster.sql.cost.CostEstimator;
+
 import com.google.protobuf.ByteString;
-import org.muster.sql.lists.Attachments;
+import java.time.Instant;
 import java.util.ArrayList;
-import org.muster.core.roster.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.query.Cautions;
+import org.muster.core.roster.Member;
+import org.muster.sql.Planner;
+import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.lists.Attachments;
+import org.muster.sql.tree.QueryTree;
 
 class DoubtfulTestsTest {
-  private static final Member CLINIC = new Member("clinic", 1, "hospital", "eu", "", ByteString.EMPTY, 100, false);
+  private static final Member CLINIC =
+      new Member("clinic", 1, "hospital", "eu", "", ByteString.EMPTY, 100, false);
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
       action = 'blocked'                                    | 1 | HARMLESS
       'blocked' <> action                                   | 1 | HARMLESS
       action IN ('deny', 'DROP', NULL)                      | 1 | HARMLESS
@@ -38,20 +44,31 @@ class DoubtfulTestsTest {
       src_ip IN (SELECT dst_ip FROM flows)                  | 0 | COMPARED
       (site, src_ip) IN (SELECT site, dst_ip FROM flows)    | 0 | HARMLESS
       """)
-  void findsWhatCannotMatchAndWhatMaskingChanges(String test, int mistakes, Cautions.Masking masking) {
-    Cautions found = cautionsOf("WITH f AS (SELECT * FROM firewall) SELECT src_ip, count(*) FROM f WHERE " + test + " GROUP BY 1 HAVING count(*) > 1");
+  void findsWhatCannotMatchAndWhatMaskingChanges(
+      String test, int mistakes, Cautions.Masking masking) {
+    Cautions found =
+        cautionsOf(
+            "WITH f AS (SELECT * FROM firewall) SELECT src_ip, count(*) FROM f WHERE "
+                + test
+                + " GROUP BY 1 HAVING count(*) > 1");
     assertThat(found.getWarningsList()).hasSize(mistakes);
     assertThat(found.getMasking()).isEqualTo(masking);
   }
 
   @Test
   void aValueThatAUnionAddsCanMatch() {
-    assertThat(cautionsOf("SELECT * FROM (SELECT 'flow' AS action FROM flows UNION ALL SELECT action FROM firewall) t WHERE action = 'flow'").getWarningsList()).isEmpty();
+    assertThat(
+            cautionsOf(
+                    "SELECT * FROM (SELECT 'flow' AS action FROM flows UNION ALL SELECT action FROM firewall) t WHERE action = 'flow'")
+                .getWarningsList())
+        .isEmpty();
   }
 
   private static Cautions cautionsOf(String sql) {
     List<QueryTree> trees = new ArrayList<>();
-    var _ = new Planner().planLocally(sql, Attachments.none(), Instant.EPOCH, CostEstimator.TYPICAL, trees::add);
+    var _ =
+        new Planner()
+            .planLocally(sql, Attachments.none(), Instant.EPOCH, CostEstimator.TYPICAL, trees::add);
     return DoubtfulTests.in(trees.getFirst(), List.of(CLINIC));
   }
 }

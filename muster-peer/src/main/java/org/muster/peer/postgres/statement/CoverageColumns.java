@@ -21,7 +21,8 @@ import org.muster.peer.postgres.wire.ValueType;
 final class CoverageColumns {
   private enum Fact {
     MUSTER_COVERAGE(ValueType.DOUBLE),
-    MUSTER_MISSING(ValueType.TEXT), MUSTER_WARNINGS(ValueType.TEXT),
+    MUSTER_MISSING(ValueType.TEXT),
+    MUSTER_WARNINGS(ValueType.TEXT),
     MUSTER_ANSWER_ID(ValueType.TEXT);
 
     final ValueType type;
@@ -41,8 +42,9 @@ final class CoverageColumns {
             Double.toString((double) manifest.covered().size() / manifest.members());
         case MUSTER_MISSING ->
             manifest.missing().stream().map(Answer.Missing::site).collect(joining(","));
-        case MUSTER_WARNINGS -> answer.warnings().stream().map(Answer.Warning::code).distinct().collect(joining(","));
-case MUSTER_ANSWER_ID -> answer.id();
+        case MUSTER_WARNINGS ->
+            answer.warnings().stream().map(Answer.Warning::code).distinct().collect(joining(","));
+        case MUSTER_ANSWER_ID -> answer.id();
       };
     }
   }

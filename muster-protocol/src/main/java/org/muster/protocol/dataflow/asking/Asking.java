@@ -159,7 +159,8 @@ public final class Asking implements Cancellable {
             .setSql(question.sql())
             .setAsOfMillis(question.asOfMillis())
             .setTerms(question.terms())
-            .setScout(isScout).setCautions(question.cautions())
+            .setScout(isScout)
+            .setCautions(question.cautions())
             .setWaitedMillis(isScout ? 0 : question.terms().getDeadlineMillis() - remainingMillis)
             .build();
     this.query =

@@ -1,7 +1,7 @@
 package org.muster.protocol.dataflow.asking;
 
-import org.muster.core.query.Cautions;
 import org.muster.core.plan.Plan;
+import org.muster.core.query.Cautions;
 import org.muster.core.query.Terms;
 
 /**
@@ -10,7 +10,13 @@ import org.muster.core.query.Terms;
  * @param isScout whether the answer only guides a later pass. It is then checked, but not stored
  */
 public record PlannedQuestion(
-    String sql, Plan plan, long asOfMillis, Terms terms, String analyst, boolean isScout, Cautions cautions) {
+    String sql,
+    Plan plan,
+    long asOfMillis,
+    Terms terms,
+    String analyst,
+    boolean isScout,
+    Cautions cautions) {
   public PlannedQuestion(String sql, Plan plan, long asOfMillis, Terms terms, String analyst) {
     this(sql, plan, asOfMillis, terms, analyst, false, Cautions.getDefaultInstance());
   }
