@@ -160,7 +160,7 @@ public final class Asking implements Cancellable {
             .setAsOfMillis(question.asOfMillis())
             .setTerms(question.terms())
             .setScout(isScout)
-            
+            .setCautions(question.cautions())
             .build();
     this.query =
         context.engine().planVersion().stamp(unstamped.toBuilder().setFullManifest(true).build());
