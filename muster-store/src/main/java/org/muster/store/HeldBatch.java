@@ -1,5 +1,7 @@
 package org.muster.store;
 
+import java.util.function.IntConsumer;
+import java.util.Collections;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,12 +25,16 @@ public final class HeldBatch {
 
   private final Table table;
   private final long sequence;
-  private final BitSet nulls = new BitSet();
+  
+/** By the field, its rows that are NULL. */
+private final Map<Integer, BitSet> nulls = new HashMap<>();
+
   private final List<String> texts = new ArrayList<>();
   private final Map<String, Integer> textNumbers = new HashMap<>();
   private long[] values = {};
   private int count;
   private int rows;
+private int startOfRow;
 
   /** In values, with the texts counted as the room that they take. */
   private int weight;
@@ -45,16 +51,22 @@ public final class HeldBatch {
     return rows;
   }
 
-  public boolean isNull(int row, int field) {
-    return nulls.get(placeOf(row, field));
+  /** Writes one field of every row. A text is its place among the {@link #texts}. */
+  public void copy(int field, long[] target, int first) {
+    long[] all = values;
+    int width = rows == 0 ? 0 : count / rows;
+    for (int row = 0, size = rows; row < size; row++) {
+      target[first + row] = all[row * width + field];
+    }
   }
 
-  public long number(int row, int field) {
-    return values[placeOf(row, field)];
+  /** Gives each row in which a field is NULL. */
+  public void forEachNull(int field, IntConsumer row) {
+    nulls.getOrDefault(field, new BitSet()).stream().forEach(row);
   }
 
-  public String text(int row, int field) {
-    return texts.get((int) number(row, field));
+  public List<String> texts() {
+    return Collections.unmodifiableList(texts);
   }
 
   Table table() {
@@ -87,7 +99,7 @@ public final class HeldBatch {
 
   void addNull() {
     if (whole) {
-      nulls.set(count);
+      nulls.computeIfAbsent(count - startOfRow, _ -> new BitSet()).set(rows);
       addNumber(0);
     }
   }
@@ -108,11 +120,10 @@ public final class HeldBatch {
 
   void endRow() {
     rows++;
+startOfRow = count;
   }
 
-  private int placeOf(int row, int field) {
-    return row * (count / rows) + field;
-  }
+  
 
   private void giveUp() {
     whole = false;

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.Dictionaries;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -38,11 +39,12 @@ final class AddressDictionary {
   /** A dictionary that has all of some addresses, and the serial number of each. */
   record Encoded(AddressDictionary dictionary, Vector serials) {}
 
-  /** A smaller dictionary, and the new serial number for each old one that it has. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Compacted(AddressDictionary dictionary, int[] newSerials) {}
+  
 
   private static final int MOST_MARKED_SETS = 4;
+
+/** Searching for a network costs about as much as testing so many addresses. */
+private static final int ADDRESSES_PER_SEARCH = 256;
 
   /** Unsigned, by code. */
   private final int[] ipv4;
@@ -67,11 +69,7 @@ final class AddressDictionary {
     this.highs = highs;
     this.lows = lows;
     this.serialOfCode = serialOfCode;
-    int[] codes = new int[serialOfCode.length];
-    for (int code = 0; code < codes.length; code++) {
-      codes[serialOfCode[code]] = code;
-    }
-    codeOfSerial = codes;
+    codeOfSerial = Dictionaries.inverse(serialOfCode);
   }
 
   int size() {
@@ -108,7 +106,7 @@ final class AddressDictionary {
   CodeSet codesIn(NetworkSet networks) {
     CodeSet found = marks.getIfPresent(networks);
     if (found == null) {
-      found = new CodeSet(networks.holdsEach(ipv4, highs, lows), size());
+      found = networks.asRows(size() / ADDRESSES_PER_SEARCH).map(this::codesIn).orElseGet(() -> new CodeSet(networks.holdsEach(ipv4, highs, lows), size()));
       marks.put(networks, found);
     }
     return found;
@@ -201,12 +199,14 @@ final class AddressDictionary {
     // For each new address: its group, and how many known addresses come before it.
     IntList newGroups = new IntArrayList();
     IntList gaps = new IntArrayList();
+    int narrow = countIpv4(distinct);
+    int[] before = new int[narrow];
+    Dictionaries.countLess(ipv4, distinct.vector(2).values(), narrow, before);
     for (int group = 0; group < serialOfGroup.length; group++) {
       long family = distinct.vector(0).value(group);
       long high = distinct.vector(1).value(group);
       long low = distinct.vector(2).value(group);
-      int code = countBefore(family, high, low, false);
-      if (codeOf(code, family, high, low) >= 0) {
+      int code = group < narrow ? before[group] : countBefore(family, high, low, false); if (codeOf(code, family, high, low) >= 0) {
         serialOfGroup[group] = serialOfCode[code];
       } else {
         serialOfGroup[group] = size() + gaps.size();
@@ -228,12 +228,19 @@ final class AddressDictionary {
         serials);
   }
 
+  /** The addresses must be in order. */
+  private static int countIpv4(Rows addresses) {
+    int count = 0;
+    Vector families = addresses.vector(0);
+    while (count < families.size() && families.value(count) == 4) {
+      count++;
+    }
+    return count;
+  }
+
   /** This dictionary with more addresses, each of which goes before the one of a code. */
   private AddressDictionary inserting(Rows added, int[] codes) {
-    int narrow = 0;
-    while (narrow < codes.length && added.vector(0).value(narrow) == 4) {
-      narrow++;
-    }
+    int narrow = countIpv4(added);
     int[] wideGaps =
         Arrays.stream(codes, narrow, codes.length).map(code -> code - ipv4.length).toArray();
     int[] moreIpv4 = new int[ipv4.length + narrow];
@@ -267,9 +274,8 @@ final class AddressDictionary {
     }
   }
 
-  /** A dictionary of only the addresses whose serial numbers are in use. Its own are its codes. */
-  Compacted keepingOnly(boolean[] used) {
-    int[] newSerials = new int[size()];
+  /** A dictionary of only the addresses whose serial numbers are in use. It writes their new ones, which are their codes. */
+ AddressDictionary keepingOnly(boolean[] used, int[] newSerials) {
     IntArrayList keptIpv4 = new IntArrayList(ipv4.length);
     LongArrayList keptHighs = new LongArrayList();
     LongArrayList keptLows = new LongArrayList();
@@ -286,12 +292,10 @@ final class AddressDictionary {
         keptLows.add(lows[code - ipv4.length]);
       }
     }
-    return new Compacted(
-        new AddressDictionary(
+    return new AddressDictionary(
             keptIpv4.toIntArray(),
             keptHighs.toLongArray(),
             keptLows.toLongArray(),
-            Rows.numbers(0, count)),
-        newSerials);
+            Rows.numbers(0, count));
   }
 }

@@ -1,5 +1,10 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Literal;
+import java.util.Map;
+import org.muster.core.plan.Type;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -23,17 +28,25 @@ final class CodedRows {
    * Where a field is read from: a vector as it is held, or a part of the addresses whose codes it
    * has.
    */
-  private record Origin(int vector, @Nullable AddressDictionary dictionary, int part) {}
+  private record Origin(int vector, @Nullable AddressDictionary dictionary, int part, @Nullable List<String> texts) {}
 
   private final CodedSource source;
   private final IntFunction<AddressDictionary> dictionaries;
-  private final Interpreter interpreter;
+  private final Map<Integer, List<String>> texts;
+private final Vector textCodes = new Vector(Field.INTEGER);
+private final Interpreter interpreter;
   private final List<Origin> fields = new ArrayList<>();
   private final int[] vectors;
   private final int[] fieldsOfCodes;
 
   /** The function gives the dictionary of a column of addresses. */
   CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Resources resources) {
+    this(source, dictionaries, Map.of(), resources);
+  }
+
+  /** The map has the texts of each column that is held as their codes. */
+  CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Map<Integer, List<String>> texts, Resources resources) {
+    this.texts = texts;
     this.source = source;
     this.dictionaries = dictionaries;
     List<Origin> codes = new ArrayList<>();
@@ -46,14 +59,14 @@ final class CodedRows {
       for (int part = 0; part < Field.of(source.columns().get(column)).size(); part++) {
         fields.add(
             source.isAddress(column)
-                ? new Origin(vector, dictionaries.apply(column), part)
-                : new Origin(vector++, null, 0));
+                ? new Origin(vector, dictionaries.apply(column), part, null) : new Origin(vector++, null, 0, texts.get(column)));
       }
       if (source.isAddress(column)) {
-        codes.add(new Origin(vector++, null, 0));
+        codes.add(new Origin(vector++, null, 0, null));
       }
     }
     fields.addAll(codes);
+source.codedTexts().forEach(column -> fields.add(new Origin(vectors[column], null, 0, null)));
     interpreter = new Interpreter(source.types(), resources);
   }
 
@@ -63,6 +76,11 @@ final class CodedRows {
 
   AddressDictionary dictionaryOf(int column) {
     return dictionaries.apply(column);
+  }
+
+  /** By their codes, for a column that is held as those. */
+  List<String> textsOf(int column) {
+    return requireNonNull(texts.get(column));
   }
 
   Interpreter interpreter() {
@@ -112,6 +130,12 @@ final class CodedRows {
         }
         Origin origin = fields.get(field);
         int first = target.size();
+        if (origin.texts != null) {
+          textCodes.clear();
+          held.appendTo(origin.vector, textCodes, rows, count);
+          target.appendTexts(textCodes, origin.texts);
+          return;
+        }
         held.appendTo(origin.vector, target, rows, count);
         if (origin.dictionary != null) {
           origin.dictionary.decode(origin.part, target, first);
@@ -123,10 +147,8 @@ final class CodedRows {
   /** The scalar gives one where the condition is true. It may give false for NULL. */
   Scalar compileCondition(Expression condition) {
     Scalar test = interpreter.compile(condition);
-    return source
-        .onlyAddressOf(List.of(condition))
-        .map(column -> onceForEachAddress(column, test))
-        .orElse(test);
+    List<Integer> read = Expressions.columnsOf(condition);
+    return read.size() == 1 && (source.isAddress(read.getFirst()) || texts.containsKey(read.getFirst())) ? onceForEachCode(read.getFirst(), test) : test;
   }
 
   AddressMemo memo(int column, AddressMemo.Calculation calculation) {
@@ -137,23 +159,14 @@ final class CodedRows {
         calculation);
   }
 
-  private Scalar onceForEachAddress(int column, Scalar condition) {
-    AddressMemo memo =
-        memo(
-            column,
-            (page, numbers) -> {
-              long[] truths = condition.evaluate(page).getFirst().values();
-              for (int row = 0, size = page.size(); row < size; row++) {
-                numbers[row] = (int) truths[row];
-              }
-            });
-    int[] numbers = new int[Page.MOST_ROWS];
-    Vector truths = new Vector(Field.BOOLEAN);
-    return page -> {
-      memo.apply(page, numbers);
-      truths.clear();
-      truths.append(numbers, page.size());
-      return List.of(truths);
-    };
+  private Scalar onceForEachCode(int column, Scalar condition) {
+    Expression subject = Expressions.column(column);
+    int count = source.isAddress(column) ? dictionaryOf(column).size() : textsOf(column).size();
+    Expression ofNull = Expressions.literal(Type.Kind.INTEGER, Literal.newBuilder().setInteger(count));
+    Expression codes =
+        source.codesOfText(subject)
+            .map(nullable -> Expressions.call(CodedSource.CODE, Call.Operator.COALESCE, List.of(nullable, ofNull)))
+            .orElseGet(() -> source.coded(subject));
+    return new OncePerCode(condition, interpreter.compile(codes), count + 1, new Page(source.types()));
   }
 }

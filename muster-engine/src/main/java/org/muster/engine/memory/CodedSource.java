@@ -16,7 +16,7 @@ import org.muster.engine.rows.operators.NetworkSet;
  * Rows whose addresses are held as codes in an {@link AddressDictionary}, and are decoded only for
  * the rows and columns that are read (late materialisation).
  *
- * <p>After its {@link #columns} come others that no plan can name: the code of each address, and
+ * <p>After its {@link #columns} come others that no plan can name: the code of each address, the code of each text that has one, and
  * then the result of each search.
  */
 sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pipeline.Encoded {
@@ -31,10 +31,21 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
 
   CodedSource withSearches(List<Search> searches);
 
+  /** The columns of texts that are held as codes in a {@link TextDictionary}. */
+  default List<Integer> codedTexts() {
+    return List.of();
+  }
+
+  /** The column of its codes if the expression is one of those. They are NULL where it is. */
+  default Optional<Expression> codesOfText(Expression expression) {
+    int text = expression.hasColumn() ? codedTexts().indexOf(expression.getColumn()) : -1;
+    return text < 0 ? Optional.empty() : Optional.of(Expressions.column(columns().size() + addressesBefore(columns().size()) + text));
+  }
+
   @Override
   default List<Type> types() {
     List<Type> types = new ArrayList<>(columns());
-    types.addAll(Collections.nCopies(addressesBefore(types.size()), CODE));
+    types.addAll(Collections.nCopies(addressesBefore(types.size()) + codedTexts().size(), CODE));
     types.addAll(Collections.nCopies(searches().size(), Expressions.truth().getType()));
     return types;
   }
@@ -67,7 +78,7 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
 
   /** The search whose result the expression is, if it is one. */
   default Optional<Search> searchOf(Expression expression) {
-    int search = expression.getColumn() - columns().size() - addressesBefore(columns().size());
+    int search = expression.getColumn() - columns().size() - addressesBefore(columns().size()) - codedTexts().size();
     return expression.hasColumn() && search >= 0
         ? Optional.of(searches().get(search))
         : Optional.empty();

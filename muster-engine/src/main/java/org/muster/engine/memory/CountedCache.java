@@ -45,9 +45,7 @@ public final class CountedCache {
     return Optional.ofNullable(entries.getIfPresent(key)).map(entry -> type.cast(entry.value));
   }
 
-  <T> Optional<T> take(Record key, Class<T> type) {
-    return Optional.ofNullable(entries.asMap().remove(key)).map(entry -> type.cast(entry.value));
-  }
+  
 
   /** Frees what has expired, which otherwise happens only with use. */
   public void tidy() {

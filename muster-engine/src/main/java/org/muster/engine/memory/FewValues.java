@@ -1,98 +1,79 @@
 package org.muster.engine.memory;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Arrays;
-import java.util.BitSet;
+import org.muster.engine.rows.Bounds;
+import org.muster.engine.memory.expressions.Combinations;
 import java.util.Comparator;
 import java.util.EnumSet;
+import org.muster.engine.rows.Field;
+import java.util.HashMap;
+import java.util.stream.IntStream;
 import java.util.List;
+import java.util.Map;
+import org.muster.engine.kernels.Narrowing;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import org.muster.engine.memory.expressions.Combinations;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-
 /**
  * The vectors of a segment that have so few values that one byte can name each row's combination of
  * them all.
  *
+ * @param values by the place of each vector, its value for each combination
  * @param ofRows the number of each row's combination, which is unsigned
- * @param firstRows for each combination, a row that has it
  */
 @SuppressWarnings("ArrayRecordComponent")
-record FewValues(BitSet places, byte[] ofRows, int[] firstRows) {
-  private static final Set<Field> SUITABLE =
-      EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.VARCHAR);
+record FewValues(Map<Integer, Vector> values, byte[] ofRows, int count) {
+  private static final Set<Field> SUITABLE = EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.VARCHAR);
 
   static boolean suit(Field field) {
     return SUITABLE.contains(field);
   }
 
-  /** Takes as many of the vectors as fit, beginning with those that have the fewest values. */
-  static FewValues among(Rows rows, IntPredicate mayBeTaken) {
-    FewValues all = new FewValues(new BitSet(), new byte[rows.size()], new int[] {0});
-    List<FewValues> candidates =
-        IntStream.range(0, rows.vectors().size())
-            .filter(place -> mayBeTaken.test(place) && suit(rows.vector(place).field()))
-            .mapToObj(place -> of(place, rows.vector(place)))
-            .flatMap(Optional::stream)
-            .sorted(Comparator.comparingInt(each -> each.firstRows.length))
-            .toList();
-    for (FewValues candidate : candidates) {
-      all = all.with(candidate).orElse(all);
+  /** Of one vector, unless it has too many values or they lie far apart. Its NULLs get some value. */
+  static Optional<FewValues> of(int place, Vector vector) {
+    Bounds bounds = Bounds.of(vector);
+    long spread = bounds.greatest() + 1 - bounds.least();
+    if (spread > 1 << Character.SIZE) {
+      return Optional.empty();
+    }
+    Narrowing.fillMarked(vector.values(), vector.nulls(), vector.size(), bounds.greatest() + 1);
+    byte[] ofRows = new byte[vector.size()];
+    int[] firstRows = new int[Combinations.MOST];
+    int count = Narrowing.numberFew(vector.values(), bounds.least(), (int) spread, ofRows, firstRows);
+    return count < 0 ? Optional.empty() : Optional.of(new FewValues(Map.of(place, pick(vector, firstRows, count)), ofRows, count));
+  }
+
+  /** Combines as many of some as fit, beginning with those that have the fewest values. */
+  static FewValues combined(List<FewValues> candidates, int rows) {
+    FewValues all = new FewValues(Map.of(), new byte[rows], 1);
+    long[] room = new long[rows];
+    for (FewValues candidate : candidates.stream().sorted(Comparator.comparingInt(FewValues::count)).toList()) {
+      all = all.with(candidate, room).orElse(all);
     }
     return all;
   }
 
-  private static Optional<FewValues> of(int place, Vector vector) {
-    BitSet places = new BitSet();
-    places.set(place);
-    long[] keys = Arrays.copyOf(vector.values(), vector.size());
-    boolean[] nulls = vector.nulls();
-    for (int row = 0; nulls != null && row < keys.length; row++) {
-      keys[row] |= nulls[row] ? Long.MIN_VALUE : 0;
+  private Optional<FewValues> with(FewValues other, long[] room) {
+    Narrowing.pair(ofRows, other.ofRows, room);
+    byte[] ofPairs = new byte[ofRows.length];
+    int[] firstRows = new int[Combinations.MOST];
+    int pairs = Narrowing.numberFew(room, 0, count * Combinations.MOST, ofPairs, firstRows);
+    if (pairs < 0) {
+      return Optional.empty();
     }
-    return numbered(places, keys);
+    Map<Integer, Vector> both = new HashMap<>();
+    for (FewValues side : List.of(this, other)) {
+      int[] own = IntStream.range(0, pairs).map(pair -> side.ofRows[firstRows[pair]] & 0xff).toArray();
+      side.values.forEach((place, ofEach) -> both.put(place, pick(ofEach, own, pairs)));
+    }
+    return Optional.of(new FewValues(both, ofPairs, pairs));
   }
 
-  private Optional<FewValues> with(FewValues other) {
-    BitSet both = (BitSet) places.clone();
-    both.or(other.places);
-    if (firstRows.length == 1) {
-      return Optional.of(new FewValues(both, other.ofRows, other.firstRows));
-    }
-    long[] keys = new long[ofRows.length];
-    byte[] ours = ofRows;
-    byte[] theirs = other.ofRows;
-    for (int row = 0; row < keys.length; row++) {
-      keys[row] = (long) ours[row] * Combinations.MOST + theirs[row];
-    }
-    return numbered(both, keys);
-  }
-
-  private static Optional<FewValues> numbered(BitSet places, long[] keys) {
-    Long2IntOpenHashMap numbers = new Long2IntOpenHashMap(4 * Combinations.MOST);
-    numbers.defaultReturnValue(-1);
-    IntArrayList firstRows = new IntArrayList();
-    byte[] ofRows = new byte[keys.length];
-    for (int row = 0; row < keys.length; row++) {
-      // The map keeps the key zero apart, at the cost of a branch.
-      long key = keys[row] + (1L << 40);
-      int number = numbers.get(key);
-      if (number < 0) {
-        number = firstRows.size();
-        if (number == Combinations.MOST) {
-          return Optional.empty();
-        }
-        numbers.put(key, number);
-        firstRows.add(row);
-      }
-      ofRows[row] = (byte) number;
-    }
-    return Optional.of(new FewValues(places, ofRows, firstRows.toIntArray()));
+  /** Threads may share the result, which has its values spelled out. */
+  private static Vector pick(Vector vector, int[] rows, int count) {
+    Vector picked = new Vector(Field.INTEGER);
+    picked.append(vector, rows, 0, count);
+    Narrowing.fillMarked(picked.values(), picked.nulls(), count, 0);
+    picked.dropUnusedMarks();
+    return picked;
   }
 }

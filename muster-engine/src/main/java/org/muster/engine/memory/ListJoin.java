@@ -95,7 +95,12 @@ public record ListJoin(
   public Pipeline run(
       Pipeline rows, List<Type> listTypes, Rows list, NetworkIndex index, Resources resources) {
     Fallback.unless(suits(rows, listTypes), Fallback.Reason.EXPRESSION);
-    ListProbe probe = new ListProbe(this, rows, listTypes, list, index, resources);
+    // In the logs, the listed addresses are found by their codes.
+    Pipeline candidates =
+        needsMatch() && rows.readsLogs() && address.hasColumn() && rows.outputs().get(address.getColumn()).hasColumn()
+            ? new InMemoryEngine(resources).search(rows, address.getColumn(), index.outermost(), Join.Kind.SEMI)
+            : rows;
+    ListProbe probe = new ListProbe(this, candidates, listTypes, list, index, resources);
     return Pipeline.of(
         InMemoryEngine.gather(probe.read(), resultTypes(rows.types(), listTypes), 0, resources));
   }

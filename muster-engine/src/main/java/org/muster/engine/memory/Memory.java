@@ -22,14 +22,13 @@ public final class Memory {
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
 
-  /** Apart from the rest, since one query's totals can be as large as hundreds of bitmaps. */
-  private final CountedCache totals;
+  
 
-  /** The account's limit is divided among the copies and the two caches. */
+  /** The account's limit is divided between the copies and the cache. */
   public Memory(MemoryAccount account, Ticker ticker) {
     this.ticker = ticker;
-    copies = account.sibling(account.limit() * 80 / 100);
-    totals = new CountedCache(account.sibling(account.limit() * 12 / 100), MOST_IDLE);
+    copies = account.sibling(account.limit() * 92 / 100);
+    
     derived = new CountedCache(account.sibling(account.limit() * 8 / 100), MOST_IDLE);
   }
 
@@ -52,14 +51,7 @@ public final class Memory {
     return derived.find(key, type);
   }
 
-  void keepTotals(Record key, Object value, long bytes) {
-    totals.keep(key, value, bytes);
-  }
-
-  /** The value is then the caller's alone, to change and perhaps keep again. */
-  <T> Optional<T> takeTotals(Record key, Class<T> type) {
-    return totals.take(key, type);
-  }
+  
 
   /** The bytes of rows that are copied from the stores. */
   public long copiedBytes() {
@@ -70,7 +62,7 @@ public final class Memory {
   public void tidy() {
     tables.cleanUp();
     derived.tidy();
-    totals.tidy();
+    
     recount();
   }
 

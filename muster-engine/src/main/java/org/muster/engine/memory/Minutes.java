@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.Set;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,17 +37,18 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   private static final int SEALED_RATIO = 4;
 
   /** So many open segments are let be. With more, the newest are merged. */
-  private static final int FEW_OPEN = 4;
+  private static final int FEW_OPEN = 12;
 
   List<Segment> segments() {
     return Stream.concat(sealed.stream(), open.stream()).toList();
   }
 
   Minutes plus(Rows rows, SegmentFormat format) {
-    long minute = minuteOf(rows, rows.size() / 2, format);
+    long minute = format.time().map(time -> Math.floorDiv(rows.vector(time).value(rows.size() / 2), MICROS)).orElse(0L);
+SegmentInput batch = SegmentInput.of(rows);
     int total = rows.size() + count(open);
     if (total > Segment.MOST_ROWS || (minute != openMinute && total >= 2 * LEAST_ROWS)) {
-      return seal(joined(open, rows), minute, format);
+      return seal(batch.after(open), minute, format);
     }
     int kept = open.size();
     int merged = rows.size();
@@ -56,53 +58,61 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
       merged += open.get(--kept).size();
     }
     List<Segment> others = new ArrayList<>(open.subList(0, kept));
-    others.add(sorted(joined(open.subList(kept, open.size()), rows), format));
+    others.add(batch.after(open.subList(kept, open.size())).sorted(format));
     return new Minutes(sealed, others, minute, rollUps);
   }
 
   /** Seals all of the open rows, which are given, but those of one minute. */
-  private Minutes seal(Rows rows, long stillOpen, SegmentFormat format) {
+  private Minutes seal(SegmentInput rows, long stillOpen, SegmentFormat format) {
     List<Segment> nowSealed = new ArrayList<>(sealed);
     List<Segment> nowOpen = new ArrayList<>();
-    int[] byTime = format.byTime(rows);
     IntArrayList pooled = new IntArrayList();
-    for (int from = 0, to; from < byTime.length; from = to) {
-      long minute = minuteOf(rows, byTime[from], format);
-      to = endOfMinute(rows, byTime, from, format);
-      int[] picks = Arrays.copyOfRange(byTime, from, to);
-      if (minute == stillOpen && picks.length <= Segment.MOST_ROWS / 2) {
-        nowOpen.add(Segment.of(rows, format.bySource(rows, picks), format));
-      } else if (picks.length >= LEAST_ROWS) {
-        add(rows.pick(picks, picks.length), minute, nowSealed, format);
-      } else {
-        pooled.addElements(pooled.size(), picks);
-      }
-      if (pooled.size() >= LEAST_ROWS || (to == byTime.length && !pooled.isEmpty())) {
-        nowSealed.add(Segment.of(rows, format.bySource(rows, pooled.toIntArray()), format));
-        pooled.clear();
-      }
-    }
-    return new Minutes(nowSealed, nowOpen, stillOpen, rollUps.of(nowSealed, format));
+    SortedMap<Long, IntArrayList> byMinute = byMinute(rows, format);
+    byMinute.forEach(
+        (minute, places) -> {
+          if (minute == stillOpen && places.size() <= Segment.MOST_ROWS * 7 / 8) {
+            nowOpen.add(rows.only(places.toIntArray()).sorted(format));
+          } else if (places.size() < LEAST_ROWS) {
+            pooled.addAll(places);
+          } else {
+            for (int from = 0; from < places.size(); from += Segment.MOST_ROWS) {
+              int to = Math.min(places.size(), from + Segment.MOST_ROWS);
+              add(rows.only(Arrays.copyOfRange(places.elements(), from, to)), minute, nowSealed, format);
+            }
+          }
+          if (pooled.size() >= LEAST_ROWS || (minute.equals(byMinute.lastKey()) && !pooled.isEmpty())) {
+            nowSealed.add(rows.only(pooled.intStream().sorted().toArray()).sorted(format));
+            pooled.clear();
+          }
+        });
+    return new Minutes(nowSealed, nowOpen, stillOpen, rollUps);
   }
 
-  /** Where the minute of one place in the order ends, or else a full segment of it does. */
-  private static int endOfMinute(Rows rows, int[] byTime, int from, SegmentFormat format) {
-    long minute = minuteOf(rows, byTime[from], format);
-    int low = from + 1;
-    int high = Math.min(byTime.length, from + Segment.MOST_ROWS);
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (minuteOf(rows, byTime[middle], format) == minute) {
-        low = middle + 1;
-      } else {
-        high = middle;
+  /** The places of each minute's rows. */
+  private static SortedMap<Long, IntArrayList> byMinute(SegmentInput rows, SegmentFormat format) {
+    long[] times = format.time().map(time -> rows.read(time, rows.room()).values()).orElseGet(() -> new long[rows.size()]);
+    SortedMap<Long, IntArrayList> byMinute = new TreeMap<>();
+    for (int place = 0, size = rows.size(); place < size; ) {
+      long minute = Math.floorDiv(times[place], MICROS);
+      IntArrayList places = byMinute.computeIfAbsent(minute, _ -> new IntArrayList());
+      for (long start = minute * MICROS; place < size && times[place] >= start && times[place] < start + MICROS; place++) {
+        places.add(place);
       }
     }
-    return low;
+    return byMinute;
+  }
+
+  /** With the roll-ups of all that is sealed. */
+  Minutes rolledUp(SegmentFormat format) {
+    return new Minutes(sealed, open, openMinute, rollUps.of(sealed, format));
+  }
+
+  Minutes withoutRollUps() {
+    return new Minutes(sealed, open, openMinute, RollUps.NONE);
   }
 
   /** Adds rows of one minute, together with that minute's last segment unless it is much larger. */
-  private static void add(Rows rows, long minute, List<Segment> sealed, SegmentFormat format) {
+  private static void add(SegmentInput rows, long minute, List<Segment> sealed, SegmentFormat format) {
     List<Segment> absorbed =
         sealed.reversed().stream()
             .filter(segment -> isOfOnly(minute, segment))
@@ -113,12 +123,12 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
                         <= Math.min(SEALED_RATIO * rows.size(), Segment.MOST_ROWS - rows.size()))
             .toList();
     sealed.removeAll(absorbed);
-    sealed.add(sorted(joined(absorbed, rows), format));
+    sealed.add(rows.after(absorbed).sorted(format));
   }
 
   /** With nothing open, and with the segments of each minute merged as far as they fit. */
   Minutes settled(SegmentFormat format) {
-    Minutes all = open.isEmpty() ? this : seal(Segment.rowsOf(open, 0), NONE.openMinute, format);
+    Minutes all = open.isEmpty() ? this : seal(SegmentInput.of(open), NONE.openMinute, format);
     List<Segment> merged = new ArrayList<>();
     SortedMap<Long, List<Segment>> byMinute = new TreeMap<>();
     for (Segment segment : all.sealed) {
@@ -130,9 +140,9 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
     }
     for (List<Segment> parts : byMinute.values()) {
       boolean merges = parts.size() > 1 && count(parts) <= Segment.MOST_ROWS;
-      merged.addAll(merges ? List.of(sorted(Segment.rowsOf(parts, 0), format)) : parts);
+      merged.addAll(merges ? List.of(SegmentInput.of(parts).sorted(format)) : parts);
     }
-    return new Minutes(merged, List.of(), all.openMinute, all.rollUps.of(merged, format));
+    return new Minutes(merged, List.of(), all.openMinute, rollUps.ofOnly(Set.copyOf(merged)));
   }
 
   /** Without the rows from before a time. */
@@ -153,11 +163,7 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
         segment
             .within(format.time().orElseThrow(), ValueSet.between(micros, Long.MAX_VALUE))
             .narrow(rows);
-        kept.add(
-            Segment.of(
-                Segment.rowsOf(List.of(segment), 0),
-                Arrays.copyOf(rows.rows(), rows.count()),
-                format));
+        kept.add(SegmentInput.of(List.of(segment)).only(Arrays.copyOf(rows.rows(), rows.count())).asTheyAre(format));
       }
     }
     return kept;
@@ -173,24 +179,7 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
         rollUps.map(once));
   }
 
-  private static Segment sorted(Rows rows, SegmentFormat format) {
-    return Segment.of(rows, format.bySource(rows, format.byTime(rows)), format);
-  }
-
-  private static Rows joined(List<Segment> earlier, Rows rows) {
-    if (earlier.isEmpty()) {
-      return rows;
-    }
-    Rows all = Segment.rowsOf(earlier, rows.size());
-    all.append(rows);
-    return all;
-  }
-
-  private static long minuteOf(Rows rows, int row, SegmentFormat format) {
-    return format.time().isEmpty()
-        ? 0
-        : Math.floorDiv(rows.vector(format.time().get()).value(row), MICROS);
-  }
+  
 
   /** Whether the segment has many rows, all of one minute. */
   static boolean isWholeMinute(Segment segment) {

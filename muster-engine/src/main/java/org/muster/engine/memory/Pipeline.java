@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.ArrayList;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -78,6 +79,17 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
     Stored only(Selection rows) {
       return new Stored(table, columns, searches, Optional.of(rows), grain);
+    }
+
+    @Override
+    public List<Integer> codedTexts() {
+      List<Integer> texts = new ArrayList<>();
+      for (int column = 0; column < columns.size(); column++) {
+        if (columns.get(column).getKind() == Type.Kind.TEXT) {
+          texts.add(column);
+        }
+      }
+      return texts;
     }
 
     /** With the two further columns of a {@link RollUp}. */

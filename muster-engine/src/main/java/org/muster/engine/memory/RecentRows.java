@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.Dictionaries;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ public final class RecentRows {
       each.rollUps().segments().forEach(all::add);
     }
     return all.stream().mapToLong(Segment::bytes).sum()
-        + format.dictionaries().values().stream().mapToLong(AddressDictionary::bytes).sum();
+        + format.texts().values().stream().mapToLong(TextDictionary::bytes).sum() + format.addresses().values().stream().mapToLong(AddressDictionary::bytes).sum();
   }
 
   /**
@@ -76,12 +77,26 @@ public final class RecentRows {
     return format.dictionaryAt(table.vectorOf(column));
   }
 
+  /** The texts of a column, by their codes. */
+  List<String> textsOf(int column) {
+    return format.textsAt(table.vectorOf(column)).texts();
+  }
+
+  RecentRows rolledUp() {
+    return new RecentRows(table, format, minutes.rolledUp(format));
+  }
+
+  RecentRows withoutRollUps() {
+    return new RecentRows(table, format, minutes.withoutRollUps());
+  }
+
   RecentRows plus(Rows run) {
     if (run.size() == 0) {
       return this;
     }
     Map<Integer, AddressDictionary> larger = new HashMap<>();
-    List<Vector> vectors = new ArrayList<>();
+    Map<Integer, TextDictionary> moreTexts = new HashMap<>();
+List<Vector> vectors = new ArrayList<>();
     for (int column = 0, field = 0; column < table.columns().size(); column++) {
       List<Vector> parts =
           run.vectors().subList(field, field + Field.of(table.columns().get(column)).size());
@@ -90,11 +105,14 @@ public final class RecentRows {
         AddressDictionary.Encoded encoded = dictionaryOf(column).encode(new Rows(parts));
         larger.put(vectors.size(), encoded.dictionary());
         vectors.add(encoded.serials());
-      } else {
-        vectors.addAll(parts);
+      } else if (parts.getFirst().field() == Field.VARCHAR) {
+        TextDictionary.Encoded encoded = format.textsAt(vectors.size()).encode(parts.getFirst());
+        moreTexts.put(vectors.size(), encoded.dictionary());
+        vectors.add(encoded.codes());
+      } else { vectors.addAll(parts);
       }
     }
-    SegmentFormat next = format.with(larger);
+    SegmentFormat next = format.with(larger, moreTexts);
     return new RecentRows(table, next, minutes.plus(new Rows(vectors), next));
   }
 
@@ -105,23 +123,27 @@ public final class RecentRows {
   RecentRows since(long micros) {
     Minutes kept = minutes.since(micros, format).settled(format);
     Map<Integer, AddressDictionary> smaller = new HashMap<>();
-    for (int place : format.dictionaries().keySet()) {
-      AddressDictionary.Compacted compacted =
-          format.dictionaryAt(place).keepingOnly(serialsIn(kept, place));
-      smaller.put(place, compacted.dictionary());
-      kept = kept.map(segment -> segment.renumbered(place, compacted.newSerials(), format));
+    Map<Integer, TextDictionary> fewerTexts = new HashMap<>();
+    for (int place : Sets.union(format.addresses().keySet(), format.texts().keySet())) {
+      boolean isAddress = format.isAddress(place);
+      // A NULL holds zero, even if there is no text at all.
+      int[] newNumbers = new int[isAddress ? format.dictionaryAt(place).size() : format.textsAt(place).texts().size() + 1];
+      boolean[] used = numbersIn(kept, place, newNumbers.length);
+      if (isAddress) {
+        smaller.put(place, format.dictionaryAt(place).keepingOnly(used, newNumbers));
+      } else {
+        fewerTexts.put(place, format.textsAt(place).keepingOnly(used, newNumbers));
+      }
+      kept = kept.map(segment -> segment.renumbered(place, newNumbers, format));
     }
-    return new RecentRows(table, format.with(smaller), kept);
+    return new RecentRows(table, format.with(smaller, fewerTexts), kept);
   }
 
-  private boolean[] serialsIn(Minutes kept, int place) {
+  private static boolean[] numbersIn(Minutes kept, int place, int count) {
     Vector room = new Vector(Field.INTEGER);
-    boolean[] used = new boolean[format.dictionaryAt(place).size()];
+    boolean[] used = new boolean[count];
     for (Segment segment : kept.segments()) {
-      long[] serials = segment.read(place, room);
-      for (int row = 0, size = segment.size(); row < size; row++) {
-        used[(int) serials[row]] = true;
-      }
+      Dictionaries.markUsed(SegmentInput.of(List.of(segment)).read(place, room).values(), segment.size(), used);
     }
     return used;
   }

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.Rolling;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -31,8 +32,7 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
   /** So that no sum overflows, even over many minutes. */
   private static final long GREATEST_SUMMAND = 1L << 40;
 
-  private static final int SECOND_MICROS = 1_000_000;
-  private static final int SECONDS = 60;
+  
 
   /** The segment's times must all be in one minute. */
   static RollUp of(Segment minute, By by, SegmentFormat format) {
@@ -60,8 +60,7 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
     List<Segment> segments = parts.stream().flatMap(part -> part.rows.stream()).toList();
     Optional<Segment> totals = Optional.empty();
     if (segments.stream().mapToLong(Segment::size).sum() <= 2 * Segment.MOST_ROWS) {
-      Rows rows = Segment.rowsOf(segments, 0);
-      Segment all = Segment.of(rows, format.bySource(rows, Rows.numbers(0, rows.size())), format);
+      Segment all = SegmentInput.of(segments).sorted(format);
       keys.and(all.combinedPlaces());
       totals = totals(all, By.SOURCE, keys, 0.7, format);
     }
@@ -80,17 +79,16 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
   private static Optional<Segment> totals(
       Segment weighted, By by, BitSet keys, double mostShare, SegmentFormat format) {
     int time = format.time().orElseThrow();
-    int[] all = Rows.numbers(0, weighted.size());
-    int[] groups = new int[all.length];
-    int[] firstRows = new int[all.length];
-    Vector room = new Vector(Field.BIGINT);
+    SegmentInput all = SegmentInput.of(List.of(weighted));
+int[] groups = new int[weighted.size()];
+int[] firstRows = new int[groups.length];
+Vector room = all.room();
     byte[] combinations = requireNonNull(weighted.combinationsOf(new int[0])).ofRows();
     int count =
         by == By.SOURCE
-            ? bySource(
-                weighted.read(format.source().orElseThrow(), room), combinations, groups, firstRows)
-            : bySecond(weighted.read(time, room), combinations, groups, firstRows);
-    if (count > mostShare * all.length) {
+            ? Rolling.bySource(all.read(format.source().orElseThrow(), room).values(), combinations, groups, firstRows)
+            : Rolling.bySecond(all.read(time, room).values(), combinations, groups, firstRows);
+    if (count > mostShare * groups.length) {
       return Optional.empty();
     }
     Rows totals = Rows.empty(weighted.fields());
@@ -99,10 +97,10 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
       Vector total = totals.vector(place);
       if (total.field() == Field.BIGINT) {
         total.grow(count);
-        add(weighted.read(place, room), groups, total.values());
+        Rolling.add(all.read(place, room).values(), groups, total.values());
       } else if (place == time || place == lastTime) {
         weighted.appendTo(place, total, firstRows, count);
-        keepExtremes(weighted.read(place, room), place == time ? 0 : -1, groups, total.values());
+        Rolling.keepExtremes(all.read(place, room).values(), place == time ? 0 : -1, groups, total.values());
       } else {
         boolean isKey =
             keys.get(place) || (by == By.SOURCE && format.source().equals(Optional.of(place)));
@@ -110,66 +108,7 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
         weighted.appendTo(place, total, isKey ? firstRows : new int[count], count);
       }
     }
-    return Optional.of(Segment.of(totals, format));
+    return Optional.of(SegmentInput.of(totals).asTheyAre(format));
   }
 
-  /** Writes each row's group and each group's first row, and counts the groups. */
-  private static int bySource(long[] sources, byte[] combinations, int[] groups, int[] firstRows) {
-    int[] latest = new int[Combinations.MOST];
-    Arrays.fill(latest, -1);
-    int count = 0;
-    for (int row = 0, firstOfSource = 0; row < groups.length; row++) {
-      firstOfSource = row > 0 && sources[row] == sources[row - 1] ? firstOfSource : count;
-      count = enter(latest, combinations[row] & 0xff, firstOfSource, count, row, groups, firstRows);
-    }
-    return count;
-  }
-
-  private static int bySecond(long[] times, byte[] combinations, int[] groups, int[] firstRows) {
-    int[] known = new int[SECONDS * Combinations.MOST];
-    Arrays.fill(known, -1);
-    long start = times[0] - Math.floorMod(times[0], Minutes.MICROS);
-    int count = 0;
-    for (int row = 0; row < groups.length; row++) {
-      int second = (int) (times[row] - start) / SECOND_MICROS;
-      count =
-          enter(
-              known,
-              (combinations[row] & 0xff) * SECONDS + second,
-              0,
-              count,
-              row,
-              groups,
-              firstRows);
-    }
-    return count;
-  }
-
-  /**
-   * Puts a row in a slot's group, or in a new one if that is too old. Gives the number of groups.
-   */
-  private static int enter(
-      int[] slots, int slot, int oldest, int count, int row, int[] groups, int[] firstRows) {
-    int known = slots[slot];
-    int isNew = (known - oldest) >>> 31;
-    int group = known + isNew * (count - known);
-    slots[slot] = group;
-    groups[row] = group;
-    firstRows[count] = row;
-    return count + isNew;
-  }
-
-  private static void add(long[] values, int[] groups, long[] sums) {
-    for (int row = 0; row < groups.length; row++) {
-      sums[groups[row]] += values[row];
-    }
-  }
-
-  /** Keeps the earliest times or, with an inversion of -1, the latest. */
-  private static void keepExtremes(long[] times, long inversion, int[] groups, long[] extremes) {
-    for (int row = 0; row < groups.length; row++) {
-      long difference = times[row] - extremes[groups[row]];
-      extremes[groups[row]] += difference & ((difference >> 63) ^ inversion);
-    }
-  }
 }

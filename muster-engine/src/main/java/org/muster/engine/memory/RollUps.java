@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -57,6 +58,12 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
             .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
             .map(parts -> ofStretch(parts, format))
             .toList());
+  }
+
+  /** Without those that were made from any other segment. */
+  RollUps ofOnly(Set<Segment> segments) {
+    Predicate<RollUp> stays = rollUp -> segments.containsAll(rollUp.of());
+    return new RollUps(ofMinutes.stream().filter(stays).toList(), ofStretches.stream().filter(stays).toList());
   }
 
   private RollUp ofStretch(List<RollUp> parts, SegmentFormat format) {

@@ -1,5 +1,11 @@
 package org.muster.engine.memory;
 
+import java.util.ArrayList;
+import java.util.function.IntFunction;
+import com.google.common.collect.Iterables;
+import org.muster.engine.kernels.Narrowing;
+import java.util.Optional;
+import org.muster.engine.kernels.Widening;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ObjectArrays;
@@ -22,11 +28,10 @@ import org.muster.engine.rows.Vector;
 
 /**
  * Rows that never change: for a log, those of about one minute, sorted by source and then by time.
- * A column of addresses is one vector here, which holds their serial numbers in an {@link
- * AddressDictionary}.
+ * A column of addresses is one vector here, which holds their serial numbers in an {@link AddressDictionary}. One of texts holds their codes in a {@link TextDictionary}.
  */
 final class Segment implements Page.Block {
-  /** Making a segment takes eight bytes for each value. */
+  /** One of its vectors at full width then stays in the processor's cache while it is sorted. */
   static final int MOST_ROWS = 1 << 17;
 
   private static final int ROWS_PER_FENCE = 64;
@@ -54,11 +59,10 @@ final class Segment implements Page.Block {
   private Segment(
       NarrowVector[] vectors,
       @Nullable Vector[] combined,
-      Combinations combinations,
-      SegmentFormat format) {
+      byte[] combinationOfRow, int combinationCount, SegmentFormat format) {
     this.vectors = vectors;
     this.combined = combined;
-    this.combinations = combinations;
+    combinations = new Combinations(combinationOfRow, combinationCount, (place, target, picks, count) -> target.append(requireNonNull(combined[place]), picks, 0, count));
     size = combinations.ofRows().length;
     times = format.time().map(place -> vectors[place].bounds()).orElse(null);
     fences = new int[format.source().isPresent() ? Math.ceilDiv(size, ROWS_PER_FENCE) : 0];
@@ -82,47 +86,38 @@ final class Segment implements Page.Block {
     bytes = other.bytes;
   }
 
-  /** Of the rows that are named, in that order. There must be at least one. */
-  static Segment of(Rows all, int[] order, SegmentFormat format) {
-    return of(all.pick(order, order.length), format);
-  }
-
-  static Segment of(Rows rows, SegmentFormat format) {
-    FewValues few = FewValues.among(rows, place -> !format.isAddress(place));
-    NarrowVector[] vectors = new NarrowVector[rows.vectors().size()];
-    @Nullable Vector[] combined = new Vector[vectors.length];
+  /**
+   * There must be at least one row.
+   *
+   * @param read gives one vector, which may be overwritten and is needed only until the next is read
+   */
+  static Segment of(List<Field> fields, int size, IntFunction<Vector> read, SegmentFormat format) {
+    NarrowVector[] vectors = new NarrowVector[fields.size()];
+    List<FewValues> candidates = new ArrayList<>();
     for (int place = 0; place < vectors.length; place++) {
-      Vector values = rows.vector(place);
-      if (few.places().get(place)) {
-        values = new Vector(values.field());
-        values.append(rows.vector(place), few.firstRows(), 0, few.firstRows().length);
-        values.dropUnusedMarks();
-        // Threads will share it, so it must not be left to spell itself out.
-        var _ = values.values();
-        combined[place] = values;
+      Vector values = read.apply(place);
+      boolean isAddress = format.isAddress(place);
+      Optional<FewValues> few = !isAddress && FewValues.suit(fields.get(place)) ? FewValues.of(place, values) : Optional.empty();
+      few.ifPresent(candidates::add);
+      if (few.isEmpty()) {
+        vectors[place] = isAddress ? NarrowVector.ofPlaces(values) : new NarrowVector(fields.get(place), values);
       }
-      vectors[place] =
-          format.isAddress(place) ? NarrowVector.ofPlaces(values) : new NarrowVector(values);
     }
-    Page.Block ofEach =
-        (place, target, picks, count) ->
-            target.append(requireNonNull(combined[place]), picks, 0, count);
-    return new Segment(
-        vectors, combined, new Combinations(few.ofRows(), few.firstRows().length, ofEach), format);
+    FewValues all = FewValues.combined(candidates, size);
+    @Nullable Vector[] combined = new Vector[vectors.length];
+    for (FewValues candidate : candidates) {
+      int place = Iterables.getOnlyElement(candidate.values().keySet());
+      Vector ofEach = all.values().get(place);
+      combined[place] = ofEach;
+      vectors[place] = new NarrowVector(fields.get(place), ofEach == null ? read.apply(place) : copyOf(ofEach));
+    }
+    return new Segment(vectors, combined, all.ofRows(), all.count(), format);
   }
 
-  /** A copy of all the rows of at least one segment, with room for so many more. */
-  static Rows rowsOf(List<Segment> segments, int more) {
-    Rows rows = Rows.empty(segments.getFirst().fields());
-    int total = more + segments.stream().mapToInt(Segment::size).sum();
-    rows.vectors().forEach(vector -> vector.reserve(total));
-    for (Segment segment : segments) {
-      int[] all = Rows.numbers(0, segment.size);
-      for (int place = 0; place < segment.vectors.length; place++) {
-        segment.appendTo(place, rows.vector(place), all, all.length);
-      }
-    }
-    return rows;
+  private static Vector copyOf(Vector values) {
+    Vector copy = new Vector(values.field());
+    copy.append(values, 0, values.size());
+    return copy;
   }
 
   List<Field> fields() {
@@ -145,7 +140,7 @@ final class Segment implements Page.Block {
   private static NarrowVector ones() {
     Vector one = new Vector(Field.BIGINT);
     one.repeat(1, 1);
-    return new NarrowVector(one);
+    return new NarrowVector(Field.BIGINT, one);
   }
 
   int size() {
@@ -183,8 +178,7 @@ final class Segment implements Page.Block {
   /** The rows, with these dictionaries' codes for their addresses. */
   Page.Block coded(SegmentFormat format) {
     int[] @Nullable [] codes = new int[vectors.length][];
-    format
-        .dictionaries()
+    format.addresses()
         .forEach((place, dictionary) -> codes[place] = dictionary.codesOfSerials());
     return new Page.Block() {
       @Override
@@ -249,20 +243,17 @@ final class Segment implements Page.Block {
     return low;
   }
 
-  /** All of one vector's values, in a vector that is emptied first. */
-  long[] read(int place, Vector room) {
-    room.clear();
-    appendTo(place, room, Rows.numbers(0, size), size);
-    return room.values();
-  }
-
-  /** The same rows, with the table's entry in the place of each of one vector's serial numbers. */
+  /** The same rows, with the table's entry in the place of each of one vector's numbers. */
   Segment renumbered(int place, int[] table, SegmentFormat format) {
-    Vector serials = new Vector(Field.INTEGER);
-    vectors[place].appendEntries(table, serials, Rows.numbers(0, size), size);
-    NarrowVector[] changed = vectors.clone();
-    changed[place] = NarrowVector.ofPlaces(serials);
-    return new Segment(changed, combined, combinations, format);
+    Vector ofEach = combined[place];
+    Vector numbers = ofEach == null ? SegmentInput.of(List.of(this)).read(place, new Vector(Field.INTEGER)) : copyOf(ofEach);
+    Widening.replace(numbers.values(), 0, numbers.size(), table);
+    Narrowing.fillMarked(numbers.values(), numbers.nulls(), numbers.size(), 0);
+    @Nullable Vector[] otherCombined = combined.clone();
+    otherCombined[place] = ofEach == null ? null : copyOf(numbers);
+    NarrowVector[] others = vectors.clone();
+    others[place] = NarrowVector.ofPlaces(numbers);
+    return new Segment(others, otherCombined, combinations.ofRows(), combinations.count(), format);
   }
 
   long earliest() {

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import org.muster.core.runtime.Interruption;
+import com.google.common.collect.Maps;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
@@ -23,8 +25,7 @@ import org.muster.store.Head;
  * reads only the batches that it has not seen. A query that it cannot serve reads the store.
  *
  * <p>The contents are immutable and are read without a lock. One thread at a time replaces them.
- * Nobody waits for that thread while it loads a span from the store, and otherwise only for about
- * as long as reading the store would take.
+ * Where rows are few, nobody waits for that thread while it loads a span from the store. Where they are many, as in a flood, queries that read the store meanwhile would each cost nearly as much as the load, so they wait.
  */
 public final class TableCopy {
   /** Enough for a question that compares the last hour with the minutes before it. */
@@ -32,6 +33,12 @@ public final class TableCopy {
 
   private static final long MOST_BYTES = 256 << 20;
   private static final Duration MOST_WAIT = Duration.ofSeconds(1);
+
+  /** Beside a copy of this size, a query waits longer, and for a load too. */
+  private static final long LARGE_BYTES = 2 << 20;
+
+  private static final Duration MOST_WAIT_IF_LARGE = Duration.ofSeconds(10);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(20);
 
   /** A query may still be running on its snapshot when several more batches have been added. */
   private static final int MOST_EARLIER_VERSIONS = 16;
@@ -54,6 +61,11 @@ public final class TableCopy {
 
     /** Whether the store seems to have records from before this time. It need not be exact. */
     boolean reachesBefore(long micros) throws SQLException;
+
+    /** Whether the query wants so few rows that the store would give them quickly. */
+    default boolean isLookUp() {
+      return false;
+    }
   }
 
   private interface Reading {
@@ -69,6 +81,11 @@ public final class TableCopy {
       RecentRows rows, long version, Head.Cuts cuts, long fromMicros, Map<Long, Minutes> earlier) {
     Contents with(RecentRows otherRows, long otherFromMicros) {
       return new Contents(otherRows, version, cuts, otherFromMicros, Map.of());
+    }
+
+    /** The same rows in another form. */
+    Contents as(RecentRows sameRows) {
+      return new Contents(sameRows, version, cuts, fromMicros, earlier);
     }
 
     /** The earlier versions of contents that will have further rows after these. */
@@ -102,6 +119,7 @@ public final class TableCopy {
   private volatile Contents contents;
   private volatile boolean loadingSpan;
   private volatile long bytes;
+private boolean hasRoomForRollUps = true;
   private volatile long trimmedAtNanos;
 
   /** The start of the longest window that was served since the last trim. */
@@ -133,11 +151,16 @@ public final class TableCopy {
         || (!isTrimDue() && isTooEarly(wanted))) {
       return Optional.empty();
     }
-    Optional<RecentRows> ready = ready(wanted, head);
-    if (ready.isPresent()
-        || loadingSpan
-        || !Uninterruptibles.tryLockUninterruptibly(updating, MOST_WAIT)) {
-      return ready;
+    for (Duration waited = Duration.ZERO; ; waited = waited.plus(POLL_PERIOD)) {
+      Optional<RecentRows> ready = ready(wanted, head);
+      boolean isImpatient = loadingSpan || waited.compareTo(MOST_WAIT) >= 0;
+      if (ready.isPresent() || waited.compareTo(MOST_WAIT_IF_LARGE) >= 0 || (isImpatient && (bytes < LARGE_BYTES || reader.isLookUp()))) {
+        return ready;
+      }
+      if (Uninterruptibles.tryLockUninterruptibly(updating, POLL_PERIOD)) {
+        break;
+      }
+      Interruption.check();
     }
     try {
       return bringUpTo(wanted, head, reader);
@@ -201,18 +224,40 @@ public final class TableCopy {
         return Optional.empty();
       }
       boolean tooLong = wanted < horizon(head) && reader.reachesBefore(horizon(head));
-      if (tooLong || !reachBackTo(wanted, reader)) {
+      if (tooLong || !reachBackTo(wanted, head, reader)) {
         tooEarly = Optional.of(wanted);
         return Optional.empty();
       }
       reachFurtherIfSmall(head, reader);
     }
     earliestWanted = Math.min(earliestWanted, wanted);
+    rollUp();
     return Optional.of(contents.rows);
+  }
+
+  private void rollUp() {
+    if (hasRoomForRollUps) {
+      contents = contents.as(contents.rows.rolledUp());
+      measure();
+      if (room() < bytes / 32) {
+        dropRollUps();
+      }
+    }
+  }
+
+  /** Roll-ups only save time, so they go before any record does. */
+  private void dropRollUps() {
+    hasRoomForRollUps = false;
+    Contents held = contents;
+    contents = new Contents(held.rows.withoutRollUps(), held.version, held.cuts, held.fromMicros, Map.copyOf(Maps.transformValues(held.earlier, Minutes::withoutRollUps)));
+    measure();
   }
 
   /** Drops the oldest quarter of a copy that is nearly full, since the next batches must fit. */
   private void makeRoomForBatches() {
+if (hasRoomForRollUps && room() < bytes / 32) {
+dropRollUps();
+}
     if (isLog && room() < bytes / 32) {
       long[] times =
           contents.rows.minutes().segments().stream()
@@ -245,8 +290,8 @@ public final class TableCopy {
       trimmedAtNanos = ticker.read();
       earliestWanted = NOTHING;
       tooEarly = Optional.empty();
-    }
-  }
+hasRoomForRollUps |= room() > bytes / 2;
+ } }
 
   private void dropBefore(long micros) {
     contents = contents.with(contents.rows.since(micros), micros);
@@ -291,12 +336,28 @@ public final class TableCopy {
         && head.retainedFromMillis() > Math.floorDiv(contents.fromMicros, 1000);
   }
 
-  private boolean reachBackTo(long micros, Reader reader) throws SQLException {
+  /** Goes back in steps, so that a query that is stopped on the way leaves its work to the next. */
+  private boolean reachBackTo(long micros, Head head, Reader reader) throws SQLException {
+    long start = contents.fromMicros;
+    long horizon = horizon(head);
     loadingSpan = true;
     try {
-      Optional<RecentRows> rows = load(sink -> reader.readSpan(micros, contents.fromMicros, sink));
-      rows.ifPresent(longer -> contents = contents.with(longer.since(micros), micros));
-      return rows.isPresent();
+      for (long step = SPAN_STEP_MICROS; contents.fromMicros > micros; ) {
+        long until = contents.fromMicros;
+        long next = isLog ? stepBefore(Math.min(until, horizon + MOST_SPAN_MICROS) - step) : horizon;
+        long from = next <= horizon ? micros : Math.max(micros, next);
+        long bytesBefore = bytes;
+        Optional<RecentRows> rows = load(sink -> reader.readSpan(from, until, sink));
+        if (rows.isEmpty()) {
+          dropBefore(start);
+          hasRoomForRollUps |= room() > bytes / 2;
+          return false;
+        }
+        contents = contents.with(rows.get(), from);
+        step *= bytes - bytesBefore < SMALL_BYTES / 8 ? 32 : bytes - bytesBefore < LARGE_BYTES ? 2 : 1;
+      }
+      dropBefore(micros);
+      return true;
     } finally {
       loadingSpan = false;
       measure();
@@ -310,7 +371,7 @@ public final class TableCopy {
   private void reachFurtherIfSmall(Head head, Reader reader) throws SQLException {
     long horizon = horizon(head);
     if (contents.fromMicros > horizon && bytes < Math.min(SMALL_BYTES, room() / 64)) {
-      var _ = reachBackTo(Math.max(horizon, contents.fromMicros - SMALL_MARGIN_MICROS), reader);
+      var _ = reachBackTo(Math.max(horizon, contents.fromMicros - SMALL_MARGIN_MICROS), head, reader);
     }
   }
 
@@ -322,6 +383,11 @@ public final class TableCopy {
           run -> {
             rows[0] = rows[0].plus(run);
             measure(rows[0]);
+            if (room() < 0 && hasRoomForRollUps) {
+              dropRollUps();
+              rows[0] = rows[0].withoutRollUps();
+              measure(rows[0]);
+            }
             if (room() < 0) {
               throw new NoRoom();
             }

@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import org.muster.engine.kernels.Narrowing;
 /**
  * What is known of some values without reading them: a zone map. The least and the greatest are of
  * those that are not NULL.
@@ -7,25 +8,10 @@ package org.muster.engine.rows;
 public record Bounds(long least, long greatest, boolean hasNulls) {
   public static final Bounds OF_NOTHING = new Bounds(0, -1, false);
 
-  static Bounds of(Vector vector) {
-    long[] values = vector.values();
-    boolean[] nulls = vector.nulls();
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    boolean hasNulls = false;
-    for (int row = 0, size = vector.size(); row < size; row++) {
-      if (nulls != null && nulls[row]) {
-        hasNulls = true;
-        continue;
-      }
-      long value = values[row];
-      if (value < least) {
-        least = value;
-      }
-      if (value > greatest) {
-        greatest = value;
-      }
-    }
+  public static Bounds of(Vector vector) {
+    long least = Narrowing.extreme(vector.values(), vector.nulls(), vector.size(), 0);
+    long greatest = Narrowing.extreme(vector.values(), vector.nulls(), vector.size(), -1);
+    boolean hasNulls = Narrowing.anyMarked(vector.nulls(), vector.size());
     return least > greatest ? new Bounds(0, -1, hasNulls) : new Bounds(least, greatest, hasNulls);
   }
 

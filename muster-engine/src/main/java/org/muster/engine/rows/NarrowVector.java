@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import org.muster.engine.kernels.Narrowing;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,7 +13,7 @@ import org.muster.engine.kernels.Widening;
 
 /**
  * An immutable vector that gives each value only the bytes that their spread needs: none, one, two,
- * four or eight. It cannot hold a HUGEINT.
+ * four or eight. It cannot hold a HUGEINT or a text.
  *
  * <p>A value is stored as a <em>number</em>, which is its excess over the least value, in some unit
  * (frame of reference). If all but a few fit in two bytes, the greatest numbers stand for those
@@ -20,7 +21,7 @@ import org.muster.engine.kernels.Widening;
  * values, and a range of values is tested without widening any.
  */
 public final class NarrowVector {
-  private static final int FEW_TEXTS = 32;
+  
   private static final int MICROS_PER_MILLI = 1000;
   private static final int MOST_OUTLIERS = 4095;
   private static final int FIRST_OUTLIER = Character.MAX_VALUE - MOST_OUTLIERS;
@@ -29,7 +30,7 @@ public final class NarrowVector {
   private static final int LEAST_ROWS_PER_OUTLIER = 24;
 
   private final Field field;
-  private final List<String> dictionary;
+  
   private final Bounds bounds;
   private final long unit;
 
@@ -46,126 +47,55 @@ public final class NarrowVector {
 
   private final long bytes;
 
-  public NarrowVector(Vector vector) {
-    this(vector, vector.field() != Field.VARCHAR);
+  /** The vector's values are overwritten. */
+  public NarrowVector(Field field, Vector vector) {
+    this(field, vector, true);
   }
 
-  private NarrowVector(Vector vector, boolean mayPatch) {
-    field = vector.field();
-    dictionary = List.copyOf(vector.dictionary());
+  private NarrowVector(Field field, Vector vector, boolean mayPatch) {
+    this.field = field;
     bounds = Bounds.of(vector);
     int size = vector.size();
-    long[] excesses = excesses(vector.values(), size, bounds.least());
-    boolean[] nulls = vector.nulls();
-    fillNulls(excesses, nulls, 0);
-    long spread = bounds.greatest() - bounds.least();
-    unit = field == Field.TIMESTAMP && spread > 0 && toMillis(excesses) ? MICROS_PER_MILLI : 1;
-    outliers =
-        mayPatch && unit == 1 && spread >= Character.MAX_VALUE
-            ? patch(excesses, bounds.least())
-            : new long[0];
+    long[] values = vector.values();
+    long least = bounds.least();
+    long spread = bounds.greatest() - least;
+    Narrowing.fillMarked(values, vector.nulls(), size, least);
+    unit = field == Field.TIMESTAMP && spread > 0 && Narrowing.toThousands(values, size, least) ? MICROS_PER_MILLI : 1;
+    outliers = mayPatch && unit == 1 && spread >= Character.MAX_VALUE ? patch(values, size, least + FIRST_OUTLIER) : new long[0];
     long lastValue = outliers.length > 0 ? FIRST_OUTLIER + outliers.length - 2 : spread / unit;
-    lastNumber = size == 0 ? 0 : lastValue + (bounds.hasNulls() ? 1 : 0);
-    checkArgument(
-        !bounds.hasNulls() || bounds.isEmpty() || lastNumber != 0,
-        "no number is left to stand for NULL");
-    fillNulls(excesses, nulls, lastNumber);
+    lastNumber = lastValue + (bounds.hasNulls() ? 1 : 0);
+    checkArgument(!bounds.hasNulls() || bounds.isEmpty() || lastNumber != 0, "no number is left to stand for NULL");
+    Narrowing.fillMarked(values, vector.nulls(), size, least + lastNumber);
     int leastWidth = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(lastNumber), Byte.SIZE);
     width = leastWidth <= 2 ? leastWidth : leastWidth <= Integer.BYTES ? Integer.BYTES : Long.BYTES;
-    numbers = narrowed(excesses, width);
-    bytes =
-        120
-            + (long) width * size
-            + (long) Long.BYTES * outliers.length
-            + dictionary.stream().mapToLong(text -> 50 + text.length()).sum();
+    numbers =
+        switch (width) {
+          case 0 -> new byte[0];
+          case Byte.BYTES -> Narrowing.toBytes(values, size, least);
+          case Character.BYTES -> Narrowing.toChars(values, size, least);
+          case Integer.BYTES -> Narrowing.toInts(values, size, least);
+          default -> Narrowing.toLongs(values, size, least);
+        };
+    bytes = 120 + (long) width * size + (long) Long.BYTES * outliers.length;
   }
 
-  /** For places in a table, which {@link #appendEntries} reads. */
+  /** The same, for places in a table, which {@link #appendEntries} reads. */
   public static NarrowVector ofPlaces(Vector places) {
-    return new NarrowVector(places, false);
+    return new NarrowVector(Field.INTEGER, places, false);
   }
 
-  private static long[] excesses(long[] values, int size, long least) {
-    long[] excesses = new long[size];
-    for (int row = 0; row < size; row++) {
-      excesses[row] = values[row] - least;
-    }
-    return excesses;
-  }
-
-  private static void fillNulls(long[] numbers, boolean @Nullable [] nulls, long number) {
-    for (int row = 0; nulls != null && row < numbers.length; row++) {
-      if (nulls[row]) {
-        numbers[row] = number;
-      }
-    }
-  }
-
-  /**
-   * Divides them all, if that is exact. The quick compiler divides longs slowly, so they must be
-   * small.
-   */
-  private static boolean toMillis(long[] micros) {
-    long inexact = 0;
-    for (long each : micros) {
-      inexact |= (each >>> 31) | ((int) each % MICROS_PER_MILLI);
-    }
-    for (int row = 0; inexact == 0 && row < micros.length; row++) {
-      micros[row] = (int) micros[row] / MICROS_PER_MILLI;
-    }
-    return inexact == 0;
-  }
-
-  /** Gives the outliers their numbers and returns their values, if they are few. */
-  private static long[] patch(long[] excesses, long least) {
-    long[] found = new long[Math.min(MOST_OUTLIERS, excesses.length / LEAST_ROWS_PER_OUTLIER)];
-    int count = 0;
-    for (long excess : excesses) {
-      if (excess >= FIRST_OUTLIER) {
-        if (count == found.length) {
-          return new long[0];
-        }
-        found[count++] = least + excess;
-      }
+  /** Gives the values from the limit on their numbers and returns them, if they are few. */
+  private static long[] patch(long[] values, int size, long limit) {
+    long[] found = new long[Math.min(MOST_OUTLIERS, size / LEAST_ROWS_PER_OUTLIER)];
+    int count = Narrowing.findOutliers(values, size, limit, found);
+    if (count < 0) {
+      return new long[0];
     }
     Arrays.sort(found, 0, count);
     long[] outliers = Arrays.copyOf(found, count + 1);
     outliers[count] = outliers[count - 1] + 1;
-    for (int row = 0; row < excesses.length; row++) {
-      if (excesses[row] >= FIRST_OUTLIER) {
-        excesses[row] =
-            FIRST_OUTLIER + (long) Arrays.binarySearch(outliers, 0, count, least + excesses[row]);
-      }
-    }
+    Narrowing.rankOutliers(values, size, limit, outliers, count);
     return outliers;
-  }
-
-  private static Object narrowed(long[] numbers, int width) {
-    return switch (width) {
-      case 0 -> new byte[0];
-      case Byte.BYTES -> {
-        byte[] narrow = new byte[numbers.length];
-        for (int row = 0; row < narrow.length; row++) {
-          narrow[row] = (byte) numbers[row];
-        }
-        yield narrow;
-      }
-      case Character.BYTES -> {
-        char[] narrow = new char[numbers.length];
-        for (int row = 0; row < narrow.length; row++) {
-          narrow[row] = (char) numbers[row];
-        }
-        yield narrow;
-      }
-      case Integer.BYTES -> {
-        int[] narrow = new int[numbers.length];
-        for (int row = 0; row < narrow.length; row++) {
-          narrow[row] = (int) numbers[row];
-        }
-        yield narrow;
-      }
-      default -> numbers;
-    };
   }
 
   public Field field() {
@@ -201,8 +131,7 @@ public final class NarrowVector {
   /** Appends the first {@code count} rows named. */
   public void appendTo(Vector target, int[] rows, int count) {
     long least = bounds.least();
-    if (width == 0 && !bounds.hasNulls() && field != Field.VARCHAR) {
-      target.repeat(least, count);
+    if (width == 0 && !bounds.hasNulls() ) { target.repeat(least, count);
       return;
     }
     int first = target.grow(count);
@@ -225,22 +154,7 @@ public final class NarrowVector {
     if (bounds.hasNulls()) {
       Widening.markNulls(values, bounds.greatest() + unit, target.allNulls(), first, first + count);
     }
-    if (field == Field.VARCHAR) {
-      adoptTexts(target, dictionary, first);
     }
-  }
-
-  /** Makes the places in a dictionary that a vector has, from a row on, places in its own. */
-  public static void adoptTexts(Vector target, List<String> dictionary, int firstRow) {
-    if (target.dictionary().isEmpty() && dictionary.size() <= FEW_TEXTS) {
-      // An empty vector gives the texts the places that they have already.
-      for (String text : dictionary) {
-        var _ = target.intern(text);
-      }
-    } else {
-      target.translateTexts(dictionary, firstRow);
-    }
-  }
 
   /** Appends the entry of a table at the place that each of the rows has. */
   public void appendEntries(int[] table, Vector target, int[] rows, int count) {

@@ -21,6 +21,7 @@ import org.muster.engine.kernels.ValueCopies;
  */
 public final class Vector {
   private static final long[] NONE = {};
+  private static final int FEW_TEXTS = 32;
   private static final int MOST_REMEMBERED = 4096;
 
   private final Field field;
@@ -301,6 +302,25 @@ public final class Vector {
       nulls = new boolean[values().length];
     }
     return nulls;
+  }
+
+  /** Appends the texts at some places in a dictionary. A place may be NULL. */
+  public void appendTexts(Vector theirPlaces, List<String> theirDictionary) {
+    int first = grow(theirPlaces.size);
+    System.arraycopy(theirPlaces.values(), 0, values, first, theirPlaces.size);
+    if (theirPlaces.nulls != null) {
+      System.arraycopy(theirPlaces.nulls, 0, allNulls(), first, theirPlaces.size);
+    }
+    adoptTexts(theirDictionary, first);
+  }
+
+  /** As {@link #translateTexts}, but an empty dictionary may take all of a small one, unused texts too. */
+  public void adoptTexts(List<String> theirDictionary, int firstRow) {
+    if (dictionary.isEmpty() && theirDictionary.size() <= FEW_TEXTS) {
+      theirDictionary.forEach(this::intern);
+    } else {
+      translateTexts(theirDictionary, firstRow);
+    }
   }
 
   /**

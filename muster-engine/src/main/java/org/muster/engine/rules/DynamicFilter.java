@@ -1,5 +1,7 @@
 package org.muster.engine.rules;
 
+import org.muster.engine.memory.InMemoryEngine;
+import org.muster.engine.rows.operators.NetworkSet;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
@@ -25,13 +27,14 @@ import org.muster.engine.rows.operators.GroupFilter;
  * are few, as after a HAVING, the rest can go before anything is done with them.
  *
  * @param keys the join's right side, which is run only once for both
+ * @param byContainment whether the keys are networks, one of which must hold the column's address
  */
-record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
+record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment) implements Operator {
 
   /** With more keys than this share of the rows, too few would be dropped. */
   private static final int LEAST_ROWS_PER_KEY = 4;
 
-  private static final int MOST_LISTED = 2_000;
+  private static final int MOST_LISTED = 100_000;
 
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Join join = step.relation().getJoin();
@@ -49,20 +52,21 @@ record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
         .map(step::over);
   }
 
-  /** Present if the condition equates a column of each side. */
+  /** Present if the condition equates a column of each side, or has the right one hold the left. */
   private static Optional<DynamicFilter> of(Call condition, int leftWidth, Step right) {
     List<Expression> operands = condition.getArgumentsList();
-    if (condition.getOperator() != Call.Operator.EQUAL
+    boolean byContainment = condition.getOperator() == Call.Operator.IP_IN;
+if ((condition.getOperator() != Call.Operator.EQUAL && !byContainment)
         || operands.size() != 2
         || !operands.stream().allMatch(Expression::hasColumn)) {
       return Optional.empty();
     }
     int one = operands.getFirst().getColumn();
     int other = operands.getLast().getColumn();
-    int column = Math.min(one, other);
+    int column = byContainment ? one : Math.min(one, other);
     int keyColumn = Math.max(one, other) - leftWidth;
     return column >= 0 && column < leftWidth && keyColumn >= 0 && keyColumn < right.types().size()
-        ? Optional.of(new DynamicFilter(column, right, keyColumn))
+        ? Optional.of(new DynamicFilter(column, right, keyColumn, byContainment))
         : Optional.empty();
   }
 
@@ -70,19 +74,19 @@ record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
   private Optional<Step> push(Step step) {
     Relation relation = step.relation();
     if (relation.hasScan() || relation.hasShared() || step.operator() instanceof MergeAggregate) {
-      Type.Kind kind = keys.types().get(keyColumn).getKind();
+      Type.Kind kind = byContainment ? Type.Kind.INET : keys.types().get(keyColumn).getKind();
       // Only addresses are looked up in the logs, and equal decimals may be spelled differently.
       boolean suits =
           relation.hasScan()
               ? kind == Type.Kind.INET
-              : kind != Type.Kind.DECIMAL && !step.readsLogs();
+              : !byContainment && kind != Type.Kind.DECIMAL && !step.readsLogs();
       return suits && step.inMemory() && step.types().get(column).getKind() == kind
           ? Optional.of(step.prunedBy(this))
           : Optional.empty();
     }
     return columnBelow(step)
         .filter(_ -> step.operator().mayLoseRows())
-        .flatMap(below -> new DynamicFilter(below, keys, keyColumn).push(step.input()))
+        .flatMap(below -> new DynamicFilter(below, keys, keyColumn, byContainment).push(step.input()))
         .map(step::over);
   }
 
@@ -124,7 +128,7 @@ record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
         rows ->
             held.isPresent()
                 ? among(held.get(), wanted.get(), executor.place())
-                : lookUp(rows, wanted.get()));
+                : lookUp(rows, wanted.get(), executor.engine()));
   }
 
   private Optional<Pipeline> among(Pipeline.Held input, Pipeline.Held wanted, Heap heap) {
@@ -138,21 +142,14 @@ record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
     return Optional.of(Pipeline.of(new Pipeline.Held(input.types(), rows)));
   }
 
-  /** A scan of a site's logs that looks the keys up, if they are a short list of addresses. */
-  private Optional<Pipeline> lookUp(Pipeline scan, Pipeline.Held wanted) {
-    if (!scan.readsLogs()
-        || wanted.count() > MOST_LISTED
-        || wanted.types().get(keyColumn).getKind() != Type.Kind.INET) {
+  /** A scan of a site's logs that searches for the keys, which are addresses or networks. */
+  private Optional<Pipeline> lookUp(Pipeline scan, Pipeline.Held wanted, InMemoryEngine engine) {
+    if (!scan.readsLogs() || wanted.count() > MOST_LISTED) {
       return Optional.empty();
     }
-    List<Expression> operands = Lists.newArrayList(Expressions.column(column));
-    wanted
-        .columns(List.of(keyColumn))
-        .rows()
-        .read()
-        .forEachRemaining(run -> operands.addAll(Constants.addresses(run)));
-    return Optional.of(Expressions.condition(Call.Operator.IN, operands.toArray(Expression[]::new)))
-        .filter(scan::supportsCondition)
-        .map(listed -> scan.filter(List.of(listed)));
+    NetworkSet networks = new NetworkSet();
+    wanted.columns(List.of(keyColumn)).rows().read().forEachRemaining(networks::accept);
+    networks.finish();
+    return Optional.of(engine.search(scan, column, networks, Join.Kind.SEMI));
   }
 }

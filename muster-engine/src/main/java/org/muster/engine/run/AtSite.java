@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import org.muster.core.plan.Plan;
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import org.muster.store.TableReader;
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
  * where its plan is kept. Any other runs in the site's.
  */
-record AtSite(SiteData site, Workspace workspace, QueryLists lists) implements Place {
+record AtSite(Plan plan, SiteData site, Workspace workspace, QueryLists lists) implements Place {
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override
@@ -135,6 +136,6 @@ record AtSite(SiteData site, Workspace workspace, QueryLists lists) implements P
   }
 
   private TableCopy.Reader readerOf(Table table) {
-    return new SnapshotReader(site, table);
+    return new SnapshotReader(site, table, plan);
   }
 }

@@ -1,5 +1,8 @@
 package org.muster.engine.run;
 
+import org.muster.core.plan.Plan;
+import org.muster.core.query.LookUps;
+import com.google.common.math.LongMath;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +29,12 @@ import org.muster.store.Period;
  * Reads one table of a site's snapshot, for the copy in memory. The rows are masked here, once, so
  * the queries that read the copy pay nothing for it and cannot get round it.
  */
-record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
+record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCopy.Reader {
+  @Override
+  public boolean isLookUp() {
+    return LookUps.isLookUp(plan);
+  }
+
 
   @Override
   public void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException {
@@ -46,21 +54,21 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
     int timeField = Field.positions(types(), List.of(time))[0];
     Rows rows = Rows.empty(Field.of(types()));
     for (HeldBatch batch : held.get()) {
-      int[] picks =
-          IntStream.range(0, batch.rows())
-              .filter(
-                  row -> {
-                    long micros = batch.number(row, timeField);
-                    return micros >= fromMicros
-                        && Math.floorDiv(micros, 1000) >= retainedFromMillis;
-                  })
-              .toArray();
+      
       for (int field = 0; field < rows.vectors().size(); field++) {
-        copy(batch, picks, field, rows.vector(field));
+        copy(batch, field, rows.vector(field));
       }
     }
-    if (rows.size() > 0) {
-      masked(sink).accept(rows);
+    long[] times = rows.vector(timeField).values();
+    long earliest = Math.max(fromMicros, LongMath.saturatedMultiply(retainedFromMillis, 1000));
+    int[] picks = new int[rows.size()];
+    int kept = 0;
+    for (int row = 0; row < picks.length; row++) {
+      picks[kept] = row;
+      kept += times[row] >= earliest ? 1 : 0;
+    }
+    if (kept > 0) {
+      masked(sink).accept(kept == picks.length ? rows : rows.pick(picks, kept));
     }
   }
 
@@ -74,18 +82,12 @@ record SnapshotReader(SiteData site, Table table) implements TableCopy.Reader {
     return reaches[0];
   }
 
-  private static void copy(HeldBatch batch, int[] picks, int field, Vector target) {
-    int next = target.grow(picks.length);
-    long[] values = target.values();
-    for (int row : picks) {
-      if (batch.isNull(row, field)) {
-        target.setNull(next);
-      } else if (target.field() == Field.VARCHAR) {
-        values[next] = target.intern(batch.text(row, field));
-      } else {
-        values[next] = batch.number(row, field);
-      }
-      next++;
+  private static void copy(HeldBatch batch, int field, Vector target) {
+    int first = target.grow(batch.rows());
+    batch.copy(field, target.values(), first);
+    batch.forEachNull(field, row -> target.setNull(first + row));
+    if (target.field() == Field.VARCHAR) {
+      target.translateTexts(batch.texts(), first);
     }
   }
 

@@ -36,7 +36,9 @@ class NarrowVectorTest {
   void readingAndTestingAgreeWithTheValues() {
     for (int trial = 0; trial < 3000; trial++) {
       Vector values = someValues();
-      NarrowVector narrow = new NarrowVector(values);
+      Vector copy = new Vector(values.field());
+copy.append(values, 0, ROWS);
+NarrowVector narrow = new NarrowVector(values.field(), copy);
       Vector widened = new Vector(values.field());
       narrow.appendTo(widened, Rows.numbers(0, ROWS), ROWS);
       assertThat(

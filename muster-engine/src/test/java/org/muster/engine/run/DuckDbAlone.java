@@ -57,7 +57,7 @@ public final class DuckDbAlone implements AutoCloseable {
               unsliced);
       List<Target> targets = outputs(plan, 0, rows);
       if (!targets.isEmpty()) {
-        new AtSite(site, workspace, QueryLists.NONE)
+        new AtSite(plan, site, workspace, QueryLists.NONE)
             .execute(new Inputs(), plan.getStages(0).getSharedList(), targets);
       }
     }

@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.kernels.Calculations;
 import java.util.List;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Type;
@@ -10,10 +11,19 @@ import org.muster.engine.rows.Vector;
 
 /** Kernels for whole numbers and times. A result that its type cannot hold is left to DuckDB. */
 final class Arithmetic {
-  private Arithmetic() {}
+  private static final long NEARBY_MICROS = 1 << 30;
+
+private Arithmetic() {}
 
   static Kernel binary(Call.Operator operator, Type.Kind kind) {
     return (arguments, result, size) -> {
+      for (int side = 0; operator == Call.Operator.MULTIPLY && side < 2; side++) {
+        Vector factor = arguments.get(side).getFirst();
+        if (factor.repeats() && factor.value(0) == 1) {
+          copy(arguments.get(1 - side).getFirst(), result.getFirst());
+          return;
+        }
+      }
       long[] left = Kernel.numbers(arguments.getFirst());
       long[] right = Kernel.numbers(arguments.getLast());
       long[] target = result.getFirst().values();
@@ -22,17 +32,9 @@ final class Arithmetic {
         case SUBTRACT -> add(left, right, -1, target, size);
         case MULTIPLY -> multiply(left, right, result.getFirst(), size);
         case DIVIDE, MODULO -> divide(arguments, operator == Call.Operator.MODULO, target, size);
-        case BIT_AND -> {
-          for (int row = 0; row < size; row++) {
-            target[row] = left[row] & right[row];
-          }
-        }
-        case BIT_OR -> {
-          for (int row = 0; row < size; row++) {
-            target[row] = left[row] | right[row];
-          }
-        }
-        default -> throw new IllegalArgumentException(operator.name());
+        case BIT_AND -> Calculations.and(left, right, 0, target, size);
+case BIT_OR -> Calculations.and(left, right, -1, target, size);
+default -> throw new IllegalArgumentException(operator.name());
       }
       checkRange(target, size, kind);
     };
@@ -40,42 +42,53 @@ final class Arithmetic {
 
   static Kernel cast(Type.Kind kind) {
     return (arguments, result, size) -> {
-      long[] target = result.getFirst().values();
-      System.arraycopy(Kernel.numbers(arguments.getFirst()), 0, target, 0, size);
-      checkRange(target, size, kind);
-    };
-  }
-
-  /** Rows come nearly in the order of their times, so most need no division. */
-  static Kernel timeBucket(long width) {
-    return (arguments, result, size) -> {
-      long[] times = Kernel.numbers(arguments.getLast());
-      long[] target = result.getFirst().values();
-      checkRange(times, size, Type.Kind.TIMESTAMP);
-      long start = 0;
-      for (int row = 0; row < size; row++) {
-        if (Long.compareUnsigned(times[row] - start, width) >= 0) {
-          start = times[row] - Math.floorMod(times[row], width);
-        }
-        target[row] = start;
+      copy(arguments.getFirst().getFirst(), result.getFirst());
+      if (kind == Type.Kind.INTEGER) {
+        checkRange(result.getFirst().values(), size, kind);
       }
     };
   }
 
-  /** With an inversion of -1 it subtracts, by adding the inverted bits and one. */
-  private static void add(long[] left, long[] right, long inversion, long[] target, int size) {
-    long overflows = 0;
-    for (int row = 0; row < size; row++) {
-      long addend = right[row] ^ inversion;
-      long sum = left[row] + addend - inversion;
-      overflows |= (left[row] ^ sum) & (addend ^ sum);
-      target[row] = sum;
+  /** Copies the numbers, and not whether they are NULL. */
+  private static void copy(Vector source, Vector target) {
+    if (source.repeats()) {
+      repeat(source.value(0), target);
+    } else {
+      System.arraycopy(source.narrowValues(), 0, target.values(), 0, target.size());
     }
-    Fallback.unless(overflows >= 0, Fallback.Reason.UNUSUAL_VALUE);
+  }
+
+  private static void repeat(long value, Vector target) {
+    int size = target.size();
+    target.clear();
+    target.repeat(value, size);
+  }
+
+  /** A page's times lie close together, so they are often in one bucket, and need no division. */
+  static Kernel timeBucket(long width) {
+    long margin = NEARBY_MICROS / width * width;
+    return (arguments, result, size) -> {
+      long[] times = Kernel.numbers(arguments.getLast());
+      long[] target = result.getFirst().values();
+      checkRange(times, size, Type.Kind.TIMESTAMP);
+      long start = size == 0 ? 0 : times[0] - Math.floorMod(times[0], width);
+      if (Calculations.allWithin(times, size, start, start + width - 1)) {
+        repeat(start, result.getFirst());
+      } else if (!Calculations.divideSmall(times, start - margin, width, width, target, size)) {
+        Calculations.roundDown(times, width, target, size);
+      }
+    };
+  }
+
+  private static void add(long[] left, long[] right, long inversion, long[] target, int size) {
+    Fallback.unless(Calculations.add(left, right, inversion, target, size), Fallback.Reason.UNUSUAL_VALUE);
   }
 
   private static void multiply(long[] left, long[] right, Vector result, int size) {
     long[] target = result.values();
+if (Calculations.multiplySmall(left, right, target, size)) {
+return;
+}
     for (int row = 0; row < size; row++) {
       // The quick compiler has no instruction for the high half, which small factors do not need.
       if ((left[row] | right[row]) >>> 31 == 0) {
@@ -96,8 +109,13 @@ final class Arithmetic {
       List<List<Vector>> arguments, boolean remainder, long[] target, int size) {
     long[] left = Kernel.numbers(arguments.getFirst());
     long[] right = Kernel.numbers(arguments.getLast());
-    for (int row = 0; row < size; row++) {
-      if (left[row] >= 0 && left[row] < right[row]) {
+    if (size > 0 && arguments.getLast().getFirst().isConstant() && Calculations.divideSmall(left, 0, right[0], remainder ? right[0] : 1, target, size)) {
+      if (remainder) {
+        add(left, target, -1, target, size);
+      }
+      return;
+    }
+    for (int row = 0; row < size; row++) { if (left[row] >= 0 && left[row] < right[row]) {
         // A division of longs is a call into the JVM for the quick compiler.
         target[row] = remainder ? left[row] : 0;
       } else if (right[row] == 0 || right[row] == -1) {
@@ -114,11 +132,7 @@ final class Arithmetic {
     if (kind == Type.Kind.INTEGER || kind == Type.Kind.TIMESTAMP) {
       long least = kind == Type.Kind.INTEGER ? Integer.MIN_VALUE : Timestamps.MIN_MILLIS * 1000;
       long greatest = kind == Type.Kind.INTEGER ? Integer.MAX_VALUE : Timestamps.MAX_MILLIS * 1000;
-      long outside = 0;
-      for (int row = 0; row < size; row++) {
-        outside |= (values[row] - least) | (greatest - values[row]);
-      }
-      Fallback.unless(outside >= 0, Fallback.Reason.UNUSUAL_VALUE);
+      Fallback.unless(Calculations.allWithin(values, size, least, greatest), Fallback.Reason.UNUSUAL_VALUE);
     }
   }
 }

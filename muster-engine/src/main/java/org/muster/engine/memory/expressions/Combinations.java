@@ -37,7 +37,7 @@ public record Combinations(byte[] ofRows, int count, Page.Block values) {
       Widening.lookUp(ofRows, nulls, rows, size, target.allNulls(), first);
     }
     if (ofEach.field() == Field.VARCHAR) {
-      NarrowVector.adoptTexts(target, ofEach.dictionary(), first);
-    }
+ target.adoptTexts(ofEach.dictionary(), first);
+}
   }
 }

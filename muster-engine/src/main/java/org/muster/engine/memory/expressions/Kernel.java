@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.kernels.Calculations;
 import java.util.List;
 import org.muster.engine.rows.Vector;
 
@@ -18,20 +19,13 @@ interface Kernel {
       for (List<Vector> argument : arguments) {
         boolean[] nulls = argument.getFirst().nulls();
         if (nulls != null) {
-          result.forEach(vector -> setNulls(vector, nulls, size));
+          result.forEach(vector -> Calculations.addNulls(nulls, vector.values(), vector.allNulls(), size));
         }
       }
     };
   }
 
-  private static void setNulls(Vector vector, boolean[] nulls, int size) {
-    long[] values = vector.values();
-    boolean[] marks = vector.allNulls();
-    for (int row = 0; row < size; row++) {
-      marks[row] |= nulls[row];
-      values[row] &= nulls[row] ? 0 : -1;
-    }
-  }
+  
 
   /** The numbers of an argument that has one field. They must all fit in 64 bits. */
   static long[] numbers(List<Vector> argument) {

@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.kernels.Calculations;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -68,9 +69,7 @@ final class Logic {
             left.getFirst().value(0), Kernel.numbers(right), greater, equal, less, orders, size);
       } else {
         compare(left, right, orders, size);
-        for (int row = 0; row < size; row++) {
-          orders[row] = truths >>> (orders[row] + 1) & 1;
-        }
+        Calculations.toTruths(orders, truths, size);
       }
     };
   }
@@ -91,11 +90,7 @@ final class Logic {
     }
     long first = less && !greater ? Long.MIN_VALUE : equal ? constant : constant + 1;
     long last = greater && !less ? Long.MAX_VALUE : equal ? constant : constant - 1;
-    long offset = Long.MIN_VALUE - first;
-    long bound = last + offset;
-    for (int row = 0; row < size; row++) {
-      truths[row] = values[row] + offset <= bound ? 1 : 0;
-    }
+    Calculations.within(values, first, last, truths, size);
   }
 
   static void isNotDistinct(List<List<Vector>> arguments, List<Vector> result, int size) {
@@ -120,20 +115,9 @@ final class Logic {
               : right.get(field).narrowValues();
       long flip = one.field() == Field.UBIGINT ? Long.MIN_VALUE : 0;
       long later = field == left.size() - 1 ? 0 : -1;
-      for (int row = 0; row < size; row++) {
-        long order =
-            isLess(others[row] ^ flip, ones[row] ^ flip)
-                - isLess(ones[row] ^ flip, others[row] ^ flip);
-        orders[row] = order | (orders[row] & later & ((order & 1) - 1));
-      }
-    }
-  }
-
-  /** One or zero, without a branch that the processor would mispredict. */
-  private static long isLess(long left, long right) {
-    long difference = left - right;
-    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
-  }
+      Calculations.compare(ones, others, flip, later, orders, size);
+}
+}
 
   static Kernel among(KeyTable candidates) {
     int[] numbers = new int[Page.MOST_ROWS];
@@ -220,23 +204,10 @@ final class Logic {
       Vector to = result.get(field);
       long[] values =
           from.field() == Field.VARCHAR ? from.placesIn(to::intern) : from.narrowValues();
-      long[] target = to.values();
-      for (int row = 0; row < size; row++) {
-        target[row] ^= (target[row] ^ values[row]) & -taken[row];
-      }
+      Calculations.overwrite(values, taken, to.values(), size);
       boolean[] nulls = from.nulls();
-      if (nulls != null) {
-        boolean[] marks = to.allNulls();
-        for (int row = 0; row < size; row++) {
-          boolean differs = marks[row] ^ nulls[row];
-          differs &= taken[row] != 0;
-          marks[row] ^= differs;
-        }
-      } else if (to.nulls() != null) {
-        boolean[] marks = to.allNulls();
-        for (int row = 0; row < size; row++) {
-          marks[row] &= taken[row] == 0;
-        }
+      if (nulls != null || to.nulls() != null) {
+        Calculations.overwrite(nulls == null ? new boolean[size] : nulls, taken, to.allNulls(), size);
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,7 +23,9 @@ public final class NetworkSet implements RowSink {
   /** A bound on the heap that one query can take. */
   private static final int MAX_NETWORKS = 2_000_000;
 
-  private static final int NEARBY = 8;
+  private static final List<Field> FIELDS = List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT);
+
+private static final int NEARBY = 8;
   private static final long IPV4_MASK = 0xffff_ffffL;
 
   private static final int LEAST_PENDING = 100_000;
@@ -51,21 +54,25 @@ public final class NetworkSet implements RowSink {
   private int touchedShift = Integer.SIZE;
 
   private Rows pending =
-      Rows.empty(List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT));
+      Rows.empty(FIELDS);
 
   public static NetworkSet of(List<IpNetwork> networks) {
     NetworkSet set = new NetworkSet();
-    List<Vector> parts = set.pending.vectors();
+    set.accept(rowsOf(networks));
+    set.finish();
+    return set;
+  }
+
+  private static Rows rowsOf(List<IpNetwork> networks) {
+    List<Vector> parts = Rows.empty(FIELDS).vectors();
     parts.forEach(part -> part.grow(networks.size()));
     for (int row = 0; row < networks.size(); row++) {
       IpAddress first = networks.get(row).address();
       parts.get(0).values()[row] = first.family();
       parts.get(1).values()[row] = first.high();
       parts.get(2).values()[row] = first.low();
-      parts.get(3).values()[row] = networks.get(row).bits();
-    }
-    set.finish();
-    return set;
+      parts.get(3).values()[row] = networks.get(row).bits(); }
+ return new Rows(parts);
   }
 
   /** The outermost networks, unless there are more than so many. */
@@ -84,10 +91,22 @@ public final class NetworkSet implements RowSink {
     return Optional.of(networks);
   }
 
-  /** Takes rows of one CIDR column. NULL has family 0, as no address has. */
+  /** The same, as rows of one CIDR column. */
+  public Optional<Rows> asRows(int most) {
+    return networks(most).map(NetworkSet::rowsOf);
+  }
+
+  /** Takes rows of one CIDR or INET column. NULL has family 0, as no address has. */
   @Override
   public void accept(Rows run) {
-    pending.append(run);
+    List<Vector> parts = new ArrayList<>(run.vectors());
+    if (parts.size() < FIELDS.size()) {
+      Vector whole = new Vector(Field.UTINYINT);
+      whole.grow(run.size());
+      Arrays.setAll(whole.values(), row -> run.vector(0).value(row) == 4 ? 32 : 128);
+      parts.add(whole);
+    }
+    pending.append(new Rows(parts));
     // Sorting the known networks again for every short run would take quadratic time.
     if (pending.size() > Math.max(LEAST_PENDING, families.length)) {
       finish();

@@ -1,0 +1,58 @@
+package org.muster.engine.kernels;
+
+/** Loops that keep a dictionary of addresses up to date. */
+public final class Dictionaries {
+  private Dictionaries() {}
+
+  /** The place of each number in a permutation. */
+  public static int[] inverse(int[] permutation) {
+    int[] places = new int[permutation.length];
+    for (int place = 0; place < places.length; place++) {
+      places[permutation[place]] = place;
+    }
+    return places;
+  }
+
+  /**
+   * For each of the first so many values, how many of the sorted numbers, which are unsigned, are less.
+   * All the searches take each step together, so the processor waits for many cache misses at once.
+   */
+  public static void countLess(int[] sorted, long[] values, int count, int[] places) {
+    for (int left = sorted.length; left > 0; left /= 2) {
+      int half = left / 2;
+      int step = left - half;
+      for (int i = 0; i < count; i++) {
+        long below = ((sorted[places[i] + half] & 0xffff_ffffL) - values[i]) >> 63;
+        places[i] += step & (int) below;
+      }
+    }
+  }
+
+  /** Writes one row for each code that the table has a zero for, and counts those. */
+  public static int findUnknown(byte[] table, long[] codes, int count, int[] rows) {
+    int found = 0;
+    for (int row = 0; row < count; row++) {
+      if (table[(int) codes[row]] == 0) {
+        table[(int) codes[row]] = -1;
+        rows[found++] = row;
+      }
+    }
+    for (int i = 0; i < found; i++) {
+      table[(int) codes[rows[i]]] = 0;
+    }
+    return found;
+  }
+
+  /** Gives each code's entry, less one. */
+  public static void recall(byte[] table, long[] codes, int count, long[] target) {
+    for (int row = 0; row < count; row++) {
+      target[row] = table[(int) codes[row]] - 1L;
+    }
+  }
+
+  public static void markUsed(long[] codes, int count, boolean[] used) {
+    for (int row = 0; row < count; row++) {
+      used[(int) codes[row]] = true;
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.muster.engine.memory;
+
+import org.muster.engine.kernels.Dictionaries;
+import org.muster.engine.rows.Field;
+import java.util.List;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Vector;
+/**
+ * A condition that reads only one address or one text. It is tested once for each, and its truth is
+ * remembered by the code. It gives false for NULL.
+ */
+final class OncePerCode implements Scalar {
+  private final Scalar condition;
+  private final Scalar codes;
+  private final Page unknown;
+  private final int[] places = new int[Page.MOST_ROWS];
+  private final Vector truths = new Vector(Field.BOOLEAN);
+
+  /** By the code: the truth plus one, or zero if it is not known. */
+  private final byte[] known;
+
+  /**
+   * @param codes gives numbers below the limit, and never NULL
+   * @param unknown a page of its own, with the columns of those that it will be given
+   */
+  OncePerCode(Scalar condition, Scalar codes, int limit, Page unknown) {
+    this.condition = condition;
+    this.codes = codes;
+    this.unknown = unknown;
+    known = new byte[limit];
+  }
+
+  @Override
+  public List<Vector> evaluate(Page page) {
+    long[] ofRows = codes.evaluate(page).getFirst().values();
+    int missing = Dictionaries.findUnknown(known, ofRows, page.size(), places);
+    if (missing > 0) {
+      Vector found = condition.evaluate(unknown.turnToSome(page, places, missing)).getFirst();
+      for (int i = 0; i < missing; i++) {
+        known[(int) ofRows[places[i]]] = (byte) (found.value(i) + 1);
+      }
+    }
+    truths.clear();
+    truths.grow(page.size());
+    Dictionaries.recall(known, ofRows, page.size(), truths.values());
+    return List.of(truths);
+  }
+}
