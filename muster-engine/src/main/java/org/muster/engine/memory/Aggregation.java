@@ -90,7 +90,7 @@ final class Aggregation {
       part.dictionary().ifPresent(dictionary -> dictionaries.put(types.size(), dictionary));
       types.add(part.type());
     }
-    keyFields = Field.of(heldTypes());
+    keyFields = Field.of(CodedSource.asHeld(heldTypes(), keys.texts().keySet()));
     keyColumns.forEach(key -> outputs.add(keys.restored(key)));
     for (Type measure : Iterables.skip(grouping.resultTypes(), keyColumns.size())) {
       outputs.add(Expressions.column(types.size()));
@@ -198,6 +198,10 @@ final class Aggregation {
     return keys.leader().map(leader -> leader.roundUp(leadingCodes(), code)).orElse(code);
   }
 
+  private int fieldOf(int part) {
+    return Field.of(heldTypes().subList(0, part)).size();
+  }
+
   private void startAfresh() {
     hashed = new GroupNumbers.Hashed(new KeyTable(keyFields), new KeySort());
     totals = combiner.totals(0);
@@ -219,11 +223,12 @@ final class Aggregation {
       }
       result.clear();
       List<Vector> fields = result.vectors();
-      numbers.drain(
-          totals,
-          fields.subList(0, keyFields.size()),
+      List<Vector> keyVectors = new ArrayList<>(fields.subList(0, keyFields.size()));
+      keys.texts().keySet().forEach(part -> keyVectors.set(fieldOf(part), new Vector(Field.INTEGER)));
+      numbers.drain(totals, keyVectors,
           fields.subList(keyFields.size(), fields.size()));
-      isReusable = reservedBytes <= MOST_REUSED_BYTES;
+      keys.texts().forEach((part, texts) -> fields.get(fieldOf(part)).appendTexts(keyVectors.get(fieldOf(part)), texts));
+isReusable = reservedBytes <= MOST_REUSED_BYTES;
       return true;
     } finally {
       resources.releaseHeap(reservedBytes);

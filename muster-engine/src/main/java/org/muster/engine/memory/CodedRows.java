@@ -151,13 +151,7 @@ source.codedTexts().forEach(column -> fields.add(new Origin(vectors[column], nul
     return read.size() == 1 && (source.isAddress(read.getFirst()) || texts.containsKey(read.getFirst())) ? onceForEachCode(read.getFirst(), test) : test;
   }
 
-  AddressMemo memo(int column, AddressMemo.Calculation calculation) {
-    return new AddressMemo(
-        interpreter.compile(source.coded(Expressions.column(column))),
-        dictionaryOf(column).size(),
-        new Page(source.types()),
-        calculation);
-  }
+  
 
   private Scalar onceForEachCode(int column, Scalar condition) {
     Expression subject = Expressions.column(column);

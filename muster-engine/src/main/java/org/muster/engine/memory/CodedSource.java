@@ -57,17 +57,7 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
         .toList();
   }
 
-  /** The column of addresses that these expressions read, if they read nothing else. */
-  default Optional<Integer> onlyAddressOf(List<Expression> expressions) {
-    List<Integer> read =
-        expressions.stream()
-            .flatMap(each -> Expressions.columnsOf(each).stream())
-            .distinct()
-            .toList();
-    return read.size() == 1 && isAddress(read.getFirst())
-        ? Optional.of(read.getFirst())
-        : Optional.empty();
-  }
+  
 
   /** The column of its codes if the expression is a column of addresses, and otherwise itself. */
   default Expression coded(Expression expression) {
