@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -165,7 +166,7 @@ public final class MusterClient {
     QueryEvents events = new QueryEvents(watcher);
     exchange(
         query(question).header("Accept", "text/event-stream"),
-        BodyHandlers.fromLineSubscriber(events),
+        BodyHandlers.fromSubscriber(events),
         question.deadline().plus(GRACE));
     return events.answer();
   }
@@ -195,6 +196,16 @@ public final class MusterClient {
   public Answer fetch(String id) throws IOException {
     String path = "/v1/answers/" + URLEncoder.encode(id, UTF_8);
     return Answer.parse(send(request("GET", path, BodyPublishers.noBody()), PATIENCE));
+  }
+
+  /** The page that follows this one of a local answer, if any does. */
+  public Optional<Answer> pageAfter(Answer page) throws IOException {
+    String next = page.nextPage();
+    return next == null
+        ? Optional.empty()
+        : Optional.of(
+            Answer.parse(
+                send(request("GET", path("/v1/pages", next), BodyPublishers.noBody()), PATIENCE)));
   }
 
   public JsonNode get(String path) throws IOException {

@@ -2,6 +2,7 @@ package org.muster.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -17,7 +18,8 @@ public record Question(
     Optional<Instant> asOf,
     List<String> requiredSites,
     Optional<Duration> maxLag,
-    Map<String, ListTable> tables) {
+    Map<String, ListTable> tables,
+    Addressees addressees) {
   /** Makes a question without lists. */
   public Question(
       String sql,
@@ -26,35 +28,65 @@ public record Question(
       Optional<Instant> asOf,
       List<String> requiredSites,
       Optional<Duration> maxLag) {
-    this(sql, minCoverage, deadline, asOf, requiredSites, maxLag, Map.of());
+    this(sql, minCoverage, deadline, asOf, requiredSites, maxLag, Map.of(), new Addressees.All());
   }
 
   /** Makes a question with the default terms. */
   public static Question of(String sql) {
     return new Question(
-        sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty(), Map.of());
+        sql, 0.9, Duration.ofSeconds(20), Optional.empty(), List.of(), Optional.empty());
   }
 
   public Question withSql(String newSql) {
-    return new Question(newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables);
+    return new Question(
+        newSql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, addressees);
   }
 
   public Question withMinCoverage(double share) {
-    return new Question(sql, share, deadline, asOf, requiredSites, maxLag, tables);
+    return new Question(sql, share, deadline, asOf, requiredSites, maxLag, tables, addressees);
   }
 
   public Question withDeadline(Duration limit) {
-    return new Question(sql, minCoverage, limit, asOf, requiredSites, maxLag, tables);
+    return new Question(sql, minCoverage, limit, asOf, requiredSites, maxLag, tables, addressees);
   }
 
   public Question withAsOf(Instant instant) {
     return new Question(
-        sql, minCoverage, deadline, Optional.of(instant), requiredSites, maxLag, tables);
+        sql,
+        minCoverage,
+        deadline,
+        Optional.of(instant),
+        requiredSites,
+        maxLag,
+        tables,
+        addressees);
   }
 
   public Question withTables(Map<String, ListTable> lists) {
     return new Question(
-        sql, minCoverage, deadline, asOf, requiredSites, maxLag, ImmutableMap.copyOf(lists));
+        sql,
+        minCoverage,
+        deadline,
+        asOf,
+        requiredSites,
+        maxLag,
+        ImmutableMap.copyOf(lists),
+        addressees);
+  }
+
+  public Question addressedTo(Addressees others) {
+    return new Question(sql, minCoverage, deadline, asOf, requiredSites, maxLag, tables, others);
+  }
+
+  /** That answer's question, as of the same instant, for the sites that it lacks. */
+  public Question forThoseMissingFrom(Answer earlier) throws IOException {
+    List<String> missing = earlier.manifest().missing().stream().map(Answer.Missing::site).toList();
+    if (missing.isEmpty()) {
+      throw new IOException("No site is missing from that answer.");
+    }
+    return withSql(earlier.sql())
+        .withAsOf(Instant.parse(earlier.asOf()))
+        .addressedTo(Addressees.Sites.named(missing));
   }
 
   String toJson() {
@@ -69,6 +101,11 @@ public record Question(
     maxLag.ifPresent(lag -> body.put("max_lag_ms", lag.toMillis()));
     if (!tables.isEmpty()) {
       body.putPOJO("tables", tables);
+    }
+    switch (addressees) {
+      case Addressees.All _ -> {}
+      case Addressees.Sites sites -> body.set("sites", Json.MAPPER.valueToTree(sites));
+      case Addressees.Local _ -> body.put("local", true);
     }
     return body.toString();
   }

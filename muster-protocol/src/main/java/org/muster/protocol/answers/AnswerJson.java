@@ -12,20 +12,32 @@ import java.util.Map;
 import org.muster.core.attestation.Subject;
 import org.muster.core.plan.Column;
 import org.muster.core.query.Attestation;
+import org.muster.core.query.Audience;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSites;
 import org.muster.core.query.Query;
+import org.muster.core.query.Warning;
 import org.muster.core.schema.Timestamps;
 
 /** Writes an answer as clients see it, except for its ID and salt. */
-final class AnswerJson {
+public final class AnswerJson {
   private static final JsonFactory JSON = new JsonFactory();
 
   private AnswerJson() {}
 
   static ByteString write(Query query, Manifest manifest, ByteString rows) {
+    return write(query, manifest, rows, true);
+  }
+
+  /** Writes rows that never leave their own site, and so bear no signatures. */
+  public static ByteString writeUnsigned(Query query, CoveredSite snapshot, ByteString rows) {
+    return write(query, Manifest.newBuilder().addCovered(snapshot).build(), rows, false);
+  }
+
+  private static ByteString write(
+      Query query, Manifest manifest, ByteString rows, boolean isSigned) {
     ByteString.Output output = ByteString.newOutput(160 * manifest.getCoveredCount() + 2_048);
     int rowsAt;
     try (JsonGenerator json = JSON.createGenerator(output)) {
@@ -35,6 +47,7 @@ final class AnswerJson {
       json.writeStringField("query", HexFormat.of().toHexDigits(query.getKey()));
       json.writeStringField("asked_by", query.getAskingSite());
       writeLists(Subject.of(query).lists(), json);
+      writeAudience(Audience.of(query), json);
       json.writeArrayFieldStart("columns");
       for (Column column : query.getPlan().getColumnsList()) {
         json.writeStartObject();
@@ -49,21 +62,37 @@ final class AnswerJson {
       json.flush();
       rowsAt = output.size();
       json.writeArrayFieldStart("warnings");
-      for (AnswerWarnings.Warning warning : AnswerWarnings.of(query.getPlan(), manifest)) {
+      for (Warning warning : AnswerWarnings.of(query, manifest)) {
         json.writeStartObject();
-        json.writeStringField("code", warning.code());
-        json.writeStringField("message", warning.message());
+        json.writeStringField("code", warning.getCode());
+        json.writeStringField("message", warning.getMessage());
         json.writeEndObject();
       }
       json.writeEndArray();
-      json.writeFieldName("manifest");
-      write(manifest, json);
+      json.writeObjectFieldStart("manifest");
+      writeSites(manifest, json);
+      if (isSigned) {
+        writeSignatures(manifest, json);
+      }
+      json.writeEndObject();
       json.writeEndObject();
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
     ByteString rest = output.toByteString();
     return rest.substring(0, rowsAt).concat(rows).concat(rest.substring(rowsAt));
+  }
+
+  private static void writeAudience(Audience audience, JsonGenerator json) throws IOException {
+    if (audience.isAll()) {
+      return;
+    }
+    json.writeObjectFieldStart("sites");
+    for (var list : audience.lists().entrySet()) {
+      json.writeFieldName(list.getKey());
+      json.writeArray(list.getValue().toArray(String[]::new), 0, list.getValue().size());
+    }
+    json.writeEndObject();
   }
 
   private static void writeGaps(List<CoveredSite.Gap> gaps, JsonGenerator json) throws IOException {
@@ -100,8 +129,7 @@ final class AnswerJson {
     json.writeEndArray();
   }
 
-  private static void write(Manifest manifest, JsonGenerator json) throws IOException {
-    json.writeStartObject();
+  private static void writeSites(Manifest manifest, JsonGenerator json) throws IOException {
     json.writeNumberField("members", manifest.getCoveredCount() + manifest.getMissingCount());
     json.writeArrayFieldStart("covered");
     for (CoveredSite site : manifest.getCoveredList()) {
@@ -137,6 +165,9 @@ final class AnswerJson {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  private static void writeSignatures(Manifest manifest, JsonGenerator json) throws IOException {
     json.writeArrayFieldStart("seals");
     for (Attestation seal : manifest.getSealsList()) {
       write(seal, json);
@@ -149,7 +180,6 @@ final class AnswerJson {
     json.writeEndArray();
     json.writeFieldName("root");
     write(manifest.getRoot(), json);
-    json.writeEndObject();
   }
 
   private static void write(Attestation attestation, JsonGenerator json) throws IOException {
