@@ -108,6 +108,10 @@ final class Announcer {
     whenAllHaveNoted(() -> {});
   }
 
+  long notedSequence() {
+    return lastNoted.getSequence();
+  }
+
   /** Runs the task once a quorum has noted the batches up to this one, or never. */
   void whenQuorumHas(long sequence, Runnable task) {
     if (sequence <= lastNoted.getSequence() && !mayBeOvertaken) {
