@@ -1,14 +1,14 @@
 package org.muster.store;
 
-import java.util.function.IntConsumer;
-import java.util.Collections;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
 
@@ -25,16 +25,16 @@ public final class HeldBatch {
 
   private final Table table;
   private final long sequence;
-  
-/** By the field, its rows that are NULL. */
-private final Map<Integer, BitSet> nulls = new HashMap<>();
+
+  /** By the field, its rows that are NULL. */
+  private final Map<Integer, BitSet> nulls = new HashMap<>();
 
   private final List<String> texts = new ArrayList<>();
   private final Map<String, Integer> textNumbers = new HashMap<>();
   private long[] values = {};
   private int count;
   private int rows;
-private int startOfRow;
+  private int startOfRow;
 
   /** In values, with the texts counted as the room that they take. */
   private int weight;
@@ -120,10 +120,8 @@ private int startOfRow;
 
   void endRow() {
     rows++;
-startOfRow = count;
+    startOfRow = count;
   }
-
-  
 
   private void giveUp() {
     whole = false;

@@ -6,7 +6,9 @@ public final class Calculations {
 
   private Calculations() {}
 
-  /** With an inversion of -1 it subtracts, by adding the inverted bits and one. False on overflow. */
+  /**
+   * With an inversion of -1 it subtracts, by adding the inverted bits and one. False on overflow.
+   */
   public static boolean add(long[] left, long[] right, long inversion, long[] target, int size) {
     long overflows = 0;
     for (int row = 0; row < size; row++) {
@@ -34,7 +36,8 @@ public final class Calculations {
    * Gives {@code origin + (value - origin) / divisor * factor}, by multiplying with the divisor's
    * inverse. False if a difference is negative or large, so that a result may be wrong.
    */
-  public static boolean divideSmall(long[] values, long origin, long divisor, long factor, long[] target, int size) {
+  public static boolean divideSmall(
+      long[] values, long origin, long divisor, long factor, long[] target, int size) {
     if (divisor <= 0 || divisor >>> SMALL_BITS != 0) {
       return false;
     }
@@ -83,7 +86,8 @@ public final class Calculations {
    * Writes -1 or 1 where the two differ, after their bits are flipped. Elsewhere it leaves what the
    * mask does of the order that is there.
    */
-  public static void compare(long[] ones, long[] others, long flip, long mask, long[] orders, int size) {
+  public static void compare(
+      long[] ones, long[] others, long flip, long mask, long[] orders, int size) {
     for (int row = 0; row < size; row++) {
       long one = ones[row] ^ flip;
       long other = others[row] ^ flip;

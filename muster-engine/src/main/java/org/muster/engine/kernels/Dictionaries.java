@@ -14,8 +14,9 @@ public final class Dictionaries {
   }
 
   /**
-   * For each of the first so many values, how many of the sorted numbers, which are unsigned, are less.
-   * All the searches take each step together, so the processor waits for many cache misses at once.
+   * For each of the first so many values, how many of the sorted numbers, which are unsigned, are
+   * less. All the searches take each step together, so the processor waits for many cache misses at
+   * once.
    */
   public static void countLess(int[] sorted, long[] values, int count, int[] places) {
     for (int left = sorted.length; left > 0; left /= 2) {

@@ -2,6 +2,7 @@ package org.muster.engine.kernels;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /** Loops that turn the first so many values of an array into the numbers that are stored. */
 public final class Narrowing {
   private Narrowing() {}
@@ -35,7 +36,9 @@ public final class Narrowing {
     }
   }
 
-  /** Divides each value's excess over the least by a thousand, if all are small and that is exact. */
+  /**
+   * Divides each value's excess over the least by a thousand, if all are small and that is exact.
+   */
   public static boolean toThousands(long[] values, int size, long least) {
     long inexact = 0;
     for (int row = 0; row < size; row++) {
@@ -109,10 +112,11 @@ public final class Narrowing {
   }
 
   /**
-   * Numbers the distinct values as they come, and notes a row for each. Gives how many they are, or -1
-   * if there is no room to note one.
+   * Numbers the distinct values as they come, and notes a row for each. Gives how many they are, or
+   * -1 if there is no room to note one.
    */
-  public static int numberFew(long[] values, long least, int spread, byte[] numbers, int[] firstRows) {
+  public static int numberFew(
+      long[] values, long least, int spread, byte[] numbers, int[] firstRows) {
     char[] known = new char[spread + 1];
     int count = 0;
     for (int row = 0; row < numbers.length; row++) {

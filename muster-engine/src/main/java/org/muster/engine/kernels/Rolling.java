@@ -1,6 +1,7 @@
 package org.muster.engine.kernels;
 
 import java.util.Arrays;
+
 /**
  * Loops that make roll-ups. Those that group write each row's group and each group's first row, and
  * count the groups. Rows of different combinations are never in one group.

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.Dictionaries;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.muster.engine.kernels.Dictionaries;
 import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.kernels.Matching;
 import org.muster.engine.kernels.Widening;
@@ -41,12 +41,10 @@ final class AddressDictionary {
   /** A dictionary that has all of some addresses, and the serial number of each. */
   record Encoded(AddressDictionary dictionary, Vector serials) {}
 
-  
-
   private static final int MOST_MARKED_SETS = 4;
 
-/** Searching for a network costs about as much as testing so many addresses. */
-private static final int ADDRESSES_PER_SEARCH = 256;
+  /** Searching for a network costs about as much as testing so many addresses. */
+  private static final int ADDRESSES_PER_SEARCH = 256;
 
   /** Unsigned, by code. */
   private final int[] ipv4;
@@ -143,7 +141,11 @@ private static final int ADDRESSES_PER_SEARCH = 256;
   CodeSet codesIn(NetworkSet networks) {
     CodeSet found = marks.getIfPresent(networks);
     if (found == null) {
-      found = networks.asRows(size() / ADDRESSES_PER_SEARCH).map(this::codesIn).orElseGet(() -> new CodeSet(networks.holdsEach(ipv4, highs, lows), size()));
+      found =
+          networks
+              .asRows(size() / ADDRESSES_PER_SEARCH)
+              .map(this::codesIn)
+              .orElseGet(() -> new CodeSet(networks.holdsEach(ipv4, highs, lows), size()));
       marks.put(networks, found);
     }
     return found;
@@ -264,7 +266,8 @@ private static final int ADDRESSES_PER_SEARCH = 256;
       long family = distinct.vector(0).value(group);
       long high = distinct.vector(1).value(group);
       long low = distinct.vector(2).value(group);
-      int code = group < narrow ? before[group] : countBefore(family, high, low, false); if (codeOf(code, family, high, low) >= 0) {
+      int code = group < narrow ? before[group] : countBefore(family, high, low, false);
+      if (codeOf(code, family, high, low) >= 0) {
         serialOfGroup[group] = serialOfCode[code];
       } else {
         serialOfGroup[group] = size() + gaps.size();
@@ -332,8 +335,11 @@ private static final int ADDRESSES_PER_SEARCH = 256;
     }
   }
 
-  /** A dictionary of only the addresses whose serial numbers are in use. It writes their new ones, which are their codes. */
- AddressDictionary keepingOnly(boolean[] used, int[] newSerials) {
+  /**
+   * A dictionary of only the addresses whose serial numbers are in use. It writes their new ones,
+   * which are their codes.
+   */
+  AddressDictionary keepingOnly(boolean[] used, int[] newSerials) {
     IntArrayList keptIpv4 = new IntArrayList(ipv4.length);
     LongArrayList keptHighs = new LongArrayList();
     LongArrayList keptLows = new LongArrayList();
@@ -351,9 +357,9 @@ private static final int ADDRESSES_PER_SEARCH = 256;
       }
     }
     return new AddressDictionary(
-            keptIpv4.toIntArray(),
-            keptHighs.toLongArray(),
-            keptLows.toLongArray(),
-            Rows.numbers(0, count));
+        keptIpv4.toIntArray(),
+        keptHighs.toLongArray(),
+        keptLows.toLongArray(),
+        Rows.numbers(0, count));
   }
 }

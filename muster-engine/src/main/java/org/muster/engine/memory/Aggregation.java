@@ -224,11 +224,15 @@ final class Aggregation {
       result.clear();
       List<Vector> fields = result.vectors();
       List<Vector> keyVectors = new ArrayList<>(fields.subList(0, keyFields.size()));
-      keys.texts().keySet().forEach(part -> keyVectors.set(fieldOf(part), new Vector(Field.INTEGER)));
-      numbers.drain(totals, keyVectors,
-          fields.subList(keyFields.size(), fields.size()));
-      keys.texts().forEach((part, texts) -> fields.get(fieldOf(part)).appendTexts(keyVectors.get(fieldOf(part)), texts));
-isReusable = reservedBytes <= MOST_REUSED_BYTES;
+      keys.texts()
+          .keySet()
+          .forEach(part -> keyVectors.set(fieldOf(part), new Vector(Field.INTEGER)));
+      numbers.drain(totals, keyVectors, fields.subList(keyFields.size(), fields.size()));
+      keys.texts()
+          .forEach(
+              (part, texts) ->
+                  fields.get(fieldOf(part)).appendTexts(keyVectors.get(fieldOf(part)), texts));
+      isReusable = reservedBytes <= MOST_REUSED_BYTES;
       return true;
     } finally {
       resources.releaseHeap(reservedBytes);

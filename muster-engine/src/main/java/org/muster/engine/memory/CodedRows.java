@@ -1,15 +1,16 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Call;
-import org.muster.core.plan.Literal;
-import java.util.Map;
-import org.muster.core.plan.Type;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Type;
 import org.muster.engine.kernels.Widening;
 import org.muster.engine.memory.expressions.Combinations;
 import org.muster.engine.memory.expressions.Expressions;
@@ -28,13 +29,14 @@ final class CodedRows {
    * Where a field is read from: a vector as it is held, or a part of the addresses whose codes it
    * has.
    */
-  private record Origin(int vector, @Nullable AddressDictionary dictionary, int part, @Nullable List<String> texts) {}
+  private record Origin(
+      int vector, @Nullable AddressDictionary dictionary, int part, @Nullable List<String> texts) {}
 
   private final CodedSource source;
   private final IntFunction<AddressDictionary> dictionaries;
   private final Map<Integer, List<String>> texts;
-private final Vector textCodes = new Vector(Field.INTEGER);
-private final Interpreter interpreter;
+  private final Vector textCodes = new Vector(Field.INTEGER);
+  private final Interpreter interpreter;
   private final List<Origin> fields = new ArrayList<>();
   private final int[] vectors;
   private final int[] fieldsOfCodes;
@@ -45,7 +47,11 @@ private final Interpreter interpreter;
   }
 
   /** The map has the texts of each column that is held as their codes. */
-  CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Map<Integer, List<String>> texts, Resources resources) {
+  CodedRows(
+      CodedSource source,
+      IntFunction<AddressDictionary> dictionaries,
+      Map<Integer, List<String>> texts,
+      Resources resources) {
     this.texts = texts;
     this.source = source;
     this.dictionaries = dictionaries;
@@ -59,14 +65,15 @@ private final Interpreter interpreter;
       for (int part = 0; part < Field.of(source.columns().get(column)).size(); part++) {
         fields.add(
             source.isAddress(column)
-                ? new Origin(vector, dictionaries.apply(column), part, null) : new Origin(vector++, null, 0, texts.get(column)));
+                ? new Origin(vector, dictionaries.apply(column), part, null)
+                : new Origin(vector++, null, 0, texts.get(column)));
       }
       if (source.isAddress(column)) {
         codes.add(new Origin(vector++, null, 0, null));
       }
     }
     fields.addAll(codes);
-source.codedTexts().forEach(column -> fields.add(new Origin(vectors[column], null, 0, null)));
+    source.codedTexts().forEach(column -> fields.add(new Origin(vectors[column], null, 0, null)));
     interpreter = new Interpreter(source.types(), resources);
   }
 
@@ -148,19 +155,26 @@ source.codedTexts().forEach(column -> fields.add(new Origin(vectors[column], nul
   Scalar compileCondition(Expression condition) {
     Scalar test = interpreter.compile(condition);
     List<Integer> read = Expressions.columnsOf(condition);
-    return read.size() == 1 && (source.isAddress(read.getFirst()) || texts.containsKey(read.getFirst())) ? onceForEachCode(read.getFirst(), test) : test;
+    return read.size() == 1
+            && (source.isAddress(read.getFirst()) || texts.containsKey(read.getFirst()))
+        ? onceForEachCode(read.getFirst(), test)
+        : test;
   }
-
-  
 
   private Scalar onceForEachCode(int column, Scalar condition) {
     Expression subject = Expressions.column(column);
     int count = source.isAddress(column) ? dictionaryOf(column).size() : textsOf(column).size();
-    Expression ofNull = Expressions.literal(Type.Kind.INTEGER, Literal.newBuilder().setInteger(count));
+    Expression ofNull =
+        Expressions.literal(Type.Kind.INTEGER, Literal.newBuilder().setInteger(count));
     Expression codes =
-        source.codesOfText(subject)
-            .map(nullable -> Expressions.call(CodedSource.CODE, Call.Operator.COALESCE, List.of(nullable, ofNull)))
+        source
+            .codesOfText(subject)
+            .map(
+                nullable ->
+                    Expressions.call(
+                        CodedSource.CODE, Call.Operator.COALESCE, List.of(nullable, ofNull)))
             .orElseGet(() -> source.coded(subject));
-    return new OncePerCode(condition, interpreter.compile(codes), count + 1, new Page(source.types()));
+    return new OncePerCode(
+        condition, interpreter.compile(codes), count + 1, new Page(source.types()));
   }
 }

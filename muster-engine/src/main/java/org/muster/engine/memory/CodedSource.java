@@ -16,8 +16,8 @@ import org.muster.engine.rows.operators.NetworkSet;
  * Rows whose addresses are held as codes in an {@link AddressDictionary}, and are decoded only for
  * the rows and columns that are read (late materialisation).
  *
- * <p>After its {@link #columns} come others that no plan can name: the code of each address, the code of each text that has one, and
- * then the result of each search.
+ * <p>After its {@link #columns} come others that no plan can name: the code of each address, the
+ * code of each text that has one, and then the result of each search.
  */
 sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pipeline.Encoded {
   Type CODE = Type.newBuilder().setKind(Type.Kind.INTEGER).build();
@@ -39,7 +39,10 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
   /** The column of its codes if the expression is one of those. They are NULL where it is. */
   default Optional<Expression> codesOfText(Expression expression) {
     int text = expression.hasColumn() ? codedTexts().indexOf(expression.getColumn()) : -1;
-    return text < 0 ? Optional.empty() : Optional.of(Expressions.column(columns().size() + addressesBefore(columns().size()) + text));
+    return text < 0
+        ? Optional.empty()
+        : Optional.of(
+            Expressions.column(columns().size() + addressesBefore(columns().size()) + text));
   }
 
   @Override
@@ -57,8 +60,6 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
         .toList();
   }
 
-  
-
   /** The column of its codes if the expression is a column of addresses, and otherwise itself. */
   default Expression coded(Expression expression) {
     return expression.hasColumn() && isAddress(expression.getColumn())
@@ -68,7 +69,11 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
 
   /** The search whose result the expression is, if it is one. */
   default Optional<Search> searchOf(Expression expression) {
-    int search = expression.getColumn() - columns().size() - addressesBefore(columns().size()) - codedTexts().size();
+    int search =
+        expression.getColumn()
+            - columns().size()
+            - addressesBefore(columns().size())
+            - codedTexts().size();
     return expression.hasColumn() && search >= 0
         ? Optional.of(searches().get(search))
         : Optional.empty();

@@ -45,8 +45,6 @@ public final class CountedCache {
     return Optional.ofNullable(entries.getIfPresent(key)).map(entry -> type.cast(entry.value));
   }
 
-  
-
   /** Frees what has expired, which otherwise happens only with use. */
   public void tidy() {
     entries.cleanUp();

@@ -26,9 +26,9 @@ import org.muster.engine.rows.Vector;
  * Turns the keys of a grouping into <em>parts</em> that tell the same groups apart, but are cheaper
  * to compute and compare, and gives the expressions that restore the keys from the parts.
  *
- * <p>An address or a stored text becomes its code, and a subnet the code of its first address. A key that follows
- * from others, as a constant does, needs no part. If the input can be read by ranges of an address
- * that is among the keys, the first part is of that address.
+ * <p>An address or a stored text becomes its code, and a subnet the code of its first address. A
+ * key that follows from others, as a constant does, needs no part. If the input can be read by
+ * ranges of an address that is among the keys, the first part is of that address.
  */
 final class GroupKeys {
   /** With fewer rows than this share of a dictionary, no time may be spent on every code. */
@@ -50,7 +50,7 @@ final class GroupKeys {
   private final List<Part> parts = new ArrayList<>();
   private final Map<Expression, Expression> restored = new HashMap<>();
   private final Map<Integer, List<String>> texts = new HashMap<>();
-private final Optional<Subnets> leader;
+  private final Optional<Subnets> leader;
   private int fromCode;
   private int toCode;
 
@@ -114,7 +114,9 @@ private final Optional<Subnets> leader;
 
   private void add(Expression key) {
     if (!restored.containsKey(key)) {
-      restored.put(key, derived(key).or(() -> coded(key)).or(() -> codedText(key)).orElseGet(() -> plain(key)));
+      restored.put(
+          key,
+          derived(key).or(() -> coded(key)).or(() -> codedText(key)).orElseGet(() -> plain(key)));
     }
   }
 
@@ -187,14 +189,20 @@ private final Optional<Subnets> leader;
   }
 
   private Optional<Expression> codedText(Expression key) {
-    return pages.coded()
+    return pages
+        .coded()
         .flatMap(coded -> coded.source().codesOfText(key))
         .map(
             codes -> {
               List<String> all = pages.coded().orElseThrow().textsOf(key.getColumn());
               texts.put(parts.size(), all);
               Bounds bounds = new Bounds(0, all.size() - 1L, true);
-              return addPart(new Part(source.types().get(key.getColumn()), interpreter.compile(codes), Optional.empty(), Optional.of(bounds)));
+              return addPart(
+                  new Part(
+                      source.types().get(key.getColumn()),
+                      interpreter.compile(codes),
+                      Optional.empty(),
+                      Optional.of(bounds)));
             });
   }
 

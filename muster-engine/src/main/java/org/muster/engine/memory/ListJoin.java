@@ -97,8 +97,12 @@ public record ListJoin(
     Fallback.unless(suits(rows, listTypes), Fallback.Reason.EXPRESSION);
     // In the logs, the listed addresses are found by their codes.
     Pipeline candidates =
-        needsMatch() && rows.readsLogs() && address.hasColumn() && rows.outputs().get(address.getColumn()).hasColumn()
-            ? new InMemoryEngine(resources).search(rows, address.getColumn(), index.outermost(), Join.Kind.SEMI)
+        needsMatch()
+                && rows.readsLogs()
+                && address.hasColumn()
+                && rows.outputs().get(address.getColumn()).hasColumn()
+            ? new InMemoryEngine(resources)
+                .search(rows, address.getColumn(), index.outermost(), Join.Kind.SEMI)
             : rows;
     ListProbe probe = new ListProbe(this, candidates, listTypes, list, index, resources);
     return Pipeline.of(

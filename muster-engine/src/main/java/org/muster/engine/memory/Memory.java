@@ -22,13 +22,11 @@ public final class Memory {
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
 
-  
-
   /** The account's limit is divided between the copies and the cache. */
   public Memory(MemoryAccount account, Ticker ticker) {
     this.ticker = ticker;
     copies = account.sibling(account.limit() * 92 / 100);
-    
+
     derived = new CountedCache(account.sibling(account.limit() * 8 / 100), MOST_IDLE);
   }
 
@@ -51,8 +49,6 @@ public final class Memory {
     return derived.find(key, type);
   }
 
-  
-
   /** The bytes of rows that are copied from the stores. */
   public long copiedBytes() {
     return tables.asMap().values().stream().mapToLong(TableCopy::bytes).sum();
@@ -62,7 +58,7 @@ public final class Memory {
   public void tidy() {
     tables.cleanUp();
     derived.tidy();
-    
+
     recount();
   }
 

@@ -1,12 +1,12 @@
 package org.muster.engine.memory;
 
-import java.util.Set;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -44,8 +44,12 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   }
 
   Minutes plus(Rows rows, SegmentFormat format) {
-    long minute = format.time().map(time -> Math.floorDiv(rows.vector(time).value(rows.size() / 2), MICROS)).orElse(0L);
-SegmentInput batch = SegmentInput.of(rows);
+    long minute =
+        format
+            .time()
+            .map(time -> Math.floorDiv(rows.vector(time).value(rows.size() / 2), MICROS))
+            .orElse(0L);
+    SegmentInput batch = SegmentInput.of(rows);
     int total = rows.size() + count(open);
     if (total > Segment.MOST_ROWS || (minute != openMinute && total >= 2 * LEAST_ROWS)) {
       return seal(batch.after(open), minute, format);
@@ -77,10 +81,15 @@ SegmentInput batch = SegmentInput.of(rows);
           } else {
             for (int from = 0; from < places.size(); from += Segment.MOST_ROWS) {
               int to = Math.min(places.size(), from + Segment.MOST_ROWS);
-              add(rows.only(Arrays.copyOfRange(places.elements(), from, to)), minute, nowSealed, format);
+              add(
+                  rows.only(Arrays.copyOfRange(places.elements(), from, to)),
+                  minute,
+                  nowSealed,
+                  format);
             }
           }
-          if (pooled.size() >= LEAST_ROWS || (minute.equals(byMinute.lastKey()) && !pooled.isEmpty())) {
+          if (pooled.size() >= LEAST_ROWS
+              || (minute.equals(byMinute.lastKey()) && !pooled.isEmpty())) {
             nowSealed.add(rows.only(pooled.intStream().sorted().toArray()).sorted(format));
             pooled.clear();
           }
@@ -90,12 +99,18 @@ SegmentInput batch = SegmentInput.of(rows);
 
   /** The places of each minute's rows. */
   private static SortedMap<Long, IntArrayList> byMinute(SegmentInput rows, SegmentFormat format) {
-    long[] times = format.time().map(time -> rows.read(time, rows.room()).values()).orElseGet(() -> new long[rows.size()]);
+    long[] times =
+        format
+            .time()
+            .map(time -> rows.read(time, rows.room()).values())
+            .orElseGet(() -> new long[rows.size()]);
     SortedMap<Long, IntArrayList> byMinute = new TreeMap<>();
     for (int place = 0, size = rows.size(); place < size; ) {
       long minute = Math.floorDiv(times[place], MICROS);
       IntArrayList places = byMinute.computeIfAbsent(minute, _ -> new IntArrayList());
-      for (long start = minute * MICROS; place < size && times[place] >= start && times[place] < start + MICROS; place++) {
+      for (long start = minute * MICROS;
+          place < size && times[place] >= start && times[place] < start + MICROS;
+          place++) {
         places.add(place);
       }
     }
@@ -112,7 +127,8 @@ SegmentInput batch = SegmentInput.of(rows);
   }
 
   /** Adds rows of one minute, together with that minute's last segment unless it is much larger. */
-  private static void add(SegmentInput rows, long minute, List<Segment> sealed, SegmentFormat format) {
+  private static void add(
+      SegmentInput rows, long minute, List<Segment> sealed, SegmentFormat format) {
     List<Segment> absorbed =
         sealed.reversed().stream()
             .filter(segment -> isOfOnly(minute, segment))
@@ -163,7 +179,10 @@ SegmentInput batch = SegmentInput.of(rows);
         segment
             .within(format.time().orElseThrow(), ValueSet.between(micros, Long.MAX_VALUE))
             .narrow(rows);
-        kept.add(SegmentInput.of(List.of(segment)).only(Arrays.copyOf(rows.rows(), rows.count())).asTheyAre(format));
+        kept.add(
+            SegmentInput.of(List.of(segment))
+                .only(Arrays.copyOf(rows.rows(), rows.count()))
+                .asTheyAre(format));
       }
     }
     return kept;
@@ -178,8 +197,6 @@ SegmentInput batch = SegmentInput.of(rows);
         openMinute,
         rollUps.map(once));
   }
-
-  
 
   /** Whether the segment has many rows, all of one minute. */
   static boolean isWholeMinute(Segment segment) {

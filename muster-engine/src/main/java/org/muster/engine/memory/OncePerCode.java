@@ -1,11 +1,12 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.Dictionaries;
-import org.muster.engine.rows.Field;
 import java.util.List;
+import org.muster.engine.kernels.Dictionaries;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
+
 /**
  * A condition that reads only one address or one text. It is tested once for each, and its truth is
  * remembered by the code. It gives false for NULL.

@@ -1,7 +1,7 @@
 package org.muster.engine.memory;
 
-import java.util.ArrayList;
 import com.google.common.collect.Iterators;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;

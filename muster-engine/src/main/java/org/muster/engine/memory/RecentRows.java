@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.Dictionaries;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.muster.core.plan.Table;
+import org.muster.engine.kernels.Dictionaries;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -62,7 +62,8 @@ public final class RecentRows {
       each.rollUps().segments().forEach(all::add);
     }
     return all.stream().mapToLong(Segment::bytes).sum()
-        + format.texts().values().stream().mapToLong(TextDictionary::bytes).sum() + format.addresses().values().stream().mapToLong(AddressDictionary::bytes).sum();
+        + format.texts().values().stream().mapToLong(TextDictionary::bytes).sum()
+        + format.addresses().values().stream().mapToLong(AddressDictionary::bytes).sum();
   }
 
   /**
@@ -96,7 +97,7 @@ public final class RecentRows {
     }
     Map<Integer, AddressDictionary> larger = new HashMap<>();
     Map<Integer, TextDictionary> moreTexts = new HashMap<>();
-List<Vector> vectors = new ArrayList<>();
+    List<Vector> vectors = new ArrayList<>();
     for (int column = 0, field = 0; column < table.columns().size(); column++) {
       List<Vector> parts =
           run.vectors().subList(field, field + Field.of(table.columns().get(column)).size());
@@ -109,7 +110,8 @@ List<Vector> vectors = new ArrayList<>();
         TextDictionary.Encoded encoded = format.textsAt(vectors.size()).encode(parts.getFirst());
         moreTexts.put(vectors.size(), encoded.dictionary());
         vectors.add(encoded.codes());
-      } else { vectors.addAll(parts);
+      } else {
+        vectors.addAll(parts);
       }
     }
     SegmentFormat next = format.with(larger, moreTexts);
@@ -127,7 +129,11 @@ List<Vector> vectors = new ArrayList<>();
     for (int place : Sets.union(format.addresses().keySet(), format.texts().keySet())) {
       boolean isAddress = format.isAddress(place);
       // A NULL holds zero, even if there is no text at all.
-      int[] newNumbers = new int[isAddress ? format.dictionaryAt(place).size() : format.textsAt(place).texts().size() + 1];
+      int[] newNumbers =
+          new int
+              [isAddress
+                  ? format.dictionaryAt(place).size()
+                  : format.textsAt(place).texts().size() + 1];
       boolean[] used = numbersIn(kept, place, newNumbers.length);
       if (isAddress) {
         smaller.put(place, format.dictionaryAt(place).keepingOnly(used, newNumbers));
@@ -143,7 +149,8 @@ List<Vector> vectors = new ArrayList<>();
     Vector room = new Vector(Field.INTEGER);
     boolean[] used = new boolean[count];
     for (Segment segment : kept.segments()) {
-      Dictionaries.markUsed(SegmentInput.of(List.of(segment)).read(place, room).values(), segment.size(), used);
+      Dictionaries.markUsed(
+          SegmentInput.of(List.of(segment)).read(place, room).values(), segment.size(), used);
     }
     return used;
   }

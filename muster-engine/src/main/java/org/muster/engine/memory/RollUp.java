@@ -1,15 +1,13 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.Rolling;
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.muster.engine.memory.expressions.Combinations;
+import org.muster.engine.kernels.Rolling;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -31,8 +29,6 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
 
   /** So that no sum overflows, even over many minutes. */
   private static final long GREATEST_SUMMAND = 1L << 40;
-
-  
 
   /** The segment's times must all be in one minute. */
   static RollUp of(Segment minute, By by, SegmentFormat format) {
@@ -80,13 +76,17 @@ record RollUp(List<Segment> of, By by, BitSet keys, Optional<Segment> rows) {
       Segment weighted, By by, BitSet keys, double mostShare, SegmentFormat format) {
     int time = format.time().orElseThrow();
     SegmentInput all = SegmentInput.of(List.of(weighted));
-int[] groups = new int[weighted.size()];
-int[] firstRows = new int[groups.length];
-Vector room = all.room();
+    int[] groups = new int[weighted.size()];
+    int[] firstRows = new int[groups.length];
+    Vector room = all.room();
     byte[] combinations = requireNonNull(weighted.combinationsOf(new int[0])).ofRows();
     int count =
         by == By.SOURCE
-            ? Rolling.bySource(all.read(format.source().orElseThrow(), room).values(), combinations, groups, firstRows)
+            ? Rolling.bySource(
+                all.read(format.source().orElseThrow(), room).values(),
+                combinations,
+                groups,
+                firstRows)
             : Rolling.bySecond(all.read(time, room).values(), combinations, groups, firstRows);
     if (count > mostShare * groups.length) {
       return Optional.empty();
@@ -100,7 +100,8 @@ Vector room = all.room();
         Rolling.add(all.read(place, room).values(), groups, total.values());
       } else if (place == time || place == lastTime) {
         weighted.appendTo(place, total, firstRows, count);
-        Rolling.keepExtremes(all.read(place, room).values(), place == time ? 0 : -1, groups, total.values());
+        Rolling.keepExtremes(
+            all.read(place, room).values(), place == time ? 0 : -1, groups, total.values());
       } else {
         boolean isKey =
             keys.get(place) || (by == By.SOURCE && format.source().equals(Optional.of(place)));
@@ -110,5 +111,4 @@ Vector room = all.room();
     }
     return Optional.of(SegmentInput.of(totals).asTheyAre(format));
   }
-
 }

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,7 +63,8 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
   /** Without those that were made from any other segment. */
   RollUps ofOnly(Set<Segment> segments) {
     Predicate<RollUp> stays = rollUp -> segments.containsAll(rollUp.of());
-    return new RollUps(ofMinutes.stream().filter(stays).toList(), ofStretches.stream().filter(stays).toList());
+    return new RollUps(
+        ofMinutes.stream().filter(stays).toList(), ofStretches.stream().filter(stays).toList());
   }
 
   private RollUp ofStretch(List<RollUp> parts, SegmentFormat format) {

@@ -1,34 +1,34 @@
 package org.muster.engine.memory;
 
-import java.util.ArrayList;
-import java.util.function.IntFunction;
-import com.google.common.collect.Iterables;
-import org.muster.engine.kernels.Narrowing;
-import java.util.Optional;
-import org.muster.engine.kernels.Widening;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.kernels.Filters;
+import org.muster.engine.kernels.Narrowing;
+import org.muster.engine.kernels.Widening;
 import org.muster.engine.memory.expressions.Combinations;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Picks;
-import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ValueSet;
 import org.muster.engine.rows.Vector;
 
 /**
  * Rows that never change: for a log, those of about one minute, sorted by source and then by time.
- * A column of addresses is one vector here, which holds their serial numbers in an {@link AddressDictionary}. One of texts holds their codes in a {@link TextDictionary}.
+ * A column of addresses is one vector here, which holds their serial numbers in an {@link
+ * AddressDictionary}. One of texts holds their codes in a {@link TextDictionary}.
  */
 final class Segment implements Page.Block {
   /** One of its vectors at full width then stays in the processor's cache while it is sorted. */
@@ -59,10 +59,17 @@ final class Segment implements Page.Block {
   private Segment(
       NarrowVector[] vectors,
       @Nullable Vector[] combined,
-      byte[] combinationOfRow, int combinationCount, SegmentFormat format) {
+      byte[] combinationOfRow,
+      int combinationCount,
+      SegmentFormat format) {
     this.vectors = vectors;
     this.combined = combined;
-    combinations = new Combinations(combinationOfRow, combinationCount, (place, target, picks, count) -> target.append(requireNonNull(combined[place]), picks, 0, count));
+    combinations =
+        new Combinations(
+            combinationOfRow,
+            combinationCount,
+            (place, target, picks, count) ->
+                target.append(requireNonNull(combined[place]), picks, 0, count));
     size = combinations.ofRows().length;
     times = format.time().map(place -> vectors[place].bounds()).orElse(null);
     fences = new int[format.source().isPresent() ? Math.ceilDiv(size, ROWS_PER_FENCE) : 0];
@@ -89,7 +96,8 @@ final class Segment implements Page.Block {
   /**
    * There must be at least one row.
    *
-   * @param read gives one vector, which may be overwritten and is needed only until the next is read
+   * @param read gives one vector, which may be overwritten and is needed only until the next is
+   *     read
    */
   static Segment of(List<Field> fields, int size, IntFunction<Vector> read, SegmentFormat format) {
     NarrowVector[] vectors = new NarrowVector[fields.size()];
@@ -97,10 +105,14 @@ final class Segment implements Page.Block {
     for (int place = 0; place < vectors.length; place++) {
       Vector values = read.apply(place);
       boolean isAddress = format.isAddress(place);
-      Optional<FewValues> few = !isAddress && FewValues.suit(fields.get(place)) ? FewValues.of(place, values) : Optional.empty();
+      Optional<FewValues> few =
+          !isAddress && FewValues.suit(fields.get(place))
+              ? FewValues.of(place, values)
+              : Optional.empty();
       few.ifPresent(candidates::add);
       if (few.isEmpty()) {
-        vectors[place] = isAddress ? NarrowVector.ofPlaces(values) : new NarrowVector(fields.get(place), values);
+        vectors[place] =
+            isAddress ? NarrowVector.ofPlaces(values) : new NarrowVector(fields.get(place), values);
       }
     }
     FewValues all = FewValues.combined(candidates, size);
@@ -109,7 +121,8 @@ final class Segment implements Page.Block {
       int place = Iterables.getOnlyElement(candidate.values().keySet());
       Vector ofEach = all.values().get(place);
       combined[place] = ofEach;
-      vectors[place] = new NarrowVector(fields.get(place), ofEach == null ? read.apply(place) : copyOf(ofEach));
+      vectors[place] =
+          new NarrowVector(fields.get(place), ofEach == null ? read.apply(place) : copyOf(ofEach));
     }
     return new Segment(vectors, combined, all.ofRows(), all.count(), format);
   }
@@ -178,8 +191,7 @@ final class Segment implements Page.Block {
   /** The rows, with these dictionaries' codes for their addresses. */
   Page.Block coded(SegmentFormat format) {
     int[] @Nullable [] codes = new int[vectors.length][];
-    format.addresses()
-        .forEach((place, dictionary) -> codes[place] = dictionary.codesOfSerials());
+    format.addresses().forEach((place, dictionary) -> codes[place] = dictionary.codesOfSerials());
     return new Page.Block() {
       @Override
       public void appendTo(int place, Vector target, int[] rows, int count) {
@@ -246,7 +258,10 @@ final class Segment implements Page.Block {
   /** The same rows, with the table's entry in the place of each of one vector's numbers. */
   Segment renumbered(int place, int[] table, SegmentFormat format) {
     Vector ofEach = combined[place];
-    Vector numbers = ofEach == null ? SegmentInput.of(List.of(this)).read(place, new Vector(Field.INTEGER)) : copyOf(ofEach);
+    Vector numbers =
+        ofEach == null
+            ? SegmentInput.of(List.of(this)).read(place, new Vector(Field.INTEGER))
+            : copyOf(ofEach);
     Widening.replace(numbers.values(), 0, numbers.size(), table);
     Narrowing.fillMarked(numbers.values(), numbers.nulls(), numbers.size(), 0);
     @Nullable Vector[] otherCombined = combined.clone();

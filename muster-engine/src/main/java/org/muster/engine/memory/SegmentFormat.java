@@ -1,16 +1,22 @@
 package org.muster.engine.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.Optional;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.IntStream;
+
 /**
  * How one table's rows lie in a {@link Segment}. Each number here is the place of a vector.
  *
  * @param source the address by which rows are sorted
  */
-record SegmentFormat(Optional<Integer> time, Optional<Integer> source, Map<Integer, AddressDictionary> addresses, Map<Integer, TextDictionary> texts) {
+record SegmentFormat(
+    Optional<Integer> time,
+    Optional<Integer> source,
+    Map<Integer, AddressDictionary> addresses,
+    Map<Integer, TextDictionary> texts) {
   static SegmentFormat of(Pipeline.Stored table) {
     Map<Integer, AddressDictionary> addresses = new HashMap<>();
     IntStream.range(0, table.columns().size())
@@ -18,10 +24,12 @@ record SegmentFormat(Optional<Integer> time, Optional<Integer> source, Map<Integ
         .forEach(column -> addresses.put(table.vectorOf(column), AddressDictionary.EMPTY));
     Map<Integer, TextDictionary> texts = new HashMap<>();
     table.codedTexts().forEach(column -> texts.put(table.vectorOf(column), new TextDictionary()));
-    return new SegmentFormat(table.time().map(table::vectorOf), table.source().map(table::vectorOf), addresses, texts);
+    return new SegmentFormat(
+        table.time().map(table::vectorOf), table.source().map(table::vectorOf), addresses, texts);
   }
 
-  SegmentFormat with(Map<Integer, AddressDictionary> otherAddresses, Map<Integer, TextDictionary> otherTexts) {
+  SegmentFormat with(
+      Map<Integer, AddressDictionary> otherAddresses, Map<Integer, TextDictionary> otherTexts) {
     return new SegmentFormat(time, source, otherAddresses, otherTexts);
   }
 

@@ -2,14 +2,15 @@ package org.muster.engine.memory;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.muster.engine.rows.Field;
 import java.util.List;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.rows.ordering.RowOrder;
-import org.muster.engine.rows.Rows;
 import java.util.stream.Stream;
-import org.muster.engine.rows.Vector;
 import org.muster.engine.kernels.Widening;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.RowOrder;
+
 /**
  * The rows that a segment is to be made of. They stay where they are, and are read one vector at a
  * time, so merging segments takes little more memory than the result does.
@@ -20,7 +21,9 @@ record SegmentInput(List<Field> fields, List<Part> parts) {
   record Part(Page.Block block, int[] rows) {}
 
   static SegmentInput of(Rows rows) {
-    return new SegmentInput(rows.fields(), List.of(new Part(RunPages.Run.of(rows).block(), Rows.numbers(0, rows.size()))));
+    return new SegmentInput(
+        rows.fields(),
+        List.of(new Part(RunPages.Run.of(rows).block(), Rows.numbers(0, rows.size()))));
   }
 
   /** There must be at least one. */

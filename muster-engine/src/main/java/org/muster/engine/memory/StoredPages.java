@@ -50,7 +50,12 @@ final class StoredPages implements Pages {
             .map(Pipeline.Selection::recent)
             .or(() -> resources.recentRows(source.table(), window.from()))
             .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
-    stored = new CodedRows(source, recent::dictionaryOf, Maps.toMap(source.codedTexts(), recent::textsOf), resources);
+    stored =
+        new CodedRows(
+            source,
+            recent::dictionaryOf,
+            Maps.toMap(source.codedTexts(), recent::textsOf),
+            resources);
     sortedBy = source.source();
     SegmentFilter filter = new SegmentFilter(stored);
     List<StoredCondition> conjuncts = new StoredConditions(stored).of(conditions);

@@ -1,8 +1,7 @@
 package org.muster.engine.memory;
 
-import org.muster.core.runtime.Interruption;
-import com.google.common.collect.Maps;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import org.muster.core.plan.Table;
+import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Schema;
 import org.muster.engine.rows.RowSink;
 import org.muster.store.Head;
@@ -25,7 +25,9 @@ import org.muster.store.Head;
  * reads only the batches that it has not seen. A query that it cannot serve reads the store.
  *
  * <p>The contents are immutable and are read without a lock. One thread at a time replaces them.
- * Where rows are few, nobody waits for that thread while it loads a span from the store. Where they are many, as in a flood, queries that read the store meanwhile would each cost nearly as much as the load, so they wait.
+ * Where rows are few, nobody waits for that thread while it loads a span from the store. Where they
+ * are many, as in a flood, queries that read the store meanwhile would each cost nearly as much as
+ * the load, so they wait.
  */
 public final class TableCopy {
   /** Enough for a question that compares the last hour with the minutes before it. */
@@ -119,7 +121,7 @@ public final class TableCopy {
   private volatile Contents contents;
   private volatile boolean loadingSpan;
   private volatile long bytes;
-private boolean hasRoomForRollUps = true;
+  private boolean hasRoomForRollUps = true;
   private volatile long trimmedAtNanos;
 
   /** The start of the longest window that was served since the last trim. */
@@ -154,7 +156,9 @@ private boolean hasRoomForRollUps = true;
     for (Duration waited = Duration.ZERO; ; waited = waited.plus(POLL_PERIOD)) {
       Optional<RecentRows> ready = ready(wanted, head);
       boolean isImpatient = loadingSpan || waited.compareTo(MOST_WAIT) >= 0;
-      if (ready.isPresent() || waited.compareTo(MOST_WAIT_IF_LARGE) >= 0 || (isImpatient && (bytes < LARGE_BYTES || reader.isLookUp()))) {
+      if (ready.isPresent()
+          || waited.compareTo(MOST_WAIT_IF_LARGE) >= 0
+          || (isImpatient && (bytes < LARGE_BYTES || reader.isLookUp()))) {
         return ready;
       }
       if (Uninterruptibles.tryLockUninterruptibly(updating, POLL_PERIOD)) {
@@ -249,15 +253,21 @@ private boolean hasRoomForRollUps = true;
   private void dropRollUps() {
     hasRoomForRollUps = false;
     Contents held = contents;
-    contents = new Contents(held.rows.withoutRollUps(), held.version, held.cuts, held.fromMicros, Map.copyOf(Maps.transformValues(held.earlier, Minutes::withoutRollUps)));
+    contents =
+        new Contents(
+            held.rows.withoutRollUps(),
+            held.version,
+            held.cuts,
+            held.fromMicros,
+            Map.copyOf(Maps.transformValues(held.earlier, Minutes::withoutRollUps)));
     measure();
   }
 
   /** Drops the oldest quarter of a copy that is nearly full, since the next batches must fit. */
   private void makeRoomForBatches() {
-if (hasRoomForRollUps && room() < bytes / 32) {
-dropRollUps();
-}
+    if (hasRoomForRollUps && room() < bytes / 32) {
+      dropRollUps();
+    }
     if (isLog && room() < bytes / 32) {
       long[] times =
           contents.rows.minutes().segments().stream()
@@ -290,8 +300,9 @@ dropRollUps();
       trimmedAtNanos = ticker.read();
       earliestWanted = NOTHING;
       tooEarly = Optional.empty();
-hasRoomForRollUps |= room() > bytes / 2;
- } }
+      hasRoomForRollUps |= room() > bytes / 2;
+    }
+  }
 
   private void dropBefore(long micros) {
     contents = contents.with(contents.rows.since(micros), micros);
@@ -344,7 +355,8 @@ hasRoomForRollUps |= room() > bytes / 2;
     try {
       for (long step = SPAN_STEP_MICROS; contents.fromMicros > micros; ) {
         long until = contents.fromMicros;
-        long next = isLog ? stepBefore(Math.min(until, horizon + MOST_SPAN_MICROS) - step) : horizon;
+        long next =
+            isLog ? stepBefore(Math.min(until, horizon + MOST_SPAN_MICROS) - step) : horizon;
         long from = next <= horizon ? micros : Math.max(micros, next);
         long bytesBefore = bytes;
         Optional<RecentRows> rows = load(sink -> reader.readSpan(from, until, sink));
@@ -354,7 +366,8 @@ hasRoomForRollUps |= room() > bytes / 2;
           return false;
         }
         contents = contents.with(rows.get(), from);
-        step *= bytes - bytesBefore < SMALL_BYTES / 8 ? 32 : bytes - bytesBefore < LARGE_BYTES ? 2 : 1;
+        step *=
+            bytes - bytesBefore < SMALL_BYTES / 8 ? 32 : bytes - bytesBefore < LARGE_BYTES ? 2 : 1;
       }
       dropBefore(micros);
       return true;
@@ -371,7 +384,8 @@ hasRoomForRollUps |= room() > bytes / 2;
   private void reachFurtherIfSmall(Head head, Reader reader) throws SQLException {
     long horizon = horizon(head);
     if (contents.fromMicros > horizon && bytes < Math.min(SMALL_BYTES, room() / 64)) {
-      var _ = reachBackTo(Math.max(horizon, contents.fromMicros - SMALL_MARGIN_MICROS), head, reader);
+      var _ =
+          reachBackTo(Math.max(horizon, contents.fromMicros - SMALL_MARGIN_MICROS), head, reader);
     }
   }
 

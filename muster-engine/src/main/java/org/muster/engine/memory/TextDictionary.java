@@ -1,16 +1,17 @@
 package org.muster.engine.memory;
 
-import java.util.Arrays;
-import org.muster.engine.rows.Field;
-import java.util.List;
-import org.muster.engine.rows.Vector;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Vector;
 
 /**
  * The distinct texts of one column of a site's recent rows. A text's code is given as it arrives.
  *
- * <p>What a dictionary shows never changes. One that grows out of it writes on in the same array, so
- * only one thread at a time may encode, and only with the largest dictionary that anyone still reads.
+ * <p>What a dictionary shows never changes. One that grows out of it writes on in the same array,
+ * so only one thread at a time may encode, and only with the largest dictionary that anyone still
+ * reads.
  */
 final class TextDictionary {
   /** A dictionary that has all of some texts, and the code of each. */
@@ -29,7 +30,8 @@ final class TextDictionary {
     this(new Object2IntOpenHashMap<>(), new String[1], 0, 0);
   }
 
-  private TextDictionary(Object2IntOpenHashMap<String> codes, String[] texts, int size, long bytes) {
+  private TextDictionary(
+      Object2IntOpenHashMap<String> codes, String[] texts, int size, long bytes) {
     this.codes = codes;
     this.texts = texts;
     this.size = size;

@@ -1,6 +1,7 @@
 package org.muster.engine.rows;
 
 import org.muster.engine.kernels.Narrowing;
+
 /**
  * What is known of some values without reading them: a zone map. The least and the greatest are of
  * those that are not NULL.

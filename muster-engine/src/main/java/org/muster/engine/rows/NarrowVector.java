@@ -1,14 +1,12 @@
 package org.muster.engine.rows;
 
-import org.muster.engine.kernels.Narrowing;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.muster.engine.kernels.Filters;
+import org.muster.engine.kernels.Narrowing;
 import org.muster.engine.kernels.Widening;
 
 /**
@@ -21,7 +19,7 @@ import org.muster.engine.kernels.Widening;
  * values, and a range of values is tested without widening any.
  */
 public final class NarrowVector {
-  
+
   private static final int MICROS_PER_MILLI = 1000;
   private static final int MOST_OUTLIERS = 4095;
   private static final int FIRST_OUTLIER = Character.MAX_VALUE - MOST_OUTLIERS;
@@ -30,7 +28,7 @@ public final class NarrowVector {
   private static final int LEAST_ROWS_PER_OUTLIER = 24;
 
   private final Field field;
-  
+
   private final Bounds bounds;
   private final long unit;
 
@@ -60,11 +58,19 @@ public final class NarrowVector {
     long least = bounds.least();
     long spread = bounds.greatest() - least;
     Narrowing.fillMarked(values, vector.nulls(), size, least);
-    unit = field == Field.TIMESTAMP && spread > 0 && Narrowing.toThousands(values, size, least) ? MICROS_PER_MILLI : 1;
-    outliers = mayPatch && unit == 1 && spread >= Character.MAX_VALUE ? patch(values, size, least + FIRST_OUTLIER) : new long[0];
+    unit =
+        field == Field.TIMESTAMP && spread > 0 && Narrowing.toThousands(values, size, least)
+            ? MICROS_PER_MILLI
+            : 1;
+    outliers =
+        mayPatch && unit == 1 && spread >= Character.MAX_VALUE
+            ? patch(values, size, least + FIRST_OUTLIER)
+            : new long[0];
     long lastValue = outliers.length > 0 ? FIRST_OUTLIER + outliers.length - 2 : spread / unit;
     lastNumber = lastValue + (bounds.hasNulls() ? 1 : 0);
-    checkArgument(!bounds.hasNulls() || bounds.isEmpty() || lastNumber != 0, "no number is left to stand for NULL");
+    checkArgument(
+        !bounds.hasNulls() || bounds.isEmpty() || lastNumber != 0,
+        "no number is left to stand for NULL");
     Narrowing.fillMarked(values, vector.nulls(), size, least + lastNumber);
     int leastWidth = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(lastNumber), Byte.SIZE);
     width = leastWidth <= 2 ? leastWidth : leastWidth <= Integer.BYTES ? Integer.BYTES : Long.BYTES;
@@ -131,7 +137,8 @@ public final class NarrowVector {
   /** Appends the first {@code count} rows named. */
   public void appendTo(Vector target, int[] rows, int count) {
     long least = bounds.least();
-    if (width == 0 && !bounds.hasNulls() ) { target.repeat(least, count);
+    if (width == 0 && !bounds.hasNulls()) {
+      target.repeat(least, count);
       return;
     }
     int first = target.grow(count);
@@ -154,7 +161,7 @@ public final class NarrowVector {
     if (bounds.hasNulls()) {
       Widening.markNulls(values, bounds.greatest() + unit, target.allNulls(), first, first + count);
     }
-    }
+  }
 
   /** Appends the entry of a table at the place that each of the rows has. */
   public void appendEntries(int[] table, Vector target, int[] rows, int count) {

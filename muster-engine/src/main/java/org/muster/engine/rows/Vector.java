@@ -314,7 +314,10 @@ public final class Vector {
     adoptTexts(theirDictionary, first);
   }
 
-  /** As {@link #translateTexts}, but an empty dictionary may take all of a small one, unused texts too. */
+  /**
+   * As {@link #translateTexts}, but an empty dictionary may take all of a small one, unused texts
+   * too.
+   */
   public void adoptTexts(List<String> theirDictionary, int firstRow) {
     if (dictionary.isEmpty() && theirDictionary.size() <= FEW_TEXTS) {
       theirDictionary.forEach(this::intern);

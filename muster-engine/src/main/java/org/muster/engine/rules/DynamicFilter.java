@@ -1,8 +1,5 @@
 package org.muster.engine.rules;
 
-import org.muster.engine.memory.InMemoryEngine;
-import org.muster.engine.rows.operators.NetworkSet;
-import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Call;
@@ -10,9 +7,8 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
+import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.Pipeline;
-import org.muster.engine.memory.expressions.Constants;
-import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.PlanExecutor;
 import org.muster.engine.physical.Step;
@@ -21,6 +17,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.operators.GroupFilter;
+import org.muster.engine.rows.operators.NetworkSet;
 
 /**
  * A join will drop every left row whose column is not among the keys of its right side. When those
@@ -29,7 +26,8 @@ import org.muster.engine.rows.operators.GroupFilter;
  * @param keys the join's right side, which is run only once for both
  * @param byContainment whether the keys are networks, one of which must hold the column's address
  */
-record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment) implements Operator {
+record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment)
+    implements Operator {
 
   /** With more keys than this share of the rows, too few would be dropped. */
   private static final int LEAST_ROWS_PER_KEY = 4;
@@ -56,7 +54,7 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
   private static Optional<DynamicFilter> of(Call condition, int leftWidth, Step right) {
     List<Expression> operands = condition.getArgumentsList();
     boolean byContainment = condition.getOperator() == Call.Operator.IP_IN;
-if ((condition.getOperator() != Call.Operator.EQUAL && !byContainment)
+    if ((condition.getOperator() != Call.Operator.EQUAL && !byContainment)
         || operands.size() != 2
         || !operands.stream().allMatch(Expression::hasColumn)) {
       return Optional.empty();
@@ -86,7 +84,8 @@ if ((condition.getOperator() != Call.Operator.EQUAL && !byContainment)
     }
     return columnBelow(step)
         .filter(_ -> step.operator().mayLoseRows())
-        .flatMap(below -> new DynamicFilter(below, keys, keyColumn, byContainment).push(step.input()))
+        .flatMap(
+            below -> new DynamicFilter(below, keys, keyColumn, byContainment).push(step.input()))
         .map(step::over);
   }
 

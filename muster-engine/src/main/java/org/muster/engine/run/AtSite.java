@@ -1,12 +1,12 @@
 package org.muster.engine.run;
 
-import org.muster.core.plan.Plan;
 import com.google.common.collect.Iterables;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Table;
 import org.muster.engine.duckdb.UncheckedSqlException;

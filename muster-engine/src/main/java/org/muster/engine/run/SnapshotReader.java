@@ -1,7 +1,5 @@
 package org.muster.engine.run;
 
-import org.muster.core.plan.Plan;
-import org.muster.core.query.LookUps;
 import com.google.common.math.LongMath;
 import java.sql.SQLException;
 import java.util.List;
@@ -9,10 +7,12 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Column;
+import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
+import org.muster.core.query.LookUps;
 import org.muster.core.schema.Schema;
 import org.muster.engine.memory.TableCopy;
 import org.muster.engine.physical.Inputs;
@@ -35,7 +35,6 @@ record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCop
     return LookUps.isLookUp(plan);
   }
 
-
   @Override
   public void readSpan(long fromMicros, long untilMicros, RowSink sink) throws SQLException {
     read(new Period(fromMicros, untilMicros), 0, sink);
@@ -54,7 +53,7 @@ record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCop
     int timeField = Field.positions(types(), List.of(time))[0];
     Rows rows = Rows.empty(Field.of(types()));
     for (HeldBatch batch : held.get()) {
-      
+
       for (int field = 0; field < rows.vectors().size(); field++) {
         copy(batch, field, rows.vector(field));
       }

@@ -37,8 +37,8 @@ class NarrowVectorTest {
     for (int trial = 0; trial < 3000; trial++) {
       Vector values = someValues();
       Vector copy = new Vector(values.field());
-copy.append(values, 0, ROWS);
-NarrowVector narrow = new NarrowVector(values.field(), copy);
+      copy.append(values, 0, ROWS);
+      NarrowVector narrow = new NarrowVector(values.field(), copy);
       Vector widened = new Vector(values.field());
       narrow.appendTo(widened, Rows.numbers(0, ROWS), ROWS);
       assertThat(

@@ -1,10 +1,10 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.kernels.Calculations;
 import java.util.List;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Type;
 import org.muster.core.schema.Timestamps;
+import org.muster.engine.kernels.Calculations;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
@@ -13,7 +13,7 @@ import org.muster.engine.rows.Vector;
 final class Arithmetic {
   private static final long NEARBY_MICROS = 1 << 30;
 
-private Arithmetic() {}
+  private Arithmetic() {}
 
   static Kernel binary(Call.Operator operator, Type.Kind kind) {
     return (arguments, result, size) -> {
@@ -33,8 +33,8 @@ private Arithmetic() {}
         case MULTIPLY -> multiply(left, right, result.getFirst(), size);
         case DIVIDE, MODULO -> divide(arguments, operator == Call.Operator.MODULO, target, size);
         case BIT_AND -> Calculations.and(left, right, 0, target, size);
-case BIT_OR -> Calculations.and(left, right, -1, target, size);
-default -> throw new IllegalArgumentException(operator.name());
+        case BIT_OR -> Calculations.and(left, right, -1, target, size);
+        default -> throw new IllegalArgumentException(operator.name());
       }
       checkRange(target, size, kind);
     };
@@ -81,14 +81,15 @@ default -> throw new IllegalArgumentException(operator.name());
   }
 
   private static void add(long[] left, long[] right, long inversion, long[] target, int size) {
-    Fallback.unless(Calculations.add(left, right, inversion, target, size), Fallback.Reason.UNUSUAL_VALUE);
+    Fallback.unless(
+        Calculations.add(left, right, inversion, target, size), Fallback.Reason.UNUSUAL_VALUE);
   }
 
   private static void multiply(long[] left, long[] right, Vector result, int size) {
     long[] target = result.values();
-if (Calculations.multiplySmall(left, right, target, size)) {
-return;
-}
+    if (Calculations.multiplySmall(left, right, target, size)) {
+      return;
+    }
     for (int row = 0; row < size; row++) {
       // The quick compiler has no instruction for the high half, which small factors do not need.
       if ((left[row] | right[row]) >>> 31 == 0) {
@@ -109,13 +110,16 @@ return;
       List<List<Vector>> arguments, boolean remainder, long[] target, int size) {
     long[] left = Kernel.numbers(arguments.getFirst());
     long[] right = Kernel.numbers(arguments.getLast());
-    if (size > 0 && arguments.getLast().getFirst().isConstant() && Calculations.divideSmall(left, 0, right[0], remainder ? right[0] : 1, target, size)) {
+    if (size > 0
+        && arguments.getLast().getFirst().isConstant()
+        && Calculations.divideSmall(left, 0, right[0], remainder ? right[0] : 1, target, size)) {
       if (remainder) {
         add(left, target, -1, target, size);
       }
       return;
     }
-    for (int row = 0; row < size; row++) { if (left[row] >= 0 && left[row] < right[row]) {
+    for (int row = 0; row < size; row++) {
+      if (left[row] >= 0 && left[row] < right[row]) {
         // A division of longs is a call into the JVM for the quick compiler.
         target[row] = remainder ? left[row] : 0;
       } else if (right[row] == 0 || right[row] == -1) {
@@ -132,7 +136,8 @@ return;
     if (kind == Type.Kind.INTEGER || kind == Type.Kind.TIMESTAMP) {
       long least = kind == Type.Kind.INTEGER ? Integer.MIN_VALUE : Timestamps.MIN_MILLIS * 1000;
       long greatest = kind == Type.Kind.INTEGER ? Integer.MAX_VALUE : Timestamps.MAX_MILLIS * 1000;
-      Fallback.unless(Calculations.allWithin(values, size, least, greatest), Fallback.Reason.UNUSUAL_VALUE);
+      Fallback.unless(
+          Calculations.allWithin(values, size, least, greatest), Fallback.Reason.UNUSUAL_VALUE);
     }
   }
 }

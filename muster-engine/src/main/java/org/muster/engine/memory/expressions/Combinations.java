@@ -2,7 +2,6 @@ package org.muster.engine.memory.expressions;
 
 import org.muster.engine.kernels.Widening;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.NarrowVector;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -37,7 +36,7 @@ public record Combinations(byte[] ofRows, int count, Page.Block values) {
       Widening.lookUp(ofRows, nulls, rows, size, target.allNulls(), first);
     }
     if (ofEach.field() == Field.VARCHAR) {
- target.adoptTexts(ofEach.dictionary(), first);
-}
+      target.adoptTexts(ofEach.dictionary(), first);
+    }
   }
 }

@@ -1,7 +1,7 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.kernels.Calculations;
 import java.util.List;
+import org.muster.engine.kernels.Calculations;
 import org.muster.engine.rows.Vector;
 
 /** The loop of one operator. */
@@ -19,13 +19,12 @@ interface Kernel {
       for (List<Vector> argument : arguments) {
         boolean[] nulls = argument.getFirst().nulls();
         if (nulls != null) {
-          result.forEach(vector -> Calculations.addNulls(nulls, vector.values(), vector.allNulls(), size));
+          result.forEach(
+              vector -> Calculations.addNulls(nulls, vector.values(), vector.allNulls(), size));
         }
       }
     };
   }
-
-  
 
   /** The numbers of an argument that has one field. They must all fit in 64 bits. */
   static long[] numbers(List<Vector> argument) {

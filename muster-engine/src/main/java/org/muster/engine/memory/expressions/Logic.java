@@ -1,9 +1,9 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.kernels.Calculations;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.muster.engine.kernels.Calculations;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
@@ -116,8 +116,8 @@ final class Logic {
       long flip = one.field() == Field.UBIGINT ? Long.MIN_VALUE : 0;
       long later = field == left.size() - 1 ? 0 : -1;
       Calculations.compare(ones, others, flip, later, orders, size);
-}
-}
+    }
+  }
 
   static Kernel among(KeyTable candidates) {
     int[] numbers = new int[Page.MOST_ROWS];
@@ -207,7 +207,8 @@ final class Logic {
       Calculations.overwrite(values, taken, to.values(), size);
       boolean[] nulls = from.nulls();
       if (nulls != null || to.nulls() != null) {
-        Calculations.overwrite(nulls == null ? new boolean[size] : nulls, taken, to.allNulls(), size);
+        Calculations.overwrite(
+            nulls == null ? new boolean[size] : nulls, taken, to.allNulls(), size);
       }
     }
   }

@@ -1,7 +1,7 @@
 package org.muster.engine.rows.operators;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,9 +23,10 @@ public final class NetworkSet implements RowSink {
   /** A bound on the heap that one query can take. */
   private static final int MAX_NETWORKS = 2_000_000;
 
-  private static final List<Field> FIELDS = List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT);
+  private static final List<Field> FIELDS =
+      List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT);
 
-private static final int NEARBY = 8;
+  private static final int NEARBY = 8;
   private static final long IPV4_MASK = 0xffff_ffffL;
 
   private static final int LEAST_PENDING = 100_000;
@@ -53,8 +54,7 @@ private static final int NEARBY = 8;
 
   private int touchedShift = Integer.SIZE;
 
-  private Rows pending =
-      Rows.empty(FIELDS);
+  private Rows pending = Rows.empty(FIELDS);
 
   public static NetworkSet of(List<IpNetwork> networks) {
     NetworkSet set = new NetworkSet();
@@ -71,8 +71,9 @@ private static final int NEARBY = 8;
       parts.get(0).values()[row] = first.family();
       parts.get(1).values()[row] = first.high();
       parts.get(2).values()[row] = first.low();
-      parts.get(3).values()[row] = networks.get(row).bits(); }
- return new Rows(parts);
+      parts.get(3).values()[row] = networks.get(row).bits();
+    }
+    return new Rows(parts);
   }
 
   /** The outermost networks, unless there are more than so many. */
