@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -118,7 +119,7 @@ final class Segment implements Page.Block {
     FewValues all = FewValues.combined(candidates, size);
     @Nullable Vector[] combined = new Vector[vectors.length];
     for (FewValues candidate : candidates) {
-      int place = Iterables.getOnlyElement(candidate.values().keySet());
+      int place = Collections.min(candidate.values().keySet());
       Vector ofEach = all.values().get(place);
       combined[place] = ofEach;
       vectors[place] =

@@ -73,18 +73,7 @@ public final class Constants {
     return rows;
   }
 
-  /** A literal for each row of a column of addresses that is not NULL. */
-  public static List<Expression> addresses(Rows column) {
-    List<Expression> literals = new ArrayList<>();
-    for (int row = 0; row < column.size(); row++) {
-      if (!column.vector(0).isNull(row)) {
-        literals.add(
-            Expressions.literal(
-                Type.Kind.INET, Literal.newBuilder().setNetwork(network(column.vectors(), row))));
-      }
-    }
-    return literals;
-  }
+  
 
   /** A literal for each column of the first row. Throws {@link Fallback} unless all are plain. */
   public static List<Expression> literals(Rows rows, List<Type> types) {
