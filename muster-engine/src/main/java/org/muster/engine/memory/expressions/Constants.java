@@ -73,8 +73,6 @@ public final class Constants {
     return rows;
   }
 
-  
-
   /** A literal for each column of the first row. Throws {@link Fallback} unless all are plain. */
   public static List<Expression> literals(Rows rows, List<Type> types) {
     List<Expression> literals = new ArrayList<>();
