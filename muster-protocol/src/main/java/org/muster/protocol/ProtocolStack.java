@@ -11,7 +11,6 @@ import org.muster.core.identity.Notary;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.PackedAnswer;
-import org.muster.core.query.Terms;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.runtime.Cancellable;
@@ -198,11 +197,11 @@ public final class ProtocolStack {
   }
 
   /** See {@link Dataflow#takesOnlyLookUps}. */
-public boolean takesOnlyLookUps(long remainingMillis) {
-return dataflow.takesOnlyLookUps(remainingMillis);
-}
+  public boolean takesOnlyLookUps(long remainingMillis) {
+    return dataflow.takesOnlyLookUps(remainingMillis);
+  }
 
-/** To be asked once for each question. See {@link Dataflow#turnAway}. */
+  /** To be asked once for each question. See {@link Dataflow#turnAway}. */
   public Optional<Outcome> turnAway(long remainingMillis, boolean isLookUp) {
     return answers
         .quotaObjection()

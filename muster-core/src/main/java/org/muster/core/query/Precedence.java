@@ -45,11 +45,11 @@ public final class Precedence {
   }
 
   /** Whether a question with this much time left goes well ahead of the usual ones. */
-public static boolean isHurried(long remainingMillis) {
-return remainingMillis < LONGEST_DEADLINE_MILLIS - LOOK_UP_MILLIS;
-}
+  public static boolean isHurried(long remainingMillis) {
+    return remainingMillis < LONGEST_DEADLINE_MILLIS - LOOK_UP_MILLIS;
+  }
 
-public static Query assign(Query query, long precedence) {
+  public static Query assign(Query query, long precedence) {
     return query.toBuilder().setPrecedence(precedence).build();
   }
 }

@@ -6,7 +6,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.muster.core.query.Outcome;
-import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.aggregator.Aggregator;
@@ -67,9 +66,13 @@ public final class Dataflow {
       BooleanSupplier knowsItsCell) {
     WatchedEngine watched = new WatchedEngine(engine, overlay.loop());
     Admission admission = new Admission(overlay, watched);
-    
+
     Stragglers stragglers = new Stragglers(overlay);
-    Dht dht = new Dht(overlay, new Dht.Reputation(stragglers::isMute, admission::hasSteppedDown, admission::isBehindOthers));
+    Dht dht =
+        new Dht(
+            overlay,
+            new Dht.Reputation(
+                stragglers::isMute, admission::hasSteppedDown, admission::isBehindOthers));
 
     ListStore lists = new ListStore(overlay, dht, limits.accounts());
     this.context =
@@ -104,8 +107,8 @@ public final class Dataflow {
   }
 
   /** See {@link Admission#watchStoring}. */
-public void countStoring(LongSupplier millis) {
-context.admission().watchStoring(millis);
+  public void countStoring(LongSupplier millis) {
+    context.admission().watchStoring(millis);
   }
 
   /** See {@link IssueDates#bound}. */
@@ -122,14 +125,17 @@ context.admission().watchStoring(millis);
     return context.lists();
   }
 
-  /** Whether a question must be planned to tell if it is turned away, since a look-up would not be. */
-public boolean takesOnlyLookUps(long remainingMillis) {
-return !context.admission().hasRoom(remainingMillis) && context.admission().hasRoomForALookUp();
-}
+  /**
+   * Whether a question must be planned to tell if it is turned away, since a look-up would not be.
+   */
+  public boolean takesOnlyLookUps(long remainingMillis) {
+    return !context.admission().hasRoom(remainingMillis) && context.admission().hasRoomForALookUp();
+  }
 
-/** The outcome of a question for which the pact has no time. */
-public Optional<Outcome> turnAway(long remainingMillis, boolean isLookUp) {
-if (context.admission().hasRoom(remainingMillis) || (isLookUp && context.admission().hasRoomForALookUp())) {
+  /** The outcome of a question for which the pact has no time. */
+  public Optional<Outcome> turnAway(long remainingMillis, boolean isLookUp) {
+    if (context.admission().hasRoom(remainingMillis)
+        || (isLookUp && context.admission().hasRoomForALookUp())) {
       return Optional.empty();
     }
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);

@@ -30,9 +30,10 @@ public final class Dht {
    *
    * @param isMute whether a site answers probes, but not requests
    * @param hasSteppedDown whether a site has asked to be spared roles, as its own logs keep it busy
- * @param isBehind whether a site has much more work waiting than its neighbours
+   * @param isBehind whether a site has much more work waiting than its neighbours
    */
-  public record Reputation(Predicate<String> isMute, Predicate<String> hasSteppedDown, Predicate<String> isBehind) {}
+  public record Reputation(
+      Predicate<String> isMute, Predicate<String> hasSteppedDown, Predicate<String> isBehind) {}
 
   /** A peer that has just started is busy with handshakes, and runs cold code. */
   private static final long WARMING_UP_MILLIS = 15_000;
@@ -41,9 +42,9 @@ public final class Dht {
   private static final int COMPARED = 6;
 
   /** In a smaller cell, one member's roles are too many for its partner to take on as well. */
-private static final int LARGE_CELL = 16;
+  private static final int LARGE_CELL = 16;
 
-private final Overlay overlay;
+  private final Overlay overlay;
   private final Reputation reputation;
   private final Audience audience;
 
@@ -155,16 +156,18 @@ private final Overlay overlay;
     Optional<Member> member = overlay.roster().find(site);
     List<Member> holders = cells.holders(cells.slotOf(key.slot()), cells.cellOf(site));
     boolean hasSteppedDown = reputation.hasSteppedDown().test(site);
-boolean[] drawbacks = {
+    boolean[] drawbacks = {
       reputation.isMute().test(site),
       member.filter(Member::outboundOnly).isPresent(),
       member.filter(Cells::isFast).isEmpty(),
       overlay.links().isStarved(site),
-hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL,
+      hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL,
       // It would have to dial every other cell.
       member.filter(holders::contains).isEmpty(),
       !site.equals(overlay.self()) && !detector.isLinked(site),
-      hasSteppedDown || reputation.isBehind().test(site) || detector.hasJustArrived(site, WARMING_UP_MILLIS)
+      hasSteppedDown
+          || reputation.isBehind().test(site)
+          || detector.hasJustArrived(site, WARMING_UP_MILLIS)
     };
     int penalty = 0;
     for (boolean applies : drawbacks) {

@@ -76,16 +76,18 @@ public final class Links {
     onLoad = heard;
   }
 
-  public void tellLoadToAll() {detector.reachable().forEach(this::tellLoad);}
+  public void tellLoadToAll() {
+    detector.reachable().forEach(this::tellLoad);
+  }
 
-/** Sends a linked site this peer's load, in a frame of its own. */
-public void tellLoad(String site) {
-if (!site.equals(self) && detector.isLinked(site)) {
-send(site, Frame.newBuilder().setLoad(ownLoad.get()).build(), Transport.URGENT);
-}
-}
+  /** Sends a linked site this peer's load, in a frame of its own. */
+  public void tellLoad(String site) {
+    if (!site.equals(self) && detector.isLinked(site)) {
+      send(site, Frame.newBuilder().setLoad(ownLoad.get()).build(), Transport.URGENT);
+    }
+  }
 
-/** Has the listener told the claimed origin and the relay of each frame whose proof fails. */
+  /** Has the listener told the claimed origin and the relay of each frame whose proof fails. */
   public void onUnprovenFrame(BiConsumer<String, String> listener) {
     onUnproven = listener;
   }

@@ -19,7 +19,12 @@ record Rumours(Overlay overlay, Transport transport) {
           .setLoad(
               LoadReport.newBuilder()
                   .setBacklogMillis(600_000)
-                  .setStoringMillis(600_000).setQueued(100_000).addPlaces(0).setLookUps(100_000).setMissed(100_000).setMissedByMany(100_000))
+                  .setStoringMillis(600_000)
+                  .setQueued(100_000)
+                  .addPlaces(0)
+                  .setLookUps(100_000)
+                  .setMissed(100_000)
+                  .setMissedByMany(100_000))
           .build();
 
   /** Returns how many it sent. */

@@ -1,12 +1,12 @@
 package org.muster.lab.simulation.pact;
 
-import org.muster.core.query.LookUps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.muster.core.plan.Plan;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
@@ -53,12 +53,13 @@ public final class SimulatedClients {
     world.schedule(
         terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
     Plan plan = shape.plan();
-Optional<Outcome> turnedAway = asker.stack().turnAway(terms.getDeadlineMillis(), LookUps.isLookUp(plan));
+    Optional<Outcome> turnedAway =
+        asker.stack().turnAway(terms.getDeadlineMillis(), LookUps.isLookUp(plan));
     if (turnedAway.isPresent()) {
       world.schedule(0, () -> ending.accept(read(turnedAway.get())));
       return;
     }
-    
+
     asker
         .stack()
         .ask(

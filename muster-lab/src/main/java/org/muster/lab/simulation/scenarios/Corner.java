@@ -53,10 +53,12 @@ final class Corner {
   }
 
   private static void measure(Trial trial, String phase, Runnable load) {
-    Tally tally = new Tally(trial);Costs costs = new Costs(trial);
+    Tally tally = new Tally(trial);
+    Costs costs = new Costs(trial);
     load.run();
     tally.close();
     tally.report(phase);
-    tally.reportShapes();costs.report();
+    tally.reportShapes();
+    costs.report();
   }
 }

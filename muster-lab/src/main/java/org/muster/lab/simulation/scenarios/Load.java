@@ -17,16 +17,16 @@ final class Load {
   private int dealt;
 
   Load(Trial trial) {
-this(trial, List.of());
-for (Shape shape : Shape.values()) {
-deck.addAll(Collections.nCopies(shape.percent() / PERCENT_PER_CARD, shape));
-}
-}
+    this(trial, List.of());
+    for (Shape shape : Shape.values()) {
+      deck.addAll(Collections.nCopies(shape.percent() / PERCENT_PER_CARD, shape));
+    }
+  }
 
-Load(Trial trial, List<Shape> shapes) {
-this.trial = trial;
-deck.addAll(shapes);
-}
+  Load(Trial trial, List<Shape> shapes) {
+    this.trial = trial;
+    deck.addAll(shapes);
+  }
 
   /**
    * The same load, but its flagships have one more stage than the real plan, in which the reducers

@@ -17,7 +17,6 @@ final class Overload {
   private static final long CALIBRATION_MILLIS = 40_000;
   private static final long RAMP_MILLIS = 20_000;
   private static final double LEAST_SHARE_OF_BEST = 0.8;
-  
 
   /**
    * The largest share of the unanswered questions that may have waited before they were refused.
@@ -105,7 +104,8 @@ final class Overload {
       }
       if (reply instanceof Reply.Answered) {
         answers++;
-      } else if (reply instanceof Reply.Overloaded && now - question.sentAt() <= Tally.PROMPT_MILLIS) {
+      } else if (reply instanceof Reply.Overloaded
+          && now - question.sentAt() <= Tally.PROMPT_MILLIS) {
         prompt++;
       } else {
         slow++;

@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.scenarios;
 
-import org.muster.core.query.MissingSite;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.AskedQuestion;
@@ -24,13 +24,14 @@ import org.muster.lab.simulation.pact.Site;
 final class Tally implements Auditor {
   static final long PROMPT_MILLIS = 1_000;
 
-private final Trial trial;
+  private final Trial trial;
   private final long from;
   private final Map<Shape, List<Long>> waitsByShape = new EnumMap<>(Shape.class);
   private final List<Long> waits = new ArrayList<>();
   private final Multiset<String> misses = TreeMultiset.create();
   private long until = Long.MAX_VALUE;
-  private int slowMisses;private long healthy;
+  private int slowMisses;
+  private long healthy;
   private long healthyCovered;
   private double worstCoverage = 1;
   private String worstAnswer = "";
@@ -59,8 +60,10 @@ private final Trial trial;
         || !question.asker().running().wasGood(question.sentAt(), now)) {
       return;
     }
-    if (!(reply instanceof Reply.Answered) && now - question.sentAt() > PROMPT_MILLIS) {slowMisses++;}
-switch (reply) {
+    if (!(reply instanceof Reply.Answered) && now - question.sentAt() > PROMPT_MILLIS) {
+      slowMisses++;
+    }
+    switch (reply) {
       case Reply.Answered(SeenAnswer answer) -> {
         waits.add(now - question.sentAt());
         waitsByShape.computeIfAbsent(question.shape(), _ -> new ArrayList<>()).add(waits.getLast());
@@ -72,7 +75,8 @@ switch (reply) {
       }
       case Reply.Refused(Outcome.Refusal refusal) ->
           misses.add(refusal.getMessage().replaceAll("[0-9][0-9.]*", "N"));
-      case Reply.Overloaded _ -> misses.add(now - question.sentAt() > PROMPT_MILLIS ? "slow 429" : "429");
+      case Reply.Overloaded _ ->
+          misses.add(now - question.sentAt() > PROMPT_MILLIS ? "slow 429" : "429");
       case Reply.Failed _, Reply.TimedOut _ -> misses.add(reply.toString());
     }
   }
@@ -85,14 +89,20 @@ switch (reply) {
     return misses.size();
   }
 
-  int slowMisses() {return slowMisses;}
+  int slowMisses() {
+    return slowMisses;
+  }
 
-List<Long> waitsOf(Shape shape) {return waitsByShape.getOrDefault(shape, List.of());}
+  List<Long> waitsOf(Shape shape) {
+    return waitsByShape.getOrDefault(shape, List.of());
+  }
 
-/** Returns the share of the healthy sites that the answers covered. */
-double coverage() {return (double) healthyCovered / Math.max(1, healthy);}
+  /** Returns the share of the healthy sites that the answers covered. */
+  double coverage() {
+    return (double) healthyCovered / Math.max(1, healthy);
+  }
 
-String reasonsForMisses() {
+  String reasonsForMisses() {
     return misses.isEmpty() ? "" : misses.toString();
   }
 
@@ -154,7 +164,12 @@ String reasonsForMisses() {
     if (coverage < worstCoverage) {
       worstCoverage = coverage;
       worstAnswer =
-          "(%s leaves out %s and %d more; the missing are %s)".formatted(question, holes.getFirst(), holes.size() - 1, answer.missing().stream().map(MissingSite::getReason).distinct().toList());
+          "(%s leaves out %s and %d more; the missing are %s)"
+              .formatted(
+                  question,
+                  holes.getFirst(),
+                  holes.size() - 1,
+                  answer.missing().stream().map(MissingSite::getReason).distinct().toList());
     }
   }
 }

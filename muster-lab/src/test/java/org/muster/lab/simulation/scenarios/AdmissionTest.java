@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Terms;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
@@ -52,7 +51,6 @@ class AdmissionTest {
   }
 
   @Test
-  
   void questionsThatPileUpBehindACutDoNotProlongAFlood() {
     new Load(trial).openLoop(60, 15_000);
     trial.awaitReplies();

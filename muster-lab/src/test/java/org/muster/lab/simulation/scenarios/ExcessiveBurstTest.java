@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.muster.core.query.Terms;
-import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
@@ -70,7 +69,6 @@ class ExcessiveBurstTest {
   }
 
   @Test
-  
   void theFewAnswersOfAVeryShortBurstCoverTheSitesToo() {
     Terms terms = Terms.newBuilder().setDeadlineMillis(4_000).setMinCoverage(0.5).build();
     checkBurst(trial::anyServing, 40, terms, 1);

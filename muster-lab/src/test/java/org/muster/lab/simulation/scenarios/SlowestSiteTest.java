@@ -1,7 +1,5 @@
 package org.muster.lab.simulation.scenarios;
 
-import org.muster.lab.simulation.model.ModelSite;
-import org.muster.lab.simulation.model.Machine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -11,6 +9,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.lab.simulation.model.Machine;
+import org.muster.lab.simulation.model.ModelSite;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Site;
 
@@ -27,7 +27,8 @@ class SlowestSiteTest {
 
   @ParameterizedTest
   @CsvSource({"1, 12, 0", "3, 12, 0", "3, 12, 6000", "3, 15, 10000"})
-  void analystsWhomThePactCanJustCarryAreAllAnsweredInFull(int slowSites, int perSecond, long arrivalMillis) {
+  void analystsWhomThePactCanJustCarryAreAllAnsweredInFull(
+      int slowSites, int perSecond, long arrivalMillis) {
     slowDown(slowSites, perSecond);
 
     Tally tally = tally(() -> load.closedLoop(ANALYSTS, arrivalMillis, 40_000));
@@ -39,10 +40,10 @@ class SlowestSiteTest {
   @Test
   void aColdPactTurnsNothingOfTheSteadyLoadAway() {
     slowDown(3, 15);
-List<ModelSite> cold = thin.stream().map(Site::model).toList();
-new Machine(cold, 3, 1 / 15.0).moveIn();
-trial.world.schedule(8_000, new Machine(cold, 3, 1 / 3.0)::moveIn);
-trial.world.schedule(12_000, new Machine(cold, 3, 1)::moveIn);
+    List<ModelSite> cold = thin.stream().map(Site::model).toList();
+    new Machine(cold, 3, 1 / 15.0).moveIn();
+    trial.world.schedule(8_000, new Machine(cold, 3, 1 / 3.0)::moveIn);
+    trial.world.schedule(12_000, new Machine(cold, 3, 1)::moveIn);
 
     Tally tally = tally(() -> load.openLoop(7, 40_000));
 
@@ -78,7 +79,8 @@ trial.world.schedule(12_000, new Machine(cold, 3, 1)::moveIn);
   @Test
   void lookUpsGetThroughAPactThatTurnsOthersAway() {
     slowDown(3, 4);
-    Load mixed = new Load(trial, List.of(Shape.LOOKUP, Shape.HISTOGRAM, Shape.HISTOGRAM, Shape.HISTOGRAM));
+    Load mixed =
+        new Load(trial, List.of(Shape.LOOKUP, Shape.HISTOGRAM, Shape.HISTOGRAM, Shape.HISTOGRAM));
     mixed.openLoop(7, 48_000);
 
     Tally tally = tally(() -> mixed.openLoop(7, 40_000));

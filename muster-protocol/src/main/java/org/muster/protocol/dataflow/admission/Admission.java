@@ -1,7 +1,5 @@
 package org.muster.protocol.dataflow.admission;
 
-import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.engine.WatchedEngine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,8 +9,10 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.core.runtime.Scope;
 import org.muster.core.transport.LoadReport;
 import org.muster.protocol.dataflow.admission.OwnLoad.Kind;
+import org.muster.protocol.dataflow.engine.WatchedEngine;
 import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
@@ -31,16 +31,19 @@ public final class Admission {
 
   private static final long REVIEW_GAP_MILLIS = 500;
 
-/** Fewer ends than this say little, so their mean is scaled down in proportion. */
-private static final double ENOUGH_ENDS = 20;
+  /** Fewer ends than this say little, so their mean is scaled down in proportion. */
+  private static final double ENOUGH_ENDS = 20;
 
   /** The pact is busy if more than this share of the neighbours are behind. */
   private static final double BUSY_SHARE = 0.1;
 
-  /** So it is with this many open queries. The sites that are behind may hold no roles, and go unheard. */
-private static final int BUSY_QUERIES = 140;
+  /**
+   * So it is with this many open queries. The sites that are behind may hold no roles, and go
+   * unheard.
+   */
+  private static final int BUSY_QUERIES = 140;
 
-private static final long BUSY_MEMORY_MILLIS = 3_000;
+  private static final long BUSY_MEMORY_MILLIS = 3_000;
 
   /** A peer stands out if at most this share of the neighbours are half as far behind. */
   private static final double OUTLIER_SHARE = 1 / 3.0;
@@ -48,28 +51,34 @@ private static final long BUSY_MEMORY_MILLIS = 3_000;
   /** Many frames carry a report, so one is used for this long, or until a query begins. */
   private static final long REUSE_MILLIS = 100;
 
-  /** An aggregator whose queries wait reports by itself, if no new query has done so for this long. */
+  /**
+   * An aggregator whose queries wait reports by itself, if no new query has done so for this long.
+   */
   private static final long REMINDER_MILLIS = PactLoad.FRESH_MILLIS / 3;
 
   /** So many look-ups may pass in each of a report's periods, however few others are served. */
   private static final int LEAST_LOOK_UPS = 50;
 
-  /** The queries of a burst can share a precedence, and are then served in the order of their keys. */
-private static final int KEY_BITS = 8;
+  /**
+   * The queries of a burst can share a precedence, and are then served in the order of their keys.
+   */
+  private static final int KEY_BITS = 8;
 
-private static final long NEVER = Long.MIN_VALUE / 2;
+  private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Overlay overlay;
   private final Loop loop;
   private final List<LongSupplier> queues = new ArrayList<>();
-  private final WatchedEngine engine;private final SteppingDown steppingDown;
+  private final WatchedEngine engine;
+  private final SteppingDown steppingDown;
   private final OwnLoad own;
   private final PactLoad pact;
   private final Window window;
   private LongSupplier storingMillis = () -> 0;
   private LoadReport report = LoadReport.getDefaultInstance();
   private Cancellable reminder = Cancellable.NOTHING;
-  private int outside;private long usualWaitMillis;
+  private int outside;
+  private long usualWaitMillis;
   private long busyUntil = NEVER;
   private long reportedAt = NEVER;
   private long reviewedAt = NEVER;
@@ -77,11 +86,13 @@ private static final long NEVER = Long.MIN_VALUE / 2;
   public Admission(Overlay overlay, WatchedEngine engine) {
     this.overlay = overlay;
     this.loop = overlay.loop();
-    this.engine = engine;this.steppingDown = new SteppingDown(loop);
+    this.engine = engine;
+    this.steppingDown = new SteppingDown(loop);
     this.own = new OwnLoad(loop);
     this.pact = new PactLoad(loop, this::report);
     this.window = new Window(loop, pact);
-    queues.add(engine::backlogMillis);queues.add(overlay.links()::backlogMillis);
+    queues.add(engine::backlogMillis);
+    queues.add(overlay.links()::backlogMillis);
     overlay.links().shareLoad(this::report, this::heard);
   }
 
@@ -90,13 +101,17 @@ private static final long NEVER = Long.MIN_VALUE / 2;
     queues.add(backlogMillis);
   }
 
-  /** Adds the queue of answers' copies, in which a question waits after its aggregators are gone. */
+  /**
+   * Adds the queue of answers' copies, in which a question waits after its aggregators are gone.
+   */
   public void watchStoring(LongSupplier backlogMillis) {
     storingMillis = backlogMillis;
     watch(backlogMillis);
   }
 
-  /** Counts a query that this peer aggregates, until the result is told how it has left the queue. */
+  /**
+   * Counts a query that this peer aggregates, until the result is told how it has left the queue.
+   */
   public Consumer<Standing> aggregating(Query query) {
     reportedAt = NEVER;
     remindAfter(own.longestWaitMillis() < REMINDER_MILLIS ? 2 * REMINDER_MILLIS : REMINDER_MILLIS);
@@ -104,20 +119,26 @@ private static final long NEVER = Long.MIN_VALUE / 2;
     return own.begin(LookUps.isLookUp(query.getPlan()) ? Kind.LOOK_UP : pass, placeOf(query));
   }
 
-  /** Counts a question of this peer that no aggregator counts just now, until the result is cancelled. */
-public Cancellable outsideTheQueue() {
-outside++;
-reportedAt = NEVER;
-Scope counted = new Scope();
-counted.add(() -> outside--);
-return counted;
+  /**
+   * Counts a question of this peer that no aggregator counts just now, until the result is
+   * cancelled.
+   */
+  public Cancellable outsideTheQueue() {
+    outside++;
+    reportedAt = NEVER;
+    Scope counted = new Scope();
+    counted.add(() -> outside--);
+    return counted;
   }
 
   /** For the asking peer: whether a question with this much time left is worth planning. */
   public boolean hasRoom(long remainingMillis) {
     review();
     // Places are by the roots' clocks, so this peer's is relied on only where it must be.
-    long place = Precedence.isHurried(remainingMillis) ? Precedence.at(loop.wallClock(), remainingMillis) << KEY_BITS : Long.MAX_VALUE;
+    long place =
+        Precedence.isHurried(remainingMillis)
+            ? Precedence.at(loop.wallClock(), remainingMillis) << KEY_BITS
+            : Long.MAX_VALUE;
     return window.admits(pact.ahead(place) + pact.outside(), remainingMillis);
   }
 
@@ -126,11 +147,13 @@ return counted;
    * or a flood of them would leave no time for the queue.
    */
   public boolean hasRoomForALookUp() {
-    return pact.count(LoadReport::getLookUps) + pact.count(LoadReport::getLookUpsServed) < Math.max(LEAST_LOOK_UPS, pact.count(LoadReport::getServed));
+    return pact.count(LoadReport::getLookUps) + pact.count(LoadReport::getLookUpsServed)
+        < Math.max(LEAST_LOOK_UPS, pact.count(LoadReport::getServed));
   }
 
   /** For the root: whether its query's turn may yet come in time. */
-  public boolean mayBeReached(Query query, long waitedMillis, long leftMillis, boolean areManyLate) {
+  public boolean mayBeReached(
+      Query query, long waitedMillis, long leftMillis, boolean areManyLate) {
     return window.keeps(pact.ahead(placeOf(query)), waitedMillis, leftMillis, areManyLate);
   }
 
@@ -149,36 +172,48 @@ return counted;
   }
 
   /** How long the pact's queries have lately taken. No one member can raise it by much. */
-public long usualWaitMillis() {return usualWaitMillis;}
+  public long usualWaitMillis() {
+    return usualWaitMillis;
+  }
 
-public boolean wasBusySince(long moment) {
+  public boolean wasBusySince(long moment) {
     return moment < busyUntil;
   }
 
   /** See {@link SteppingDown}. */
-public boolean hasSteppedDown(String site) {return steppingDown.hasSteppedDown(site);}
-
-/** Whether the site has much more work waiting than most of this peer's neighbours. */
-  public boolean isBehindOthers(String site) {
-    long millis = pact.reportOf(site).getBacklogMillis();
-    return millis >= BEHIND_MILLIS && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
+  public boolean hasSteppedDown(String site) {
+    return steppingDown.hasSteppedDown(site);
   }
 
-  /** For how long the site's engine has finished nothing that its roles wait for, by its own word. */
+  /** Whether the site has much more work waiting than most of this peer's neighbours. */
+  public boolean isBehindOthers(String site) {
+    long millis = pact.reportOf(site).getBacklogMillis();
+    return millis >= BEHIND_MILLIS
+        && pact.countBehindBy(millis / 2) <= OUTLIER_SHARE * overlay.neighbours().size();
+  }
+
+  /**
+   * For how long the site's engine has finished nothing that its roles wait for, by its own word.
+   */
   public long standstillMillisOf(String site) {
     return (site.equals(overlay.self()) ? report() : pact.reportOf(site)).getStandstillMillis();
   }
 
-private static long placeOf(Query query) {
-return (Precedence.of(query) << KEY_BITS) + (query.getKey() >> (Long.SIZE - KEY_BITS));
-}
+  private static long placeOf(Query query) {
+    return (Precedence.of(query) << KEY_BITS) + (query.getKey() >> (Long.SIZE - KEY_BITS));
+  }
 
-private LoadReport report() {
+  private LoadReport report() {
     if (loop.now() - reportedAt >= REUSE_MILLIS) {
       reportedAt = loop.now();
-      report = own.report()
-              .setBacklogMillis(queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow())
-              .setStandstillMillis(engine.standstillMillis()).setContributionMillis(engine.contributionMillis()).setOutside(outside).setStepsDown(steppingDown.isDown())
+      report =
+          own.report()
+              .setBacklogMillis(
+                  queues.stream().mapToLong(LongSupplier::getAsLong).max().orElseThrow())
+              .setStandstillMillis(engine.standstillMillis())
+              .setContributionMillis(engine.contributionMillis())
+              .setOutside(outside)
+              .setStepsDown(steppingDown.isDown())
               .setStoringMillis(storingMillis.getAsLong())
               .build();
     }
@@ -193,7 +228,9 @@ private LoadReport report() {
   private void remind() {
     if (own.longestWaitMillis() > 0) {
       Cells cells = Cells.of(overlay.roster());
-      cells.members(cells.cellOf(overlay.self())).forEach(mate -> overlay.links().tellLoad(mate.site()));
+      cells
+          .members(cells.cellOf(overlay.self()))
+          .forEach(mate -> overlay.links().tellLoad(mate.site()));
       remindAfter(REMINDER_MILLIS);
     }
   }
@@ -201,7 +238,7 @@ private LoadReport report() {
   private void heard(String site, LoadReport heard) {
     Cells cells = Cells.of(overlay.roster());
     steppingDown.heard(site, heard);
-pact.heard(site, heard, cells.cellOf(site) == cells.cellOf(overlay.self()));
+    pact.heard(site, heard, cells.cellOf(site) == cells.cellOf(overlay.self()));
     review();
   }
 
@@ -210,19 +247,27 @@ pact.heard(site, heard, cells.cellOf(site) == cells.cellOf(overlay.self()));
       return;
     }
     reviewedAt = loop.now();
-    long behind = pact.countBehindBy(BEHIND_MILLIS) + (report().getBacklogMillis() >= BEHIND_MILLIS ? 1 : 0);
-    if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size()) || pact.open() > BUSY_QUERIES) {
+    long behind =
+        pact.countBehindBy(BEHIND_MILLIS) + (report().getBacklogMillis() >= BEHIND_MILLIS ? 1 : 0);
+    if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size())
+        || pact.open() > BUSY_QUERIES) {
       busyUntil = loop.now() + BUSY_MEMORY_MILLIS;
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }
-    usualWaitMillis = (long) (pact.count(LoadReport::getRecentWaitsMillis) / Math.max(ENOUGH_ENDS, pact.count(LoadReport::getRecentEnds)));
-window.review();
-steppingDown.review(engine.contributionMillis(), pact.median(LoadReport::getContributionMillis), this::stepDown);
-}
+    usualWaitMillis =
+        (long)
+            (pact.count(LoadReport::getRecentWaitsMillis)
+                / Math.max(ENOUGH_ENDS, pact.count(LoadReport::getRecentEnds)));
+    window.review();
+    steppingDown.review(
+        engine.contributionMillis(),
+        pact.median(LoadReport::getContributionMillis),
+        this::stepDown);
+  }
 
-private void stepDown() {
-reportedAt = NEVER;
-steppingDown.heard(overlay.self(), report());
-overlay.links().tellLoadToAll();
-}
+  private void stepDown() {
+    reportedAt = NEVER;
+    steppingDown.heard(overlay.self(), report());
+    overlay.links().tellLoadToAll();
+  }
 }

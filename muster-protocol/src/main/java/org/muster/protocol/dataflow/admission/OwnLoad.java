@@ -57,7 +57,12 @@ final class OwnLoad {
 
   LoadReport.Builder report() {
     LoadReport.Builder report = LoadReport.newBuilder();
-    long[] places = open.stream().filter(query -> query.kind() != Kind.LOOK_UP).mapToLong(Open::place).sorted().toArray();
+    long[] places =
+        open.stream()
+            .filter(query -> query.kind() != Kind.LOOK_UP)
+            .mapToLong(Open::place)
+            .sorted()
+            .toArray();
     report.setQueued(places.length).setLookUps(open.size() - places.length);
     int samples = Math.min(places.length, MOST_PLACES);
     long previous = 0;
@@ -78,10 +83,15 @@ final class OwnLoad {
       case IN_TIME -> {
         report.setServed(report.getServed() + (end.kind() == Kind.LAST_PASS ? 1 : 0));
         report.setLookUpsServed(report.getLookUpsServed() + (end.kind() == Kind.LOOK_UP ? 1 : 0));
-        if (end.at() > loop.now() - RECENT_MILLIS) {report.setRecentEnds(report.getRecentEnds() + 1).setRecentWaitsMillis(report.getRecentWaitsMillis() + end.waitMillis());}
+        if (end.at() > loop.now() - RECENT_MILLIS) {
+          report
+              .setRecentEnds(report.getRecentEnds() + 1)
+              .setRecentWaitsMillis(report.getRecentWaitsMillis() + end.waitMillis());
+        }
       }
       case MISSED_BY_FEW -> report.setMissed(report.getMissed() + 1);
-      case MISSED_BY_MANY -> report.setMissed(report.getMissed() + 1).setMissedByMany(report.getMissedByMany() + 1);
+      case MISSED_BY_MANY ->
+          report.setMissed(report.getMissed() + 1).setMissedByMany(report.getMissedByMany() + 1);
       case SET_ASIDE, UNRECOGNIZED -> {}
     }
   }

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.LoadReport;
 
@@ -26,9 +26,9 @@ final class PactLoad {
   static final long FRESH_MILLIS = 4_500;
 
   /** After this long, a question that was being planned is more likely in the queue. */
-private static final long FLEETING_MILLIS = 1_000;
+  private static final long FLEETING_MILLIS = 1_000;
 
-private record Heard(LoadReport report, long at, boolean isMate) {}
+  private record Heard(LoadReport report, long at, boolean isMate) {}
 
   private final Loop loop;
   private final Supplier<LoadReport> own;
@@ -51,7 +51,9 @@ private record Heard(LoadReport report, long at, boolean isMate) {}
 
   /** How many other peers have at least this much work waiting. */
   long countBehindBy(long millis) {
-    return others().stream().filter(heard -> isFresh(heard) && heard.report().getBacklogMillis() >= millis).count();
+    return others().stream()
+        .filter(heard -> isFresh(heard) && heard.report().getBacklogMillis() >= millis)
+        .count();
   }
 
   /** How many open queries go before one in that place. */
@@ -64,13 +66,14 @@ private record Heard(LoadReport report, long at, boolean isMate) {}
   }
 
   /**
- * The questions that are being planned, passed on or stored. Only some of the asking peers are heard in a large pact, but there each has few questions, which do not wait for one another.
- */
-double outside() {
-return sum(heard -> ageOf(heard) <= FLEETING_MILLIS ? heard.report().getOutside() : 0, true);
-}
+   * The questions that are being planned, passed on or stored. Only some of the asking peers are
+   * heard in a large pact, but there each has few questions, which do not wait for one another.
+   */
+  double outside() {
+    return sum(heard -> ageOf(heard) <= FLEETING_MILLIS ? heard.report().getOutside() : 0, true);
+  }
 
-double count(ToIntFunction<LoadReport> counter) {
+  double count(ToIntFunction<LoadReport> counter) {
     return sum(heard -> counter.applyAsInt(heard.report()), false);
   }
 
@@ -80,9 +83,13 @@ double count(ToIntFunction<LoadReport> counter) {
   }
 
   /** The lower median among this peer and those that it hears. */
-long median(ToLongFunction<LoadReport> measure) {
-long[] values = Stream.concat(Stream.of(own.get()), others().stream().map(Heard::report)).mapToLong(measure).sorted().toArray();
-return Math.max(0, values[(values.length - 1) / 2]);
+  long median(ToLongFunction<LoadReport> measure) {
+    long[] values =
+        Stream.concat(Stream.of(own.get()), others().stream().map(Heard::report))
+            .mapToLong(measure)
+            .sorted()
+            .toArray();
+    return Math.max(0, values[(values.length - 1) / 2]);
   }
 
   private double ahead(long place, Heard heard) {
@@ -102,8 +109,8 @@ return Math.max(0, values[(values.length - 1) / 2]);
   }
 
   /**
-   * The sum over this peer's cell, or over all that it hears. Slots are dealt evenly, so no member is believed to have much
-   * more than twice as many of anything as every other.
+   * The sum over this peer's cell, or over all that it hears. Slots are dealt evenly, so no member
+   * is believed to have much more than twice as many of anything as every other.
    */
   private double sum(ToDoubleFunction<Heard> measure, boolean ofAllCells) {
     double sum = measure.applyAsDouble(new Heard(own.get(), loop.now(), true));

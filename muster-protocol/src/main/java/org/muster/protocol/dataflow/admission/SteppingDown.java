@@ -6,8 +6,8 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.transport.LoadReport;
 
 /**
- * Keeps roles from the sites that set the pact's pace. Nobody can read a site's logs for it, but any
- * of its cell-mates can merge and reduce.
+ * Keeps roles from the sites that set the pact's pace. Nobody can read a site's logs for it, but
+ * any of its cell-mates can merge and reduce.
  *
  * <p>All sites compute the same queries, so the time that they take can be compared. It sums up a
  * site's size, a flood, and its machine. A site that takes far longer than most of its cell steps
@@ -32,7 +32,9 @@ final class SteppingDown {
 
   /** Compares this site's time for a contribution with its cell's. */
   void review(long ownMillis, long medianMillis, Runnable announce) {
-    if (medianMillis > 0 && ownMillis > Math.max(LEAST_MILLIS, TIMES_THE_MEDIAN * medianMillis) && !isDown()) {
+    if (medianMillis > 0
+        && ownMillis > Math.max(LEAST_MILLIS, TIMES_THE_MEDIAN * medianMillis)
+        && !isDown()) {
       announcedAt = loop.now();
       announce.run();
     }

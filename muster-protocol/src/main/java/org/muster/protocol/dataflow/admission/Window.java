@@ -8,9 +8,9 @@ import org.muster.core.transport.LoadReport;
  * The admission rule: the pact has time for a query if it can serve those ahead of it in that time.
  *
  * <p>A measured rate is far too low on cold peers, and while a queue builds up. So the pact is also
- * <em>presumed</em> to carry the analysts that it is built for, until more than those are asking, or queries really run out of time.
- * That lowers the presumption to what was measured. A few sites can lower it only so far that the
- * steady load is still admitted, however slow they are.
+ * <em>presumed</em> to carry the analysts that it is built for, until more than those are asking,
+ * or queries really run out of time. That lowers the presumption to what was measured. A few sites
+ * can lower it only so far that the steady load is still admitted, however slow they are.
  *
  * <p>Rates are per millisecond.
  */
@@ -28,11 +28,11 @@ final class Window {
   private static final double DESPITE_FEW_RATE = 0.0105;
 
   /** A queue that stays longer than this is not that of the analysts, but a flood. */
-private static final int CROWD = 215;
+  private static final int CROWD = 215;
 
-private static final long FLOOD_MEMORY_MILLIS = 60_000;
-private static final double PEAK_HALF_LIFE_MILLIS = 60_000;
-private static final double LEAST_RATE = 0.00025;
+  private static final long FLOOD_MEMORY_MILLIS = 60_000;
+  private static final double PEAK_HALF_LIFE_MILLIS = 60_000;
+  private static final double LEAST_RATE = 0.00025;
 
   /** At this rate the 200 analysts are all answered just in time. */
   private static final double SUFFICIENT_RATE = 0.012;
@@ -52,17 +52,24 @@ private static final double LEAST_RATE = 0.00025;
   /** So many queries are taken to be all but served, since several are worked on at a time. */
   private static final int UNDER_WAY = 2;
 
-  /** A pact gathers speed. With all of a query's time left, it may yet gain this many times its rate. */
+  /**
+   * A pact gathers speed. With all of a query's time left, it may yet gain this many times its
+   * rate.
+   */
   private static final double MOST_GAIN = 2;
 
   private static final long USUAL_STORING_MILLIS = 1_000;
 
-/** While the disks fall behind, a new copy will wait several times as long as the oldest has. */
-private static final int STORING_GROWTH = 4;
+  /** While the disks fall behind, a new copy will wait several times as long as the oldest has. */
+  private static final int STORING_GROWTH = 4;
 
-private final Loop loop;
+  private final Loop loop;
   private final PactLoad pact;
-  private double presumedRate = BUILT_FOR_RATE;private double peakRate;private long reviewedAt;private long fullSince = Long.MAX_VALUE;private long floodedUntil = Long.MIN_VALUE;
+  private double presumedRate = BUILT_FOR_RATE;
+  private double peakRate;
+  private long reviewedAt;
+  private long fullSince = Long.MAX_VALUE;
+  private long floodedUntil = Long.MIN_VALUE;
   private long longUntil = Long.MIN_VALUE;
 
   Window(Loop loop, PactLoad pact) {
@@ -76,24 +83,31 @@ private final Loop loop;
     double rate = pact.rate();
     double least = Math.min(LONG_QUERIES, presumedRate * LONG_MILLIS);
     double open = pact.open();
-if (open > Math.max(least, rate * LONG_MILLIS)) {
+    if (open > Math.max(least, rate * LONG_MILLIS)) {
       longUntil = loop.now() + LONG_MEMORY_MILLIS;
     }
-    peakRate = Math.max(rate, peakRate * StrictMath.pow(0.5, (loop.now() - reviewedAt) / PEAK_HALF_LIFE_MILLIS));
-presumedRate = Math.min(BUILT_FOR_RATE, presumedRate * StrictMath.pow(2, (loop.now() - reviewedAt) / DOUBLING_MILLIS));
-reviewedAt = loop.now();
-fullSince = open + pact.outside() > CROWD ? Math.min(fullSince, loop.now()) : Long.MAX_VALUE;
-if (fullSince <= loop.now() - LONG_MEMORY_MILLIS) {
-floodedUntil = loop.now() + FLOOD_MEMORY_MILLIS;
-}
-double tolerated = 1 + TOLERATED_MISSES * pact.count(LoadReport::getServed);
+    peakRate =
+        Math.max(
+            rate,
+            peakRate * StrictMath.pow(0.5, (loop.now() - reviewedAt) / PEAK_HALF_LIFE_MILLIS));
+    presumedRate =
+        Math.min(
+            BUILT_FOR_RATE,
+            presumedRate * StrictMath.pow(2, (loop.now() - reviewedAt) / DOUBLING_MILLIS));
+    reviewedAt = loop.now();
+    fullSince = open + pact.outside() > CROWD ? Math.min(fullSince, loop.now()) : Long.MAX_VALUE;
+    if (fullSince <= loop.now() - LONG_MEMORY_MILLIS) {
+      floodedUntil = loop.now() + FLOOD_MEMORY_MILLIS;
+    }
+    double tolerated = 1 + TOLERATED_MISSES * pact.count(LoadReport::getServed);
     if (pact.count(LoadReport::getMissedByMany) > tolerated) {
       peakRate = rate;
-presumedRate = Math.max(rate, LEAST_RATE);
+      presumedRate = Math.max(rate, LEAST_RATE);
     } else if (pact.count(LoadReport::getMissed) > tolerated || loop.now() < floodedUntil) {
-presumedRate = wasLongSince(loop.now()) ? Math.min(presumedRate, DESPITE_FEW_RATE) : DESPITE_FEW_RATE;
-} else if (rate >= SUFFICIENT_RATE || !wasLongSince(loop.now())) {
-presumedRate = BUILT_FOR_RATE;
+      presumedRate =
+          wasLongSince(loop.now()) ? Math.min(presumedRate, DESPITE_FEW_RATE) : DESPITE_FEW_RATE;
+    } else if (rate >= SUFFICIENT_RATE || !wasLongSince(loop.now())) {
+      presumedRate = BUILT_FOR_RATE;
     }
   }
 
@@ -104,7 +118,9 @@ presumedRate = BUILT_FOR_RATE;
   /** Whether a new question fits in behind so many, with time to spare. */
   boolean admits(double ahead, long remainingMillis) {
     double share = loop.random().nextDouble(QUEUEING_SHARE, QUEUEING_SHARE + TAPER_SHARE);
-    long storingMillis = STORING_GROWTH * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
+    long storingMillis =
+        STORING_GROWTH
+            * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
     return fits(ahead, presumedRate, share * remainingMillis - storingMillis);
   }
 
@@ -113,13 +129,14 @@ presumedRate = BUILT_FOR_RATE;
     double recentRate = pact.count(LoadReport::getRecentEnds) / OwnLoad.RECENT_MILLIS;
     double gain = MOST_GAIN * leftMillis / Math.max(1, waitedMillis + leftMillis);
     // What the pact has lately served was only what it was asked, so it can probably do more.
-double hopedRate = areManyLate ? Math.clamp(Math.min(presumedRate, 2 * peakRate), LEAST_RATE, DESPITE_FEW_RATE) : DESPITE_FEW_RATE;
-return fits(ahead, Doubles.max(recentRate, peakRate, hopedRate), (1 + gain) * leftMillis);
+    double hopedRate =
+        areManyLate
+            ? Math.clamp(Math.min(presumedRate, 2 * peakRate), LEAST_RATE, DESPITE_FEW_RATE)
+            : DESPITE_FEW_RATE;
+    return fits(ahead, Doubles.max(recentRate, peakRate, hopedRate), (1 + gain) * leftMillis);
   }
 
   private boolean fits(double ahead, double leastRate, double millis) {
     return ahead - UNDER_WAY <= Math.max(pact.rate(), leastRate) * millis;
   }
-
-  
 }

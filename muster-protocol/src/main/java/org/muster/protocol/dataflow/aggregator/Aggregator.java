@@ -1,7 +1,5 @@
 package org.muster.protocol.dataflow.aggregator;
 
-import java.util.function.Consumer;
-import org.muster.protocol.dataflow.wire.Standing;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
@@ -33,6 +32,7 @@ import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Effort;
 import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.Groups;
+import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dataflow.wire.Topology;
 import org.muster.protocol.overlay.SessionResponder;
@@ -74,7 +74,8 @@ public final class Aggregator implements BlockStore.Listener {
   private final BlockStore store;
   private final ContributionTracker sites;
   private final long startedAt;
-  private final long allowedMillis;private final long queuedUntil;
+  private final long allowedMillis;
+  private final long queuedUntil;
   private final Map<String, Long> muteByAsker;
   private final List<SealedRows> seals = new ArrayList<>();
   private final List<Effort> efforts = new ArrayList<>();
@@ -109,14 +110,16 @@ public final class Aggregator implements BlockStore.Listener {
             request.getSealWithinMillis() - root.ageMillis(),
             SHORTEST_COLLECTION_MILLIS,
             Timetable.LONGEST_MILLIS);
-    this.queuedUntil = startedAt + Math.clamp(request.getWantedWithinMillis() - root.ageMillis(), 0, Timetable.LONGEST_MILLIS);
-this.muteByAsker = request.getMuteForMillisMap();
+    this.queuedUntil =
+        startedAt
+            + Math.clamp(
+                request.getWantedWithinMillis() - root.ageMillis(), 0, Timetable.LONGEST_MILLIS);
+    this.muteByAsker = request.getMuteForMillisMap();
     long storeNumber = context.loop().random().nextLong();
     this.store = job.own(context.transfers().open(context.self(), storeNumber, query, this));
     this.sites =
         job.own(
-            new ContributionTracker(
-                job, request, store, storeNumber, startedAt + allowedMillis));
+            new ContributionTracker(job, request, store, storeNumber, startedAt + allowedMillis));
   }
 
   /** Takes up the role that a root offers, or tells the root why not. */
@@ -139,7 +142,7 @@ this.muteByAsker = request.getMuteForMillisMap();
     context.counters().add(Counter.CELLS_COLLECTED, 1);
     if (!request.getCountedElsewhere()) {
       aggregator.leaveQueue = context.admission().aggregating(placed);
-aggregator.job.own(() -> aggregator.leaveQueue.accept(Standing.IN_TIME));
+      aggregator.job.own(() -> aggregator.leaveQueue.accept(Standing.IN_TIME));
     }
     root.onUpdate(aggregator::instructed);
     aggregator.instructed(request);
@@ -167,8 +170,11 @@ aggregator.job.own(() -> aggregator.leaveQueue.accept(Standing.IN_TIME));
   }
 
   private void instructed(AggregateRequest request) {
-    if (request.getStanding() != Standing.IN_TIME) {leaveQueue.accept(request.getStanding());}
-if (request.getTurnedAway()) {job.cancel();
+    if (request.getStanding() != Standing.IN_TIME) {
+      leaveQueue.accept(request.getStanding());
+    }
+    if (request.getTurnedAway()) {
+      job.cancel();
       return;
     }
     Assignment given = request.getAssignment();
@@ -219,7 +225,8 @@ if (request.getTurnedAway()) {job.cancel();
 
   private boolean shouldStopWaitingFor(List<String> awaited) {
     Stragglers stragglers = context.stragglers();
-    if (job.hasReached(startedAt + allowedMillis) && (!context.admission().wasQueueLongSince(startedAt) || job.hasReached(queuedUntil))) {
+    if (job.hasReached(startedAt + allowedMillis)
+        && (!context.admission().wasQueueLongSince(startedAt) || job.hasReached(queuedUntil))) {
       // When the others were slow too, or many are late, it is the pact or this peer that is busy.
       if (3 * (sites.lastArrivalAt() - startedAt) < allowedMillis
           && awaited.size() <= Math.ceilDiv(sites.contributed(), 8)) {
@@ -340,10 +347,9 @@ if (request.getTurnedAway()) {job.cancel();
             ? sealed.size() >= owed
             : sealed.size() == sites.contributed() && !sites.expectsMore();
     boolean delivered = published.stream().allMatch(rows -> rows.isDelivered(assignment));
-    
+
     if (!complete
         && published.isEmpty()
-        
         && sites.failures().isEmpty()
         && !lastReport.getComplete()) {
       return;
@@ -360,11 +366,10 @@ if (request.getTurnedAway()) {job.cancel();
         && report.getFailuresCount() == lastReport.getFailuresCount()
         && report.getDelivered() == lastReport.getDelivered()
         && complete == lastReport.getComplete()
-        
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }
-    
+
     lastReport =
         report
             .addAllMissing(missing)

@@ -40,7 +40,6 @@ import org.muster.protocol.dataflow.wire.FailureReport;
 import org.muster.protocol.dataflow.wire.Group;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FailureDetector;
 import org.muster.protocol.overlay.Session;
 
@@ -84,7 +83,7 @@ final class ContributionTracker implements Cancellable {
   private final long storeNumber;
   private final long startedAt;
   private final long ceiling;
-  
+
   private final Map<String, Site> sites = new LinkedHashMap<>();
   private final NavigableSet<String> otherMembers = new TreeSet<>();
   private final List<FailureReport> failures = new ArrayList<>();
@@ -92,12 +91,8 @@ final class ContributionTracker implements Cancellable {
   private long lastArrivalAt;
 
   ContributionTracker(
-      Job job,
-      AggregateRequest order,
-      
-      BlockStore store,
-      long storeNumber,
-      long ceiling) {
+      Job job, AggregateRequest order, BlockStore store, long storeNumber, long ceiling) {
+
     this.job = job;
     this.group = order.getGroup();
     this.request =
@@ -113,7 +108,6 @@ final class ContributionTracker implements Cancellable {
     this.startedAt = job.now();
     this.lastArrivalAt = startedAt;
     this.ceiling = ceiling;
-    
   }
 
   /** Asks the members that have no open request and may yet contribute, if that is due. */
@@ -166,8 +160,6 @@ final class ContributionTracker implements Cancellable {
   int contributed() {
     return (int) (in(State.ARRIVED).count() + in(State.TAKEN).count());
   }
-
-  
 
   long lastArrivalAt() {
     return lastArrivalAt;
@@ -282,7 +274,7 @@ final class ContributionTracker implements Cancellable {
     void ask() {
       if (session == null && !hasReplied) {
         long order = Precedence.of(job.query());
-session = job.dht().put(name, Procedures.CONTRIBUTE, request, order, this);
+        session = job.dht().put(name, Procedures.CONTRIBUTE, request, order, this);
       }
     }
 

@@ -22,7 +22,7 @@ final class AnswerStorage {
 
   Cancellable start(Context context, Archive archive, Query query, long giveUpAt) {
     Loop loop = context.loop();
-    
+
     scope.add(
         loop.schedule(
             Math.max(0, giveUpAt - loop.now()),

@@ -117,7 +117,8 @@ public final class Asking implements Cancellable {
   private final Map<Holder, Outcome> unlessRootReplies = new LinkedHashMap<>();
 
   private @Nullable Outcome ownRefusal;
-  private boolean oneHasResigned;private Cancellable unled = Cancellable.NOTHING;
+  private boolean oneHasResigned;
+  private Cancellable unled = Cancellable.NOTHING;
 
   private Cancellable progressCall = Cancellable.NOTHING;
   private final Scope storage = new Scope();
@@ -217,7 +218,8 @@ public final class Asking implements Cancellable {
     job.own(context.loop().schedule(Math.max(0, giveUpAt - job.now()), this::giveUp));
     job.own(() -> progressCall.cancel());
     unled = job.own(context.admission().outsideTheQueue());
-roots.review(); job.reviewSoon();
+    roots.review();
+    job.reviewSoon();
   }
 
   /**
@@ -293,7 +295,7 @@ roots.review(); job.reviewSoon();
       return;
     }
     room.add(context.admission().outsideTheQueue());
-unlessReceived = refusalFrom(outcome, NOT_RECEIVED);
+    unlessReceived = refusalFrom(outcome, NOT_RECEIVED);
     Consumer<Optional<PackedAnswer>> received =
         answer ->
             answer.ifPresentOrElse(
@@ -461,7 +463,8 @@ unlessReceived = refusalFrom(outcome, NOT_RECEIVED);
 
     @Override
     public void reported(Holder root, Outcome outcome) {
-      takenOn.add(root);unled.cancel();
+      takenOn.add(root);
+      unled.cancel();
       unlessRootReplies.remove(root);
       if (!context.transfers().limits().canOpen(outcome.getAnswer())) {
         weigh(root, Outcome.newBuilder().setFailure(Engine.TOO_LARGE_FOR_PEER).build());

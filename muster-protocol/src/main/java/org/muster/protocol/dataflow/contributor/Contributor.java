@@ -70,8 +70,6 @@ public final class Contributor {
   private final DeltaQueue queue;
   private final Trains trains;
 
-  
-
   private final MemoryAccount kept;
 
   public Contributor(Context context, Witnesses witnesses) {
@@ -81,7 +79,7 @@ public final class Contributor {
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.queue = new DeltaQueue(context);
-this.trains = new Trains(context.loop(), context.admission()::usualWaitMillis);
+    this.trains = new Trains(context.loop(), context.admission()::usualWaitMillis);
     context.admission().watch(queue::backlogMillis);
   }
 
@@ -147,14 +145,17 @@ this.trains = new Trains(context.loop(), context.admission()::usualWaitMillis);
     Cancellable lease = context.lists().hold(query, responder.caller());
     Entry entry = known == null ? start(key, query) : known;
     entry.work.add(lease);
-    Consumer<ContributionRun.Result> deliver = result -> new Delivery(context, entry.query, result, request, responder).start(queue);
+    Consumer<ContributionRun.Result> deliver =
+        result -> new Delivery(context, entry.query, result, request, responder).start(queue);
     if (entry.result != null) {
       deliver.accept(entry.result);
       return;
     }
     Waiter waiter = new Waiter(responder.caller(), deliver);
     entry.waiting.add(waiter);
-    responder.onAbandoned(() -> { if (entry.waiting.remove(waiter) && entry.waiting.isEmpty()) {
+    responder.onAbandoned(
+        () -> {
+          if (entry.waiting.remove(waiter) && entry.waiting.isEmpty()) {
             entries.expire(key);
           }
         });

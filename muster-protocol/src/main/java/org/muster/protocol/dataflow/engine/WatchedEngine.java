@@ -16,16 +16,18 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 
 /**
- * An engine that knows how long it takes, and when it stands still. A long queue and a hung engine both have much work
- * waiting, but only the first keeps finishing some.
+ * An engine that knows how long it takes, and when it stands still. A long queue and a hung engine
+ * both have much work waiting, but only the first keeps finishing some.
  */
 public final class WatchedEngine implements Engine {
   private static final int AVERAGED_CONTRIBUTIONS = 64;
 
-private final Engine engine;
+  private final Engine engine;
   private final Loop loop;
   private int stepsOfRoles;
-  private long movedAt;private int contributions;private double contributionMillis;
+  private long movedAt;
+  private int contributions;
+  private double contributionMillis;
 
   public WatchedEngine(Engine engine, Loop loop) {
     this.engine = engine;
@@ -38,22 +40,29 @@ private final Engine engine;
   }
 
   /** A moving average of how long a contribution takes, with the wait for its turn. */
-public long contributionMillis() {return (long) Math.ceil(contributionMillis);}
+  public long contributionMillis() {
+    return (long) Math.ceil(contributionMillis);
+  }
 
-@Override public PlanVersion planVersion() {
+  @Override
+  public PlanVersion planVersion() {
     return engine.planVersion();
   }
 
   @Override
-
-  public Cancellable contribute(Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
+  public Cancellable contribute(
+      Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     long since = loop.now();
-return engine.contribute(query, leastSequence, started, moving(contribution -> {
-contributions = Math.min(contributions + 1, AVERAGED_CONTRIBUTIONS);
-contributionMillis += (loop.now() - since - contributionMillis) / contributions;
-done.accept(contribution);
-}));
-
+    return engine.contribute(
+        query,
+        leastSequence,
+        started,
+        moving(
+            contribution -> {
+              contributions = Math.min(contributions + 1, AVERAGED_CONTRIBUTIONS);
+              contributionMillis += (loop.now() - since - contributionMillis) / contributions;
+              done.accept(contribution);
+            }));
   }
 
   @Override

@@ -113,8 +113,6 @@ record Choice(List<Offer> offers, Manifest manifest) {
         .isPresent();
   }
 
-  
-
   long count(Reason reason) {
     return manifest.getMissingList().stream().filter(site -> site.getReason() == reason).count();
   }

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.root;
 
-import org.muster.protocol.dataflow.wire.Standing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -33,6 +32,7 @@ import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.RoleKeys;
 import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
@@ -59,7 +59,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private long appointedAt;
   private int splitBits;
   private Standing standing = Standing.IN_TIME;
-private boolean isTurnedAway;
+  private boolean isTurnedAway;
 
   GroupTracker(RootContext rootContext, Group group) {
     this.rootContext = rootContext;
@@ -183,16 +183,24 @@ private boolean isTurnedAway;
   }
 
   /** How many running sites the group is waiting for, as far as the root can tell. */
-long lateSites() {
-if (!isHeld() || !isAwaited()) {
-return 0;
-}
-if (progress() > 0) {
-return best().orElseThrow().report.getMissingList().stream().filter(site -> site.getReason() == Reason.LATE).count();
-}
-// An aggregator says nothing until half of its sites have replied. It may also be slow by itself.
-return job.context().admission().wasBusySince(appointedAt) ? Math.ceilDiv(Groups.members(group, job.context().overlay().roster(), Audience.of(job.query())).size(), 2) : 1;
-}
+  long lateSites() {
+    if (!isHeld() || !isAwaited()) {
+      return 0;
+    }
+    if (progress() > 0) {
+      return best().orElseThrow().report.getMissingList().stream()
+          .filter(site -> site.getReason() == Reason.LATE)
+          .count();
+    }
+    // An aggregator says nothing until half of its sites have replied. It may also be slow by
+    // itself.
+    return job.context().admission().wasBusySince(appointedAt)
+        ? Math.ceilDiv(
+            Groups.members(group, job.context().overlay().roster(), Audience.of(job.query()))
+                .size(),
+            2)
+        : 1;
+  }
 
   /** Why a member of this group is missing, for as long as no report says so. */
   Reason reasonFor(String site) {
@@ -217,10 +225,12 @@ return job.context().admission().wasBusySince(appointedAt) ? Math.ceilDiv(Groups
     rootContext.dismissLiar(put, holder, reason);
   }
 
-  /** Tells the aggregators that the query has left the pact's queue, and whether they are to stop. */
-void leaveQueue(Standing how, boolean stop) {
-standing = how;
-isTurnedAway = stop;
+  /**
+   * Tells the aggregators that the query has left the pact's queue, and whether they are to stop.
+   */
+  void leaveQueue(Standing how, boolean stop) {
+    standing = how;
+    isTurnedAway = stop;
     put.update();
   }
 
@@ -283,7 +293,8 @@ isTurnedAway = stop;
         .setCountedElsewhere(
             !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
-        .setStanding(standing).setTurnedAway(isTurnedAway)
+        .setStanding(standing)
+        .setTurnedAway(isTurnedAway)
         .build();
   }
 

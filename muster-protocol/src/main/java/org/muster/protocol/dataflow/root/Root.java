@@ -1,7 +1,5 @@
 package org.muster.protocol.dataflow.root;
 
-import org.muster.core.query.MissingSite;
-import org.muster.protocol.dataflow.wire.Standing;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +14,7 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -31,6 +30,7 @@ import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.dataflow.wire.Timetable;
 
 /**
@@ -92,14 +92,16 @@ final class Root implements Cancellable {
   private final List<GroupTracker> groups = new ArrayList<>();
   private final Speculation forAggregators;
   private final Speculation forReducers;
-  private final VanishedSites vanished;private final Turn turn;
+  private final VanishedSites vanished;
+  private final Turn turn;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
   private @Nullable Shuffle shuffle;
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
-  private boolean hasLeftQueue;private boolean wantsBackup;
+  private boolean hasLeftQueue;
+  private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
 
@@ -122,7 +124,7 @@ final class Root implements Cancellable {
     this.mayResign = request.getMayResign();
     this.forAggregators = new Speculation(job, timetable.replyBy());
     this.turn = new Turn(job, timetable);
-this.vanished = new VanishedSites(job);
+    this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
   }
 
@@ -165,7 +167,7 @@ this.vanished = new VanishedSites(job);
       } else if (mayResign && isCutOff()) {
         finish(RESIGNATION);
       } else if (turnAwayIfHopeless()) {
-return;
+        return;
       } else {
         lead();
       }
@@ -218,8 +220,7 @@ return;
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
     if (state != State.REDUCING
-        && (groups.stream().noneMatch(GroupTracker::isAwaited)
-            || turn.isTimeToChoose())) {
+        && (groups.stream().noneMatch(GroupTracker::isAwaited) || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
@@ -228,8 +229,8 @@ return;
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
     turn.miss(choice.count(MissingSite.Reason.LATE)).ifPresent(this::leaveQueue);
-if (objection.isPresent()) {
-leaveQueue(Standing.SET_ASIDE);
+    if (objection.isPresent()) {
+      leaveQueue(Standing.SET_ASIDE);
 
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         finish(choice.refusal(objection.get()));
@@ -325,20 +326,21 @@ leaveQueue(Standing.SET_ASIDE);
   }
 
   private boolean turnAwayIfHopeless() {
-if (state != State.REDUCING) {
-turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum()).ifPresent(this::turnAway);
-}
-return state == State.TURNED_AWAY;
-}
+    if (state != State.REDUCING) {
+      turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
+          .ifPresent(this::turnAway);
+    }
+    return state == State.TURNED_AWAY;
+  }
 
-private void leaveQueue(Standing how) {
-if (!hasLeftQueue) {
-hasLeftQueue = true;
-groups.forEach(group -> group.leaveQueue(how, false));
-}
-}
+  private void leaveQueue(Standing how) {
+    if (!hasLeftQueue) {
+      hasLeftQueue = true;
+      groups.forEach(group -> group.leaveQueue(how, false));
+    }
+  }
 
-private void turnAway(Standing why) {
+  private void turnAway(Standing why) {
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
     state = State.TURNED_AWAY;
     groups.forEach(group -> group.leaveQueue(why, true));

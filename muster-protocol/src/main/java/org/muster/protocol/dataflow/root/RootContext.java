@@ -40,7 +40,7 @@ final class RootContext {
   private final Map<String, Long> muteByAsker;
   private final long startedAt;
   private final Timetable timetable;
-  
+
   private final List<Long> rosterSummary;
   private final FailureReports.Tally failures;
   private final Consumer<Ending> onFailure;

@@ -40,18 +40,25 @@ final class Turn {
     if (waited < TRIAL_SHARE * (waited + left) || !isQueued()) {
       return Optional.empty();
     }
-return missedBy(lateSites.getAsLong())
-        .filter(miss -> !admission.mayBeReached(job.query(), waited, left, miss == Standing.MISSED_BY_MANY));
+    return missedBy(lateSites.getAsLong())
+        .filter(
+            miss ->
+                !admission.mayBeReached(
+                    job.query(), waited, left, miss == Standing.MISSED_BY_MANY));
   }
 
   /** Says who is at fault, if the turn has not come in time. */
   Optional<Standing> miss(long lateSites) {
-    return job.now() >= timetable.queuedUntil() && isQueued() ? missedBy(lateSites) : Optional.empty();
+    return job.now() >= timetable.queuedUntil() && isQueued()
+        ? missedBy(lateSites)
+        : Optional.empty();
   }
 
   private Optional<Standing> missedBy(long lateSites) {
     double few = Math.max(1, FEW_SHARE * job.context().overlay().roster().members().size());
-    return lateSites == 0 ? Optional.empty() : Optional.of(lateSites > few ? Standing.MISSED_BY_MANY : Standing.MISSED_BY_FEW);
+    return lateSites == 0
+        ? Optional.empty()
+        : Optional.of(lateSites > few ? Standing.MISSED_BY_MANY : Standing.MISSED_BY_FEW);
   }
 
   private boolean isQueued() {

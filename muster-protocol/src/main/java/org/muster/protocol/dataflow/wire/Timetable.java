@@ -12,8 +12,8 @@ import org.muster.core.query.Query;
  *
  * @param sealBy aggregators go on without sites that are still working
  * @param chooseBy the root goes on without cells that have not sealed
- * @param queuedUntil takes the place of {@code sealBy} in a long queue, where the last sites are sure to
- * come, and the later steps go ahead of all that waits
+ * @param queuedUntil takes the place of {@code sealBy} in a long queue, where the last sites are
+ *     sure to come, and the later steps go ahead of all that waits
  * @param coverBy the root stops hoping for enough sites
  * @param replyBy the root refuses, wherever it has got to
  */
@@ -42,7 +42,7 @@ public record Timetable(long sealBy, long chooseBy, long queuedUntil, long cover
         deadline - Math.min(total * 40 / 100, 5_000 + 500L * doublings),
         deadline - Math.min(total * 25 / 100, 3_500 + 250L * doublings),
         deadline - Math.min(total * 25 / 100, 2_500 + 250L * doublings),
-deadline - Math.min(total * 10 / 100, 1_000),
+        deadline - Math.min(total * 10 / 100, 1_000),
         deadline);
   }
 }
