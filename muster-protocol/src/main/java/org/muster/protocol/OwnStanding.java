@@ -18,6 +18,11 @@ record OwnStanding(BooleanSupplier rosterCaughtUp, Recovery recovery) implements
   }
 
   @Override
+  public long confirmedSequence() {
+    return recovery.confirmedSequence();
+  }
+
+  @Override
   public void whenNoted(long sequence, Runnable task) {
     recovery.whenNoted(sequence, task);
   }

@@ -125,6 +125,13 @@ public record Head(
         : Optional.empty();
   }
 
+  boolean onlyAddsRecordsTo(Head earlier) {
+    return sequence > earlier.sequence
+        && blocklistSequence == earlier.blocklistSequence
+        && cuts.equals(earlier.cuts)
+        && doubts.equals(earlier.doubts);
+  }
+
   Head after(Table table, HashCode content, RecordTimes added) {
     long blocklist = table == Table.BLOCKLIST ? sequence + 1 : blocklistSequence;
     return new Head(

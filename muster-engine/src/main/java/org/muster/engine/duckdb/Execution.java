@@ -1,13 +1,17 @@
 package org.muster.engine.duckdb;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,12 @@ public final class Execution {
 
   /** A run can end only where all its columns do, and each may bring thousands of long texts. */
   private static final long MOST_TEXT_IN_A_RUN = 4 * RowSink.RUN_BYTES;
+
+  /** In this much processor time, DuckDB can fill some megabytes. */
+  private static final Duration LONG_ENOUGH_TO_SWELL = Duration.ofMillis(20);
+
+  private static final ThreadMXBean THREAD_TIMES = ManagementFactory.getThreadMXBean();
+  private static final AtomicLong LARGE_STATEMENTS = new AtomicLong();
 
   /** Errors that would be the same on any peer. The others come from memory or the disk. */
   private static final List<String> QUERY_ERRORS =
@@ -167,6 +177,7 @@ public final class Execution {
   }
 
   private void run(ScopedValue.CallableOp<Boolean, SQLException> work) throws SQLException {
+    long startNanos = THREAD_TIMES.getCurrentThreadCpuTime();
     try {
       var _ = call(work);
     } catch (UncheckedSqlException lackOfMemory) {
@@ -187,8 +198,17 @@ public final class Execution {
         }
       }
       throw e;
+    } finally {
+      if (THREAD_TIMES.getCurrentThreadCpuTime() - startNanos > LONG_ENOUGH_TO_SWELL.toNanos()) {
+        LARGE_STATEMENTS.incrementAndGet();
+      }
     }
     outputs.forEach(Output::flush);
+  }
+
+  /** How many statements may have left much memory with the allocator that all databases share. */
+  public static long largeStatements() {
+    return LARGE_STATEMENTS.get();
   }
 
   static Execution current() {

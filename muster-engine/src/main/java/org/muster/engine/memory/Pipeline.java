@@ -1,6 +1,7 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.Iterators;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Expression;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
@@ -80,6 +80,17 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
       return new Stored(table, columns, searches, Optional.of(rows), grain);
     }
 
+    @Override
+    public List<Integer> codedTexts() {
+      List<Integer> texts = new ArrayList<>();
+      for (int column = 0; column < columns.size(); column++) {
+        if (columns.get(column).getKind() == Type.Kind.TEXT) {
+          texts.add(column);
+        }
+      }
+      return texts;
+    }
+
     /** With the two further columns of a {@link RollUp}. */
     Stored weighted(Optional<Grain> finest) {
       Stream<Type> more =
@@ -125,7 +136,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   /** Rows that an operator gives. */
-  sealed interface Computed extends Source permits Held, Pairs, Grouped {
+  sealed interface Computed extends Source permits Held, Produced, Grouped {
     /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 
@@ -206,6 +217,9 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     if (source instanceof Encoded encoded && encoded.codes instanceof Grouped grouped) {
       grouped.keep(Long.MAX_VALUE);
     }
+    if ((source instanceof Encoded encoded ? encoded.codes : source) instanceof Produced produced) {
+      produced.keep();
+    }
     return this;
   }
 
@@ -213,7 +227,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   public boolean supports(List<Expression> expressions) {
     return expressions.stream().allMatch(each -> Expressions.readsOnly(each, outputs.size()))
         && overSource(expressions).stream()
-            .allMatch(each -> Interpreter.supports(each, source.types(), readsLogs()));
+            .allMatch(each -> Interpreter.supports(each, source.types()));
   }
 
   public boolean supportsCondition(Expression condition) {
@@ -247,15 +261,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    * known.
    */
   public Pipeline besideUnknown(List<Type> types) {
-    List<Expression> nulls =
-        types.stream()
-            .map(
-                type ->
-                    Expression.newBuilder()
-                        .setType(type)
-                        .setLiteral(Literal.getDefaultInstance())
-                        .build())
-            .toList();
+    List<Expression> nulls = types.stream().map(Expressions::nullOf).toList();
     return new Pipeline(source, conditions, HashJoin.concat(outputs, nulls));
   }
 

@@ -14,7 +14,6 @@ import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
-import org.muster.protocol.dataflow.admission.Forecast;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.transfer.Transfers;
@@ -38,6 +37,11 @@ public final class Contributor {
   private static final long KEPT_MILLIS = 8_000;
   private static final long MOST_KEPT_BYTES = 32 << 20;
   private static final int MOST_QUERIES = 4_096;
+
+  /** Requests that wait for a train are in no account of memory, so a larger one does not wait. */
+  private static final int LARGEST_WAITING_REQUEST_BYTES = 64 << 10;
+
+  private static final long RELAXED_MILLIS = 1_000;
 
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
@@ -64,9 +68,7 @@ public final class Contributor {
   private final SoftTable<ByteString, Entry> entries;
 
   private final DeltaQueue queue;
-
-  /** The requests whose replies have not left, whether they wait for the engine or the link. */
-  private final Forecast owed;
+  private final Trains trains;
 
   private final MemoryAccount kept;
 
@@ -77,7 +79,7 @@ public final class Contributor {
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.queue = new DeltaQueue(context);
-    this.owed = new Forecast(context.loop(), context.admission()::wasBusySince);
+    this.trains = new Trains(context.loop(), context.admission()::usualWaitMillis);
     context.admission().watch(queue::backlogMillis);
   }
 
@@ -86,6 +88,17 @@ public final class Contributor {
   }
 
   public void contribute(
+      ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+    if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
+      // Other sites' replies wait for trains too, and probing for each would cost what trains save.
+      context.overlay().calls().relaxFor(RELAXED_MILLIS);
+      responder.onAbandoned(trains.takeUp(() -> open(request, responder))::cancel);
+    } else {
+      open(request, responder);
+    }
+  }
+
+  private void open(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
     context
         .signatures()
@@ -132,33 +145,15 @@ public final class Contributor {
     Cancellable lease = context.lists().hold(query, responder.caller());
     Entry entry = known == null ? start(key, query) : known;
     entry.work.add(lease);
-    Scope wanted = new Scope();
-    Forecast.Entry debt =
-        owed.add(
-            new Forecast.Place(Precedence.of(entry.query), query.getKey()),
-            Math.clamp(
-                request.getWantedWithinMillis() - responder.ageMillis(),
-                0,
-                Timetable.LONGEST_MILLIS),
-            () -> {
-              wanted.cancel();
-              responder.reply(absent(Reason.OVERLOADED));
-            });
-    wanted.add(debt);
-    responder.onAbandoned(wanted::cancel);
     Consumer<ContributionRun.Result> deliver =
-        result -> {
-          Delivery delivery = new Delivery(context, entry.query, result, request, responder);
-          delivery.whenCancelled(debt::markServed);
-          delivery.start(queue);
-        };
+        result -> new Delivery(context, entry.query, result, request, responder).start(queue);
     if (entry.result != null) {
       deliver.accept(entry.result);
       return;
     }
     Waiter waiter = new Waiter(responder.caller(), deliver);
     entry.waiting.add(waiter);
-    wanted.add(
+    responder.onAbandoned(
         () -> {
           if (entry.waiting.remove(waiter) && entry.waiting.isEmpty()) {
             entries.expire(key);
@@ -178,6 +173,7 @@ public final class Contributor {
         new ContributionRun(
             context,
             witnesses,
+            trains,
             query,
             () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
             result -> computed(key, entry, result));

@@ -14,6 +14,7 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -29,6 +30,7 @@ import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.dataflow.wire.Timetable;
 
 /**
@@ -91,12 +93,14 @@ final class Root implements Cancellable {
   private final Speculation forAggregators;
   private final Speculation forReducers;
   private final VanishedSites vanished;
+  private final Turn turn;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
   private @Nullable Shuffle shuffle;
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
+  private boolean hasLeftQueue;
   private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
@@ -119,6 +123,7 @@ final class Root implements Cancellable {
 
     this.mayResign = request.getMayResign();
     this.forAggregators = new Speculation(job, timetable.replyBy());
+    this.turn = new Turn(job, timetable);
     this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
   }
@@ -161,8 +166,7 @@ final class Root implements Cancellable {
         pack(result.get());
       } else if (mayResign && isCutOff()) {
         finish(RESIGNATION);
-      } else if (isOverloaded()) {
-        turnAway();
+      } else if (turnAwayIfHopeless()) {
         return;
       } else {
         lead();
@@ -216,8 +220,7 @@ final class Root implements Cancellable {
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
     if (state != State.REDUCING
-        && (groups.stream().noneMatch(GroupTracker::isAwaited)
-            || job.hasReached(timetable.chooseBy()))) {
+        && (groups.stream().noneMatch(GroupTracker::isAwaited) || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
@@ -225,7 +228,9 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
+    turn.miss(choice.count(MissingSite.Reason.LATE)).ifPresent(this::leaveQueue);
     if (objection.isPresent()) {
+      leaveQueue(Standing.SET_ASIDE);
 
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         finish(choice.refusal(objection.get()));
@@ -320,16 +325,25 @@ final class Root implements Cancellable {
         .orElseThrow();
   }
 
-  private boolean isOverloaded() {
-    return state != State.REDUCING
-        && groups.stream().anyMatch(GroupTracker::hasOverloadedSite)
-        && Overload.turnsAway(choose(), query, context.admission(), startedAt);
+  private boolean turnAwayIfHopeless() {
+    if (state != State.REDUCING) {
+      turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
+          .ifPresent(this::turnAway);
+    }
+    return state == State.TURNED_AWAY;
   }
 
-  private void turnAway() {
+  private void leaveQueue(Standing how) {
+    if (!hasLeftQueue) {
+      hasLeftQueue = true;
+      groups.forEach(group -> group.leaveQueue(how, false));
+    }
+  }
+
+  private void turnAway(Standing why) {
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
     state = State.TURNED_AWAY;
-    groups.forEach(GroupTracker::turnAway);
+    groups.forEach(group -> group.leaveQueue(why, true));
     job.own(context.loop().schedule(HANDOVER_MILLIS, job::cancel));
     report.accept(Roots.OVERLOADED);
   }
