@@ -38,8 +38,10 @@ import org.muster.lab.testpact.TestPact;
 @SuppressWarnings("TimeInStaticInitializer") // The logs end when this one run begins.
 class PostgresClientsIT {
   private static final String NODE_POSTGRES = "pg@8.23.1";
+
   /** The script scripts/test-packages.sh installs it. */
-  private static final String PYTHON = System.getenv("HOME") + "/.cache/muster/python-clients/bin/python";
+  private static final String PYTHON =
+      System.getenv("HOME") + "/.cache/muster/python-clients/bin/python";
 
   private static final String COVERAGE = "covers 4 of 5 sites (80.0%); 1 missing: site-0004";
 
@@ -247,9 +249,14 @@ class PostgresClientsIT {
 
   @Test
   void pythonsDriversAndPandasWorkUnchanged() throws Exception {
-    String url = "postgresql://any:%s@%s/muster?options=-cmuster.min_coverage%%3D0.8".formatted(pact.site(1).token(), pact.site(1).sqlAddress());
+    String url =
+        "postgresql://any:%s@%s/muster?options=-cmuster.min_coverage%%3D0.8"
+            .formatted(pact.site(1).token(), pact.site(1).sqlAddress());
     Launcher.Result run =
-        Launcher.run(Map.of(), List.of(PYTHON, "muster-peer/src/test/resources/org/muster/peer/postgres/drivers.py", url));
+        Launcher.run(
+            Map.of(),
+            List.of(
+                PYTHON, "muster-peer/src/test/resources/org/muster/peer/postgres/drivers.py", url));
     assertThat(run.exit()).as(run.err()).isZero();
   }
 

@@ -1,14 +1,14 @@
 package org.muster.peer.postgres;
 
-import java.util.stream.IntStream;
-import org.muster.peer.postgres.wire.Formats;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.muster.peer.postgres.wire.Formats;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
@@ -24,10 +24,13 @@ final class PreparedStatements {
    *
    * @param describedTypes the types, with those that the client was told for the open ones
    */
-  record Prepared(String sql, List<Integer> types, List<Integer> describedTypes, Description description) {
+  record Prepared(
+      String sql, List<Integer> types, List<Integer> describedTypes, Description description) {
     /** A binary value can only be read as what it was described as. Text says what it means. */
     List<Integer> typesIn(Formats formats) {
-      return IntStream.range(0, types.size()).mapToObj(index -> (formats.isBinary(index) ? describedTypes : types).get(index)).toList();
+      return IntStream.range(0, types.size())
+          .mapToObj(index -> (formats.isBinary(index) ? describedTypes : types).get(index))
+          .toList();
     }
   }
 

@@ -1,19 +1,19 @@
 package org.muster.peer.postgres;
 
-import java.util.Optional;
-import org.muster.peer.postgres.statement.Cursors;
-import java.util.Collections;
-import org.muster.peer.postgres.statement.CopyOut;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.peer.clients.ClientMemory;
 import org.muster.peer.postgres.PreparedStatements.Description;
 import org.muster.peer.postgres.PreparedStatements.Prepared;
+import org.muster.peer.postgres.statement.CopyOut;
+import org.muster.peer.postgres.statement.Cursors;
 import org.muster.peer.postgres.statement.Interpreter;
 import org.muster.peer.postgres.statement.Parameters;
 import org.muster.peer.postgres.statement.Result;
@@ -25,7 +25,6 @@ import org.muster.peer.postgres.wire.Outgoing.Signal;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
-import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.lists.AttachedList;
 
 /** Speaks PostgreSQL's simple and extended query protocols with a client that has logged in. */
@@ -43,7 +42,7 @@ final class QueryProtocol {
   private final ClientMemory.Account memory;
   private final PreparedStatements statements = new PreparedStatements();
   private final Map<String, Portal> portals = new HashMap<>();
-private final Cursors cursors = new Cursors();
+  private final Cursors cursors = new Cursors();
 
   /**
    * True after an error in the extended protocol, when all messages are ignored until the next
@@ -114,7 +113,7 @@ private final Cursors cursors = new Cursors();
     }
     if (!interpreter.inTransaction()) {
       portals.clear();
-cursors.endTransaction();
+      cursors.endTransaction();
     }
     output.ready(interpreter.inTransaction());
   }
@@ -129,7 +128,8 @@ cursors.endTransaction();
       makeRoom(bytes);
       Portal portal = new Portal(statement, List.of(), Formats.TEXT, bytes, new Description());
       try {
-        if (!portal.fields().isEmpty()) { output.fields(portal.fields(), Formats.TEXT);
+        if (!portal.fields().isEmpty()) {
+          output.fields(portal.fields(), Formats.TEXT);
         }
       } catch (SqlError error) {
         throw error.after(sql.codePointCount(0, sql.indexOf(statement.toString())));
@@ -152,7 +152,8 @@ cursors.endTransaction();
     for (int count = statement.parameterCount(); types.size() < count; ) {
       types.add(0);
     }
-    statements.put(name, new Prepared(statement.toString(), types, new ArrayList<>(types), new Description()));
+    statements.put(
+        name, new Prepared(statement.toString(), types, new ArrayList<>(types), new Description()));
     output.signal(Signal.PARSED);
   }
 
@@ -201,7 +202,9 @@ cursors.endTransaction();
             () -> Parameters.withNulls(new SqlText(prepared.sql()), prepared.types(), interpreter));
     makeRoom(statement.bytes());
     List<ResultColumn> fields = fieldsOf(statement);
-    List<Integer> types = interpreter.byDeadline(() -> interpreter.describeParameters(new SqlText(prepared.sql()), prepared.types()));
+    List<Integer> types =
+        interpreter.byDeadline(
+            () -> interpreter.describeParameters(new SqlText(prepared.sql()), prepared.types()));
     memory.awaitClient();
     Collections.copy(prepared.describedTypes(), types);
     output.parameterTypes(types);
@@ -213,7 +216,9 @@ cursors.endTransaction();
     if (statement.isEmpty() || CopyOut.covers(statement)) {
       return List.of();
     }
-    return Cursors.covers(statement) ? cursors.describe(statement) : interpreter.describe(statement);
+    return Cursors.covers(statement)
+        ? cursors.describe(statement)
+        : interpreter.describe(statement);
   }
 
   private void sendFields(List<ResultColumn> fields, Formats formats) throws IOException {
@@ -257,7 +262,7 @@ cursors.endTransaction();
     private boolean isDescribed;
     private @Nullable Result result;
     private @Nullable CopyOut copy;
-private long bytesOfResult;
+    private long bytesOfResult;
     private int sent;
 
     /**
@@ -345,9 +350,9 @@ private long bytesOfResult;
       }
       Result whole = result();
       if (copy != null) {
-copyAll(copy, whole);
-return;
-} else if (!isDescribed) {
+        copyAll(copy, whole);
+        return;
+      } else if (!isDescribed) {
         description.check(whole.fields());
       }
       int count = Math.min(whole.rows().size() - sent, limit > 0 ? limit : Integer.MAX_VALUE);

@@ -776,11 +776,15 @@ class PostgresServerTest {
   void everyKindOfJdbcMetadataIsAnswered() throws SQLException {
     try (var connection = connect("secret", "")) {
       DatabaseMetaData catalogue = connection.getMetaData();
-      assertThat(catalogue.getSQLKeywords().split(",", -1)).contains("ilike").doesNotContain("select");
+      assertThat(catalogue.getSQLKeywords().split(",", -1))
+          .contains("ilike")
+          .doesNotContain("select");
       assertThat(column(catalogue.getCatalogs(), "TABLE_CAT")).containsExactly("muster");
       assertThat(column(catalogue.getTypeInfo(), "TYPE_NAME")).contains("inet", "int8");
-      assertThat(column(catalogue.getTablePrivileges(null, "public", "flows"), "PRIVILEGE")).contains("SELECT");
-      for (ResultSet none : List.of(
+      assertThat(column(catalogue.getTablePrivileges(null, "public", "flows"), "PRIVILEGE"))
+          .contains("SELECT");
+      for (ResultSet none :
+          List.of(
               catalogue.getIndexInfo(null, "public", "flows", false, true),
               catalogue.getImportedKeys(null, "public", "flows"),
               catalogue.getExportedKeys(null, "public", "flows"),
@@ -796,7 +800,10 @@ class PostgresServerTest {
 
   /** These have the forms with which DBeaver and its like fill their trees. */
   @ParameterizedTest
-  @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock =
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
           """
           SELECT reset_val FROM pg_settings WHERE name = 'search_path' => public
           SELECT count(*), min(enumlabel) FROM pg_catalog.pg_enum => 0|
@@ -815,23 +822,54 @@ class PostgresServerTest {
 
   @Test
   void setConfigSetsTheTermsOfTheNextQuestion() throws IOException {
-    assertThat(psql("").run("SELECT set_config('muster.min_coverage', '0.25', false)", "SHOW muster.min_coverage"))
+    assertThat(
+            psql("")
+                .run(
+                    "SELECT set_config('muster.min_coverage', '0.25', false)",
+                    "SHOW muster.min_coverage"))
         .isEqualTo("set_config\n0.25\n(1 row)\nmuster.min_coverage\n0.25\n(1 row)\n");
   }
 
   @Test
   void copyWritesAnAnswerAsCsvOrTextWithItsCoverage() throws IOException {
     assertThat(psql("").run("\\copy (SELECT * FROM flows) TO STDOUT CSV HEADER"))
-        .contains("covers 2 of 3 sites", "yes,port,count,", "\nt,443,", ",\"\",1999-", "\n,,,10000,,,,,,\n");
-    assertThat(psql("").run("COPY flows TO STDOUT (DELIMITER ':')")).contains(":2001\\:db8\\:\\:1:", "\n\\N:\\N:\\N:10000:");
+        .contains(
+            "covers 2 of 3 sites",
+            "yes,port,count,",
+            "\nt,443,",
+            ",\"\",1999-",
+            "\n,,,10000,,,,,,\n");
+    assertThat(psql("").run("COPY flows TO STDOUT (DELIMITER ':')"))
+        .contains(":2001\\:db8\\:\\:1:", "\n\\N:\\N:\\N:10000:");
     assertThat(psql("").run("COPY flows FROM STDIN")).startsWith("ERROR:  0A000");
   }
 
   @Test
   void aCursorStepsThroughOneAnswerAndEndsWithItsTransaction() throws IOException {
-    assertThat(psql("").run("BEGIN", "DECLARE c CURSOR FOR SELECT * FROM flows", "FETCH 2 FROM c", "FETCH ALL c", "FETCH c",
-            "MOVE BACKWARD 2 IN c", "FETCH PRIOR FROM c", "COMMIT", "FETCH c"))
-        .containsSubsequence("covers 2 of 3", "t|443", "f|-1", "(2 rows)", "|10000|", "(1 row)", "(0 rows)", "MOVE 2", "t|443", "(1 row)", "ERROR:  34000");
+    assertThat(
+            psql("")
+                .run(
+                    "BEGIN",
+                    "DECLARE c CURSOR FOR SELECT * FROM flows",
+                    "FETCH 2 FROM c",
+                    "FETCH ALL c",
+                    "FETCH c",
+                    "MOVE BACKWARD 2 IN c",
+                    "FETCH PRIOR FROM c",
+                    "COMMIT",
+                    "FETCH c"))
+        .containsSubsequence(
+            "covers 2 of 3",
+            "t|443",
+            "f|-1",
+            "(2 rows)",
+            "|10000|",
+            "(1 row)",
+            "(0 rows)",
+            "MOVE 2",
+            "t|443",
+            "(1 row)",
+            "ERROR:  34000");
     assertThat(pact.asked).hasSize(1);
   }
 

@@ -1,20 +1,20 @@
 package org.muster.peer.postgres.statement;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeMap;
-import org.muster.sql.syntax.Lexeme;
 import static org.muster.peer.postgres.statement.SqlText.quote;
 
 import com.google.common.collect.ImmutableSet;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.muster.core.schema.Schema;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.functions.Functions;
+import org.muster.sql.syntax.Lexeme;
 
 /**
  * Recognises the queries with which clients explore the schema, and has them answered by the {@link
@@ -33,10 +33,16 @@ final class Catalogue {
           "current_database",
           "current_catalog",
           "current_user",
-          "regclass", "regtype", "to_regclass", "to_regtype", "has_table_privilege", "session_user");
+          "regclass",
+          "regtype",
+          "to_regclass",
+          "to_regtype",
+          "has_table_privilege",
+          "session_user");
 
   /**
-   * Catalogue tables for features that Muster lacks. Clients read them for every table, often with SQL that DuckDB cannot read.
+   * Catalogue tables for features that Muster lacks. Clients read them for every table, often with
+   * SQL that DuckDB cannot read.
    */
   private static final ImmutableSet<String> ALWAYS_EMPTY =
       ImmutableSet.of(
@@ -46,7 +52,10 @@ final class Catalogue {
           "pg_inherits",
           "pg_index",
           "pg_constraint",
-          "pg_proc", "pg_enum", "pg_extension", "pg_trigger");
+          "pg_proc",
+          "pg_enum",
+          "pg_extension",
+          "pg_trigger");
 
   private final Settings settings;
   private final String user;
@@ -108,14 +117,17 @@ final class Catalogue {
 
   Result query(SqlText statement) throws SqlError {
     if (statement.size() == 4 && statement.has(0, "select", UNLOCK, "(", ")")) {
-      // A pool sends this after each use of a connection, so it must not wait for the child process.
-      return Result.select(List.of(new ResultColumn(UNLOCK, ValueType.TEXT)), List.of(Arrays.asList("")));
+      // A pool sends this after each use of a connection, so it must not wait for the child
+      // process.
+      return Result.select(
+          List.of(new ResultColumn(UNLOCK, ValueType.TEXT)), List.of(Arrays.asList("")));
     }
     Map<String, String> shown = new TreeMap<>(settings.all());
     shown.putAll(Settings.FIXED);
     String sql = CatalogueDialect.translate(statement, settings);
     try {
-      return CatalogueProcess.query(CatalogueContents.script(database, user, shown, statement), sql);
+      return CatalogueProcess.query(
+          CatalogueContents.script(database, user, shown, statement), sql);
     } catch (SqlError beyondDuckDb) {
       if (!isSurelyEmpty(statement)) {
         throw beyondDuckDb;

@@ -1,16 +1,16 @@
 package org.muster.peer.postgres.statement;
 
-import static java.util.stream.Collectors.joining;
-import com.google.common.base.Splitter;
-import com.google.common.collect.ImmutableMap;
-import java.util.List;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.muster.peer.postgres.statement.SqlText.quote;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
@@ -21,10 +21,27 @@ import org.muster.peer.postgres.wire.ValueType;
 final class CatalogueContents {
   private static final String SCRIPT = read("catalogue.sql");
 
-  /** By their letters in catalogue-tables.txt. PostgreSQL mostly writes "none" as 0, not as NULL. */
+  /**
+   * By their letters in catalogue-tables.txt. PostgreSQL mostly writes "none" as 0, not as NULL.
+   */
   private static final ImmutableMap<String, String> COLUMN_TYPES =
-      ImmutableMap.of("", "TEXT", "b", "BOOLEAN DEFAULT false", "i", "INTEGER DEFAULT 0", "n", "INTEGER",
-          "l", "BIGINT", "d", "DOUBLE", "I", "INTEGER[]", "T", "TEXT[]");
+      ImmutableMap.of(
+          "",
+          "TEXT",
+          "b",
+          "BOOLEAN DEFAULT false",
+          "i",
+          "INTEGER DEFAULT 0",
+          "n",
+          "INTEGER",
+          "l",
+          "BIGINT",
+          "d",
+          "DOUBLE",
+          "I",
+          "INTEGER[]",
+          "T",
+          "TEXT[]");
 
   /** The statement that makes each table, by the table's name. */
   private static final ImmutableMap<String, String> TABLES = readTables();
@@ -36,7 +53,8 @@ final class CatalogueContents {
     StringJoiner tables = new StringJoiner("\n");
     TABLES.forEach(
         (name, creation) -> {
-          if (SCRIPT.contains("INTO " + name + " ") || query.find(name.substring(name.indexOf('.') + 1)) >= 0) {
+          if (SCRIPT.contains("INTO " + name + " ")
+              || query.find(name.substring(name.indexOf('.') + 1)) >= 0) {
             tables.add(creation);
           }
         });
@@ -68,7 +86,8 @@ final class CatalogueContents {
     for (String paragraph : Splitter.on("\n\n").split(read("catalogue-tables.txt"))) {
       if (!paragraph.startsWith("#")) {
         List<String> words = Splitter.onPattern("\\s+").omitEmptyStrings().splitToList(paragraph);
-        String columns = words.stream().skip(1).map(CatalogueContents::column).collect(joining(", "));
+        String columns =
+            words.stream().skip(1).map(CatalogueContents::column).collect(joining(", "));
         tables.put(words.getFirst(), "CREATE TABLE %s (%s);".formatted(words.getFirst(), columns));
       }
     }
@@ -82,8 +101,7 @@ final class CatalogueContents {
 
   private static String read(String resource) {
     try {
-      return Resources.toString(
-          Resources.getResource(CatalogueContents.class, resource), UTF_8);
+      return Resources.toString(Resources.getResource(CatalogueContents.class, resource), UTF_8);
     } catch (IOException brokenJar) {
       throw new UncheckedIOException(brokenJar);
     }

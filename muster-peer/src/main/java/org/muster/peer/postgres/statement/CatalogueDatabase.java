@@ -1,8 +1,5 @@
 package org.muster.peer.postgres.statement;
 
-import java.util.Optional;
-import org.muster.peer.postgres.wire.ArrayLiterals;
-import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableSet;
@@ -17,11 +14,14 @@ import java.sql.Statement;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.TextFunctions;
+import org.muster.peer.postgres.wire.ArrayLiterals;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.ValueType;
 
@@ -58,7 +58,27 @@ final class CatalogueDatabase {
           "array_length",
           "array_to_string",
           "list_value",
-          "contains", "unnest", "generate_series", "generate_subscripts", "array_position", "string_to_array", "json_object", "bool_and", "bool_or", "rank", "dense_rank", "concat", "split_part", "position", "strpos", "starts_with", "left", "right", "ltrim", "rtrim", "abs",
+          "contains",
+          "unnest",
+          "generate_series",
+          "generate_subscripts",
+          "array_position",
+          "string_to_array",
+          "json_object",
+          "bool_and",
+          "bool_or",
+          "rank",
+          "dense_rank",
+          "concat",
+          "split_part",
+          "position",
+          "strpos",
+          "starts_with",
+          "left",
+          "right",
+          "ltrim",
+          "rtrim",
+          "abs",
           "regexp_full_match");
 
   /** The script makes the tables that the query reads. */
@@ -161,10 +181,10 @@ final class CatalogueDatabase {
             case "DOUBLE" -> ValueType.DOUBLE;
             case "TIMESTAMP" -> ValueType.INSTANT;
             case "VARCHAR[]" -> ValueType.TEXT_ARRAY;
-// asyncpg would look up any other array type, with the very query that gave this one.
-case "INTEGER[]" -> ValueType.OID_ARRAY;
-case "BIGINT[]" -> ValueType.BIGINT_ARRAY;
-default -> ValueType.TEXT;
+            // asyncpg would look up any other array type, with the very query that gave this one.
+            case "INTEGER[]" -> ValueType.OID_ARRAY;
+            case "BIGINT[]" -> ValueType.BIGINT_ARRAY;
+            default -> ValueType.TEXT;
           };
       // PostgreSQL names a column after its function, without the arguments.
       fields.add(
@@ -182,7 +202,10 @@ default -> ValueType.TEXT;
       return results.getBoolean(column) ? "t" : "f";
     } else if (type.element().isPresent()) {
       Object[] elements = (Object[]) results.getArray(column).getArray();
-      return ArrayLiterals.write(Arrays.stream(elements).map(element -> Optional.ofNullable(element).map(Object::toString)).toList());
+      return ArrayLiterals.write(
+          Arrays.stream(elements)
+              .map(element -> Optional.ofNullable(element).map(Object::toString))
+              .toList());
     } else if (type == ValueType.INSTANT) {
       LocalDateTime time = results.getObject(column, LocalDateTime.class);
       return AnswerRows.timestamp(time.toInstant(ZoneOffset.UTC).toString());

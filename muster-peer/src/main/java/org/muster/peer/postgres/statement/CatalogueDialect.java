@@ -1,19 +1,21 @@
 package org.muster.peer.postgres.statement;
 
 import static java.util.stream.Collectors.joining;
-import org.jspecify.annotations.Nullable;
-import org.muster.sql.syntax.ArraySyntax;
-import org.muster.peer.postgres.wire.SqlError;
-import com.google.common.collect.ImmutableSet;
-import org.muster.sql.syntax.Rejection;
-import org.muster.sql.syntax.Lexeme;
 import static org.muster.peer.postgres.statement.SqlText.quote;
+
+import com.google.common.collect.ImmutableSet;
+import org.jspecify.annotations.Nullable;
+import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.sql.syntax.ArraySyntax;
+import org.muster.sql.syntax.Lexeme;
+import org.muster.sql.syntax.Rejection;
 
 /** Translates what PostgreSQL's clients write in catalogue queries, and DuckDB reads otherwise. */
 final class CatalogueDialect {
   /** A value of these types is an object's number, which is written and shown as its name. */
-  private static final ImmutableSet<String> OBJECT_TYPES = ImmutableSet.of("regclass", "regtype", "regnamespace");
+  private static final ImmutableSet<String> OBJECT_TYPES =
+      ImmutableSet.of("regclass", "regtype", "regnamespace");
 
   /** What takes the place of so many tokens. */
   private record Replacement(int length, String sql) {}
@@ -31,7 +33,10 @@ final class CatalogueDialect {
     CatalogueDialect dialect = new CatalogueDialect(statement, settings);
     SqlText.Edit edit = statement.edit();
     for (int index = 0; index < statement.size(); ) {
-      Replacement found = statement.kind(index) == Lexeme.Kind.STRING ? dialect.literalAt(index) : dialect.constructAt(index);
+      Replacement found =
+          statement.kind(index) == Lexeme.Kind.STRING
+              ? dialect.literalAt(index)
+              : dialect.constructAt(index);
       if (found != null) {
         edit.replace(index, index + found.length(), found.sql());
       }
@@ -60,7 +65,8 @@ final class CatalogueDialect {
     } else if (statement.has(index, "json_build_object", "(")) {
       return new Replacement(1, "json_object");
     } else if (statement.has(index, "current_setting", "(") && isLoneLiteral(index + 2)) {
-return new Replacement(1 + statement.bracketed(index + 1), quote(settings.show(statement.value(index + 2))));
+      return new Replacement(
+          1 + statement.bracketed(index + 1), quote(settings.show(statement.value(index + 2))));
     } else if (statement.has(index, "(", "select", "case", "when", "trim", "(", "s", "[")) {
       // Grafana's way of listing the search path, with set-returning functions in FROM.
       return new Replacement(statement.bracketed(index), "('public')");
@@ -76,12 +82,18 @@ return new Replacement(1 + statement.bracketed(index + 1), quote(settings.show(s
    * numbers, and anything else to show it, so the one becomes a number and the other a name.
    */
   private @Nullable Replacement objectCastAt(int index) {
-    if (statement.has(index, "cast", "(") && statement.kind(index + 2) == Lexeme.Kind.STRING && endsObjectCast(index + 3)) {
+    if (statement.has(index, "cast", "(")
+        && statement.kind(index + 2) == Lexeme.Kind.STRING
+        && endsObjectCast(index + 3)) {
       return new Replacement(6, object(index + 2, index + 4, index + 6));
     } else if (endsObjectCast(index)) {
       return new Replacement(3, "AS TEXT)" + nameCall(index + 1));
     }
-    boolean followsOperand = statement.has(index - 1, ")") || (statement.isName(index - 1) && !statement.has(index - 2, ":") && !statement.has(index - 1, "null"));
+    boolean followsOperand =
+        statement.has(index - 1, ")")
+            || (statement.isName(index - 1)
+                && !statement.has(index - 2, ":")
+                && !statement.has(index - 1, "null"));
     return followsOperand && isObjectCast(index) ? new Replacement(3, nameCall(index + 2)) : null;
   }
 
@@ -99,7 +111,9 @@ return new Replacement(1 + statement.bracketed(index + 1), quote(settings.show(s
 
   private static String list(String array) throws SqlError {
     try {
-      return ArraySyntax.elementsOf(array).stream().map(element -> element.map(SqlText::quote).orElse("NULL")).collect(joining(",", "[", "]"));
+      return ArraySyntax.elementsOf(array).stream()
+          .map(element -> element.map(SqlText::quote).orElse("NULL"))
+          .collect(joining(",", "[", "]"));
     } catch (Rejection | IllegalArgumentException malformed) {
       throw new SqlError(State.INVALID_VALUE, "An array is malformed: " + malformed.getMessage());
     }
@@ -107,7 +121,8 @@ return new Replacement(1 + statement.bracketed(index + 1), quote(settings.show(s
 
   /** Whether a call's only argument is a literal, which a driver may have cast. */
   private boolean isLoneLiteral(int index) {
-    return statement.has(index + 1, ")") || (statement.has(index + 1, ":", ":") && statement.has(index + 4, ")"));
+    return statement.has(index + 1, ")")
+        || (statement.has(index + 1, ":", ":") && statement.has(index + 4, ")"));
   }
 
   private boolean isObjectCast(int index) {
@@ -115,11 +130,15 @@ return new Replacement(1 + statement.bracketed(index + 1), quote(settings.show(s
   }
 
   private boolean endsObjectCast(int index) {
-    return statement.has(index, "as") && OBJECT_TYPES.contains(statement.value(index + 1)) && statement.has(index + 2, ")");
+    return statement.has(index, "as")
+        && OBJECT_TYPES.contains(statement.value(index + 1))
+        && statement.has(index + 2, ")");
   }
 
   private String object(int literal, int type, int next) {
-    String number = "number_of_object(%s, %s)".formatted(quote(statement.value(type)), quote(statement.value(literal)));
+    String number =
+        "number_of_object(%s, %s)"
+            .formatted(quote(statement.value(type)), quote(statement.value(literal)));
     return statement.has(next, ":", ":", "text") ? number + nameCall(type) : number;
   }
 

@@ -1,27 +1,30 @@
 package org.muster.peer.postgres.statement;
 
 import static java.util.stream.Collectors.joining;
-import org.muster.peer.postgres.wire.ResultColumn;
-import java.util.HashMap;
-import java.util.Optional;
-import com.google.common.collect.ImmutableMap;
+
 import com.google.common.base.CharMatcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.Locale;
-import java.util.List;
-import org.muster.peer.postgres.wire.SqlError;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.escape.Escapers;
 import com.google.common.escape.Escaper;
+import com.google.common.escape.Escapers;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.muster.peer.postgres.wire.ResultColumn;
+import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 
 /** A {@code COPY ... TO STDOUT}: its query, and the way in which it writes rows as text or CSV. */
 public final class CopyOut {
   private static final ImmutableSet<String> FILLERS = ImmutableSet.of("with", "(", ",", ")");
   private static final ImmutableMap<String, Boolean> TRUTHS =
-      ImmutableMap.of("true", true, "on", true, "1", true, "false", false, "off", false, "0", false);
-  private static final ImmutableSet<String> VALUED = ImmutableSet.of("format", "delimiter", "null", "quote");
+      ImmutableMap.of(
+          "true", true, "on", true, "1", true, "false", false, "off", false, "0", false);
+  private static final ImmutableSet<String> VALUED =
+      ImmutableSet.of("format", "delimiter", "null", "quote");
 
   private final SqlText query;
   private final boolean isCsv;
@@ -49,12 +52,22 @@ public final class CopyOut {
     delimiter = options.getOrDefault("delimiter", isCsv ? "," : "\t").replace("\\t", "\t");
     quote = options.getOrDefault("quote", "\"");
     absent = options.getOrDefault("null", isCsv ? "" : "\\N");
-    if (!(delimiter + quote).matches("[\\p{Punct}\t &&[^\\\\.]]{2}") || quote.length() != 1 || delimiter.equals(quote)) {
-      throw new SqlError(State.INVALID_VALUE, "COPY's delimiter and quote must be two different marks, of one character each.");
+    if (!(delimiter + quote).matches("[\\p{Punct}\t &&[^\\\\.]]{2}")
+        || quote.length() != 1
+        || delimiter.equals(quote)) {
+      throw new SqlError(
+          State.INVALID_VALUE,
+          "COPY's delimiter and quote must be two different marks, of one character each.");
     }
     needsQuotes = CharMatcher.anyOf(delimiter + quote + "\r\n");
-    textEscaper = Escapers.builder().addEscape(delimiter.charAt(0), "\\" + delimiter)
-        .addEscape('\\', "\\\\").addEscape('\n', "\\n").addEscape('\r', "\\r").addEscape('\t', "\\t").build();
+    textEscaper =
+        Escapers.builder()
+            .addEscape(delimiter.charAt(0), "\\" + delimiter)
+            .addEscape('\\', "\\\\")
+            .addEscape('\n', "\\n")
+            .addEscape('\r', "\\r")
+            .addEscape('\t', "\\t")
+            .build();
   }
 
   public static boolean covers(SqlText statement) {
@@ -67,7 +80,9 @@ public final class CopyOut {
 
   /** The line of column names, if one is wanted. */
   public Optional<String> header(List<ResultColumn> fields) {
-    return hasHeader ? Optional.of(line(fields.stream().<@Nullable String>map(ResultColumn::name).toList())) : Optional.empty();
+    return hasHeader
+        ? Optional.of(line(fields.stream().<@Nullable String>map(ResultColumn::name).toList()))
+        : Optional.empty();
   }
 
   public String line(List<@Nullable String> values) {
@@ -92,7 +107,13 @@ public final class CopyOut {
       return new SqlText("SELECT * FROM " + statement.part(1, target).toString().strip());
     }
     SqlText inside = statement.part(bracket + 1, target - 1);
-    return bracket == 1 ? inside : new SqlText("SELECT " + inside.toString().strip() + " FROM " + statement.part(1, bracket).toString().strip());
+    return bracket == 1
+        ? inside
+        : new SqlText(
+            "SELECT "
+                + inside.toString().strip()
+                + " FROM "
+                + statement.part(1, bracket).toString().strip());
   }
 
   /** Reads both {@code (FORMAT csv, HEADER true)} and the older {@code CSV HEADER}. */

@@ -1,23 +1,27 @@
 package org.muster.peer.postgres.statement;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
-import org.muster.peer.postgres.wire.ResultColumn;
-import java.util.HashMap;
-import java.util.Optional;
-import com.google.common.primitives.Ints;
-import org.muster.sql.syntax.Lexeme;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import org.muster.peer.postgres.wire.SqlError;
-import com.google.common.collect.ImmutableSet;
-import org.muster.peer.postgres.wire.SqlError.State;
 
-/** One connection's cursors: DECLARE asks the question, and FETCH and MOVE step through its answer. */
+import com.google.common.collect.ImmutableSet;
+import com.google.common.primitives.Ints;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.muster.peer.postgres.wire.ResultColumn;
+import org.muster.peer.postgres.wire.SqlError;
+import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.sql.syntax.Lexeme;
+
+/**
+ * One connection's cursors: DECLARE asks the question, and FETCH and MOVE step through its answer.
+ */
 public final class Cursors {
   private static final int MOST_CURSORS = 16;
-  private static final ImmutableSet<String> WORDS = ImmutableSet.of("declare", "fetch", "move", "close");
+  private static final ImmutableSet<String> WORDS =
+      ImmutableSet.of("declare", "fetch", "move", "close");
 
   /** Runs a cursor's query, and finds the memory for its rows. */
   public interface Query {
@@ -29,7 +33,9 @@ public final class Cursors {
     final long bytes;
     final boolean outlivesTransaction;
 
-    /** The row that was read last, counting from 1. It is one more than the rows once they ran out. */
+    /**
+     * The row that was read last, counting from 1. It is one more than the rows once they ran out.
+     */
     int position;
 
     Cursor(Result result, boolean outlivesTransaction) {
@@ -61,7 +67,9 @@ public final class Cursors {
     List<List<@Nullable String>> jump(long row) {
       int size = result.rows().size();
       position = Math.clamp(row, 0, size + 1);
-      return position == 0 || position > size ? List.of() : result.rows().subList(position - 1, position);
+      return position == 0 || position > size
+          ? List.of()
+          : result.rows().subList(position - 1, position);
     }
   }
 
@@ -74,7 +82,9 @@ public final class Cursors {
   /** The query of a DECLARE, or else the statement itself. */
   static SqlText queryOf(SqlText statement) {
     int start = statement.has(0, "declare") ? statement.find("for") + 1 : 0;
-    return start == 0 || start == statement.size() ? statement : statement.part(start, statement.size());
+    return start == 0 || start == statement.size()
+        ? statement
+        : statement.part(start, statement.size());
   }
 
   public Result run(SqlText statement, Query query) throws SqlError {
@@ -92,7 +102,8 @@ public final class Cursors {
     List<List<@Nullable String>> rows = move(cursor, statement);
     return statement.has(0, "move")
         ? Result.of("MOVE " + rows.size())
-        : new Result("FETCH " + rows.size(), cursor.result.fields(), rows, Optional.empty(), List.of());
+        : new Result(
+            "FETCH " + rows.size(), cursor.result.fields(), rows, Optional.empty(), List.of());
   }
 
   /** The columns that running the statement would give. */
@@ -107,7 +118,9 @@ public final class Cursors {
 
   /** About how much memory the cursors take. */
   public long bytes() {
-    return open.entrySet().stream().mapToLong(cursor -> 2L * cursor.getKey().length() + cursor.getValue().bytes).sum();
+    return open.entrySet().stream()
+        .mapToLong(cursor -> 2L * cursor.getKey().length() + cursor.getValue().bytes)
+        .sum();
   }
 
   public void endTransaction() {
@@ -124,18 +137,21 @@ public final class Cursors {
     } else if (open.containsKey(name)) {
       throw new SqlError(State.DUPLICATE_CURSOR, "There already is a cursor \"" + name + "\".");
     } else if (open.size() >= MOST_CURSORS) {
-      throw new SqlError(State.OVER_LIMIT, "A connection may have " + MOST_CURSORS + " open cursors.");
+      throw new SqlError(
+          State.OVER_LIMIT, "A connection may have " + MOST_CURSORS + " open cursors.");
     }
     Result result = query.run(queryOf(statement));
     open.put(name, new Cursor(result, statement.has(end - 2, "with", "hold")));
     return new Result("DECLARE CURSOR", List.of(), List.of(), result.notice(), result.warnings());
   }
 
-  private static List<List<@Nullable String>> move(Cursor cursor, SqlText statement) throws SqlError {
+  private static List<List<@Nullable String>> move(Cursor cursor, SqlText statement)
+      throws SqlError {
     int end = statement.size() - 1;
     end -= statement.has(end - 1, "from") || statement.has(end - 1, "in") ? 1 : 0;
     boolean hasDirection = end > 1 && statement.isName(1) && !statement.has(1, "all");
-    String written = IntStream.range(hasDirection ? 2 : 1, end).mapToObj(statement::value).collect(joining());
+    String written =
+        IntStream.range(hasDirection ? 2 : 1, end).mapToObj(statement::value).collect(joining());
     Integer count =
         switch (written) {
           case "" -> Integer.valueOf(1);

@@ -1,17 +1,17 @@
 package org.muster.peer.postgres.statement;
 
-import java.util.Objects;
-import java.util.HashMap;
-import org.muster.peer.postgres.wire.ValueType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Questions;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.peer.postgres.wire.ValueType;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.syntax.Lexeme;
 import org.muster.sql.tree.SqlType;
@@ -74,8 +74,11 @@ public final class Interpreter {
     return pact.byDeadline(work);
   }
 
-  /** Returns the parameters' types, where each that the client left open is that of its first use. */
-  public List<Integer> describeParameters(SqlText statement, List<Integer> declared) throws SqlError {
+  /**
+   * Returns the parameters' types, where each that the client left open is that of its first use.
+   */
+  public List<Integer> describeParameters(SqlText statement, List<Integer> declared)
+      throws SqlError {
     List<String> literals = new ArrayList<>();
     Map<Integer, Optional<String>> open = new HashMap<>();
     for (int oid : declared) {
@@ -89,7 +92,8 @@ public final class Interpreter {
     if (Catalogue.covers(statement)) {
       found.putAll(Catalogue.parameterTypes(statement));
     } else if (!open.isEmpty()) {
-      parameterTypes(statement.bind(literals), List.of(), open).forEach((number, type) -> found.put(number, onTheWire(type)));
+      parameterTypes(statement.bind(literals), List.of(), open)
+          .forEach((number, type) -> found.put(number, onTheWire(type)));
     }
     List<Integer> types = new ArrayList<>(declared);
     for (int number : open.keySet()) {
@@ -99,7 +103,9 @@ public final class Interpreter {
   }
 
   private static ValueType onTheWire(SqlType type) {
-    return Objects.requireNonNullElse(type.element(), type).equals(SqlType.LOCAL_TIMESTAMP) ? ValueType.named(type.toString()) : ValueType.ofColumn(type.toString());
+    return Objects.requireNonNullElse(type.element(), type).equals(SqlType.LOCAL_TIMESTAMP)
+        ? ValueType.named(type.toString())
+        : ValueType.ofColumn(type.toString());
   }
 
   /** The types that a question gives its parameters. Other statements give them none. */
@@ -107,7 +113,9 @@ public final class Interpreter {
       SqlText given, List<AttachedList> lists, Map<Integer, Optional<String>> values)
       throws SqlError {
     SqlText statement = Catalogue.expandShorthand(Cursors.queryOf(given));
-if (SessionCommands.covers(statement) || SessionCommands.setsConfiguration(statement) || statement.find(ANSWER, "(") >= 0) {
+    if (SessionCommands.covers(statement)
+        || SessionCommands.setsConfiguration(statement)
+        || statement.find(ANSWER, "(") >= 0) {
       return Map.of();
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
       List<AttachedList> all = new ArrayList<>(lists);

@@ -39,7 +39,7 @@ final class ParameterLiterals {
   static Optional<String> castTarget(ValueType type) {
     return switch (type) {
       case TEXT, VARCHAR, NAME -> Optional.empty();
-case OID -> Optional.of("bigint");
+      case OID -> Optional.of("bigint");
       case SMALLINT -> Optional.of("integer");
       case REAL -> Optional.of("double precision");
       case TIMESTAMP -> Optional.of("timestamp");

@@ -1,11 +1,11 @@
 package org.muster.peer.postgres.statement;
 
-import java.util.Objects;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,9 @@ final class SessionCommands {
           "abort",
           "savepoint",
           "release",
-          "discard", "unlisten", "deallocate");
+          "discard",
+          "unlisten",
+          "deallocate");
 
   private final Settings settings;
   private final Transaction transaction;
@@ -170,7 +172,8 @@ final class SessionCommands {
 
   /** Whether it calls set_config, and has no clause that could keep a call from being made. */
   static boolean setsConfiguration(SqlText statement) {
-    return statement.has(0, "select") && statement.find("set_config", "(") >= 0
+    return statement.has(0, "select")
+        && statement.find("set_config", "(") >= 0
         && Stream.of("from", "where", "case").allMatch(word -> statement.find(word) < 0);
   }
 
@@ -179,7 +182,9 @@ final class SessionCommands {
     SqlText.Edit edit = statement.edit();
     for (int index = 0; index < statement.size(); index++) {
       if (statement.has(index, "set_config", "(")) {
-        if (!statement.has(index + 3, ",") || !statement.has(index + 5, ",") || !statement.has(index + 7, ")")) {
+        if (!statement.has(index + 3, ",")
+            || !statement.has(index + 5, ",")
+            || !statement.has(index + 7, ")")) {
           throw new SqlError(State.UNSUPPORTED, "Write set_config('name', 'value', false).");
         }
         String value = statement.has(index + 4, "null") ? null : statement.value(index + 4);

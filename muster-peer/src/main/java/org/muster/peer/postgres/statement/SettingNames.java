@@ -1,6 +1,5 @@
 package org.muster.peer.postgres.statement;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -9,6 +8,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -38,11 +38,11 @@ final class SettingNames {
     }
   }
 
-/** The values of those unused settings that drivers read. */
+  /** The values of those unused settings that drivers read. */
   static Optional<String> valueWhenUnset(String key) {
     return switch (key) {
       case "default_table_access_method" -> Optional.of("heap");
-case "jit" -> Optional.of("off");
+      case "jit" -> Optional.of("off");
       case "default_transaction_read_only" -> Optional.of("on");
       case "default_transaction_isolation" -> Optional.of("read committed");
       default -> Optional.empty();

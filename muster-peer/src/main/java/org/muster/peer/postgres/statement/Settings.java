@@ -23,16 +23,26 @@ public final class Settings {
   /** The settings that are reported to every client, and never change. */
   public static final ImmutableMap<String, String> FIXED =
       ImmutableMap.of(
-          "server_version", "15.0 (Muster)",
-          "server_version_num", "150000",
-          "server_encoding", "UTF8",
-          "client_encoding", "UTF8",
-          "DateStyle", "ISO, MDY",
-          "IntervalStyle", "postgres",
-          "TimeZone", "UTC",
-          "integer_datetimes", "on",
-"in_hot_standby", "off",
-          "standard_conforming_strings", "on");
+          "server_version",
+          "15.0 (Muster)",
+          "server_version_num",
+          "150000",
+          "server_encoding",
+          "UTF8",
+          "client_encoding",
+          "UTF8",
+          "DateStyle",
+          "ISO, MDY",
+          "IntervalStyle",
+          "postgres",
+          "TimeZone",
+          "UTC",
+          "integer_datetimes",
+          "on",
+          "in_hot_standby",
+          "off",
+          "standard_conforming_strings",
+          "on");
 
   private static final String MIN_COVERAGE = "muster.min_coverage";
   private static final String REQUIRE_SITES = "muster.require_sites";
@@ -182,7 +192,7 @@ public final class Settings {
   String show(String name) throws SqlError {
     return fixed(name)
         .or(() -> Optional.ofNullable(inForce.get(key(name))))
-.or(() -> SettingNames.valueWhenUnset(key(name)))
+        .or(() -> SettingNames.valueWhenUnset(key(name)))
         .orElseThrow(() -> unknown(name));
   }
 

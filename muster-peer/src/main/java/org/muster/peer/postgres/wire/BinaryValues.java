@@ -50,7 +50,7 @@ public final class BinaryValues {
       case SMALLINT -> Shorts.toByteArray(Short.parseShort(text));
       case INTEGER -> Ints.toByteArray(Integer.parseInt(text));
       case OID -> Ints.toByteArray((int) Long.parseLong(text));
-case BIGINT -> Longs.toByteArray(Long.parseLong(text));
+      case BIGINT -> Longs.toByteArray(Long.parseLong(text));
       case REAL -> Ints.toByteArray(Float.floatToIntBits(Float.parseFloat(text)));
       case DOUBLE -> Longs.toByteArray(Double.doubleToLongBits(Double.parseDouble(text)));
       case NUMERIC -> encodeNumeric(new BigDecimal(text));
@@ -76,7 +76,7 @@ case BIGINT -> Longs.toByteArray(Long.parseLong(text));
       case SMALLINT -> Short.toString(buffer.getShort());
       case INTEGER -> Integer.toString(buffer.getInt());
       case OID -> Integer.toUnsignedString(buffer.getInt());
-case BIGINT -> Long.toString(buffer.getLong());
+      case BIGINT -> Long.toString(buffer.getLong());
       case REAL -> Double.toString(buffer.getFloat());
       case DOUBLE -> Double.toString(buffer.getDouble());
       case NUMERIC -> decodeNumeric(buffer).toPlainString();

@@ -20,7 +20,7 @@ public final class Outgoing {
     CLOSED('3'),
     NO_DATA('n'),
     EMPTY_QUERY('I'),
-COPY_DONE('c'),
+    COPY_DONE('c'),
     SUSPENDED('s');
 
     private final char type;
@@ -96,7 +96,8 @@ COPY_DONE('c'),
 
   public void row(List<@Nullable String> values, List<ResultColumn> fields, Formats formats)
       throws IOException {
-ByteArrayDataOutput body = ByteStreams.newDataOutput(16 * values.size()); body.writeShort(values.size());
+    ByteArrayDataOutput body = ByteStreams.newDataOutput(16 * values.size());
+    body.writeShort(values.size());
     for (int index = 0; index < values.size(); index++) {
       String value = values.get(index);
       if (value == null) {

@@ -11,13 +11,13 @@ public enum ValueType {
   INTEGER(23, 4, "int4", "integer"),
   BIGINT(20, 8, "int8", "bigint"),
   OID(26, 4, "oid", "oid"),
-REAL(700, 4, "float4", "real"),
+  REAL(700, 4, "float4", "real"),
   DOUBLE(701, 8, "float8", "double precision"),
   NUMERIC(1700, -1, "numeric", "numeric"),
   TEXT(25, -1, "text", "text"),
   VARCHAR(1043, -1, "varchar", "character varying"),
   NAME(19, 64, "name", "name"),
-DATE(1082, 4, "date", "date"),
+  DATE(1082, 4, "date", "date"),
   TIMESTAMP(1114, 8, "timestamp", "timestamp without time zone"),
   INSTANT(1184, 8, "timestamptz", "timestamp with time zone"),
   INTERVAL(1186, 16, "interval", "interval"),
@@ -28,7 +28,7 @@ DATE(1082, 4, "date", "date"),
   INTEGER_ARRAY(1007, INTEGER),
   BIGINT_ARRAY(1016, BIGINT),
   OID_ARRAY(1028, OID),
-DOUBLE_ARRAY(1022, DOUBLE),
+  DOUBLE_ARRAY(1022, DOUBLE),
   NUMERIC_ARRAY(1231, NUMERIC),
   TEXT_ARRAY(1009, TEXT),
   VARCHAR_ARRAY(1015, VARCHAR),
@@ -76,8 +76,14 @@ DOUBLE_ARRAY(1022, DOUBLE),
 
   /** The type that has this name in SQL or in the catalogue, or else text. */
   public static ValueType named(String name) {
-    return Arrays.stream(values()).filter(type -> type.sqlName.equals(name) || type.shortName.equals(name)
-        || (type.element != null && name.equals(type.element.shortName + "[]"))).findFirst().orElse(TEXT);
+    return Arrays.stream(values())
+        .filter(
+            type ->
+                type.sqlName.equals(name)
+                    || type.shortName.equals(name)
+                    || (type.element != null && name.equals(type.element.shortName + "[]")))
+        .findFirst()
+        .orElse(TEXT);
   }
 
   /** The type of the elements, if this is an array. */
