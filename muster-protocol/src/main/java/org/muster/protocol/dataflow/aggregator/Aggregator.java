@@ -334,10 +334,10 @@ public final class Aggregator implements BlockStore.Listener {
         checkState(sealed.add(site.getSite()), "%s is in two seals", site.getSite());
       }
     }
+    boolean hasEveryLiveSite = sealed.size() == sites.contributed() && sites.awaited().isEmpty();
+    int newlySilent = state == State.COLLECTING && hasEveryLiveSite ? sites.newlySilent() : 0;
     boolean complete =
-        state == State.CLOSED
-            ? sealed.size() >= owed
-            : sealed.size() == sites.contributed() && !sites.expectsMore();
+        state == State.CLOSED ? sealed.size() >= owed : hasEveryLiveSite && newlySilent == 0;
     boolean delivered = published.stream().allMatch(rows -> rows.isDelivered(assignment));
     long overloaded = sites.overloaded();
     if (!complete
@@ -352,6 +352,7 @@ public final class Aggregator implements BlockStore.Listener {
             .addAllSeals(Lists.transform(published, SealedRows::seal))
             .addAllFailures(sites.failures())
             .setComplete(complete)
+            .setNewlySilent(newlySilent)
             .setDelivered(delivered ? assignment.getNumber() : 0);
     List<MissingSite> missing = sites.missingBeside(sealed);
     // While sites are awaited, a change in who is missing is not worth a message by itself,
@@ -360,6 +361,7 @@ public final class Aggregator implements BlockStore.Listener {
         && report.getFailuresCount() == lastReport.getFailuresCount()
         && report.getDelivered() == lastReport.getDelivered()
         && complete == lastReport.getComplete()
+        && newlySilent == lastReport.getNewlySilent()
         && overloaded == reportedOverloaded
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;

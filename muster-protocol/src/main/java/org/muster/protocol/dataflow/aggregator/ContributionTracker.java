@@ -157,10 +157,10 @@ final class ContributionTracker implements Cancellable {
         && in(State.UNREACHABLE).allMatch(site -> detector.isAbsent(site.name));
   }
 
-  /** Whether some site is still worth waiting for. One missed probe does not settle that. */
-  boolean expectsMore() {
-    return in(State.AWAITED).findAny().isPresent()
-        || in(State.UNREACHABLE).anyMatch(site -> job.mayBeBusy(site.name, startedAt, ceiling));
+  /** How many suspected sites are still worth waiting for. One missed probe does not settle that. */
+  int newlySilent() {
+    return (int)
+        in(State.UNREACHABLE).filter(site -> job.mayBeBusy(site.name, startedAt, ceiling)).count();
   }
 
   /** How many sites' rows have come, whether or not they have been taken. */

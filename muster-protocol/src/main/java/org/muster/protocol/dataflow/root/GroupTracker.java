@@ -154,6 +154,14 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return put.isSeeking() || attempts.values().stream().anyMatch(this::mayGiveMore);
   }
 
+  /** How many sites have just fallen silent, if the group awaits only those; otherwise 0. */
+  int newlySilent() {
+    return best()
+        .filter(attempt -> !isAsker(attempt))
+        .map(attempt -> Math.max(0, attempt.report.getNewlySilent()))
+        .orElse(0);
+  }
+
   /** A silent aggregator may be the only one that its group can have. */
   private boolean mayGiveMore(AggregatorAttempt attempt) {
     return switch (attempt.holder.state()) {

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.IntSummaryStatistics;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -71,6 +72,13 @@ final class Root implements Cancellable {
    * one that is cut off.
    */
   private static final double CUT_OFF_SHARE = 0.75;
+
+  /**
+   * The root goes on without newly silent sites if they are at most this share of the sealed ones.
+   * In a large pact some site has always just stalled. When many are silent, a busy machine is the
+   * likelier cause, and in a small pact each site matters more.
+   */
+  private static final double FEW_SILENT = 0.003;
 
   /** Packing may always take this long before the root asks for a backup. */
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
@@ -214,10 +222,19 @@ final class Root implements Cancellable {
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
     if (state != State.REDUCING
-        && (groups.stream().noneMatch(GroupTracker::isAwaited)
+        && (awaitsOnlyAFewSilentSites()
             || job.hasReached(timetable.chooseBy()))) {
       decide(choose());
     }
+  }
+
+  private boolean awaitsOnlyAFewSilentSites() {
+    IntSummaryStatistics silent =
+        groups.stream()
+            .filter(GroupTracker::isAwaited)
+            .mapToInt(GroupTracker::newlySilent)
+            .summaryStatistics();
+    return silent.getMin() > 0 && silent.getSum() <= FEW_SILENT * sitesOf(offers());
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
@@ -277,8 +294,11 @@ final class Root implements Cancellable {
   }
 
   private double shareOf(List<Choice.Offer> offers) {
-    return offers.stream().mapToDouble(offer -> offer.attempt().covered()).sum()
-        / context.overlay().roster().members().size();
+    return (double) sitesOf(offers) / context.overlay().roster().members().size();
+  }
+
+  private static int sitesOf(List<Choice.Offer> offers) {
+    return offers.stream().mapToInt(offer -> offer.attempt().covered()).sum();
   }
 
   private List<Choice.Offer> offers() {
