@@ -17,10 +17,8 @@ public interface Place extends Resources {
     return Optional.empty();
   }
 
-  /**
-   * An aggregate over an exchange, if the batches' order lets them be merged and the heap has room.
-   */
-  default Optional<Pipeline.Held> merged(Aggregate aggregate) {
+  /** The exchange's own merge, if it has been applied to all the received rows together. */
+  default Optional<Aggregate> mergeOf(int exchange) {
     return Optional.empty();
   }
 
