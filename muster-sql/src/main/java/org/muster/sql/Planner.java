@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListReference;
@@ -80,8 +81,50 @@ public final class Planner {
       Instant asOf,
       CostEstimator estimator,
       PassPlanner passes) {
+    return firstPass(sql, attachments, asOf, estimator, passes, _ -> {});
+  }
+
+  /** The same, and shows the reader the statement's tree as it was written. */
+  public Pass firstPass(
+      String sql,
+      Attachments attachments,
+      Instant asOf,
+      CostEstimator estimator,
+      PassPlanner passes,
+      Consumer<QueryTree> reader) {
     return read(
-        sql, (statement, kind) -> firstPass(statement, kind, attachments, asOf, estimator, passes));
+        sql,
+        (statement, kind) ->
+            firstPass(
+                bind(statement, asOf, attachments, reader),
+                kind,
+                asOf,
+                estimator,
+                passes,
+                Distributor::distribute));
+  }
+
+  /**
+   * Plans a local question: in one pass, and for any number of rows. It throws as {@link
+   * #firstPass} does.
+   */
+  public Plan planLocally(
+      String sql,
+      Attachments attachments,
+      Instant asOf,
+      CostEstimator estimator,
+      Consumer<QueryTree> reader) {
+    return read(
+            sql,
+            (statement, kind) ->
+                firstPass(
+                    bind(statement, asOf, attachments, reader),
+                    kind,
+                    asOf,
+                    estimator,
+                    PassPlanner.NEVER,
+                    Distributor::distributeUnbounded))
+        .plan();
   }
 
   /**
@@ -110,15 +153,22 @@ public final class Planner {
     }
   }
 
+  private static QueryTree bind(
+      Syntax statement, Instant asOf, Attachments attachments, Consumer<QueryTree> reader) {
+    QueryTree bound = QueryBinder.bind(statement, asOf, attachments);
+    reader.accept(bound);
+    return bound;
+  }
+
   private Pass firstPass(
-      Syntax statement,
+      QueryTree bound,
       Request.Kind kind,
-      Attachments attachments,
       Instant asOf,
       CostEstimator estimator,
-      PassPlanner passes) {
-    QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
-    Plan plan = checked(Distributor.distribute(Optimizer.optimize(query)));
+      PassPlanner passes,
+      Function<QueryTree, Plan> distributor) {
+    QueryTree query = Optimizer.prepare(bound);
+    Plan plan = checked(distributor.apply(Optimizer.optimize(query)));
     var question = new PassPlanner.Question(query, plan, estimator, asOf);
     Function<Plan, List<String>> explain =
         each -> Explanation.of(each, estimator.estimate(each, asOf), engines);

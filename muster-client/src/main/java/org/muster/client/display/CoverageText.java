@@ -24,12 +24,17 @@ public final class CoverageText {
   /** The line that goes with every answer, and under it who is missing and any warnings. */
   public static String summary(Answer answer) {
     Manifest manifest = answer.manifest();
-    return String.format(
-            Locale.ROOT,
-            "covers %s; %,d missing; answer %s\n",
-            share(manifest.covered().size(), manifest.members()),
-            manifest.missing().size(),
-            answer.id())
+    String headline =
+        answer.local()
+            ? ofLocal(answer)
+            : String.format(
+                Locale.ROOT,
+                "covers %s; %,d missing; answer %s",
+                share(answer),
+                manifest.missing().size(),
+                answer.id());
+    return headline
+        + "\n"
         + missing(manifest.missing())
         + DeclineText.summary(manifest.missing()).stream()
             .map(line -> "  " + TextTable.harmless(line) + "\n")
@@ -37,6 +42,20 @@ public final class CoverageText {
         + answer.warnings().stream()
             .map(warning -> TextTable.harmless("warning: " + warning.message()) + "\n")
             .collect(joining());
+  }
+
+  public static String ofLocal(Answer answer) {
+    Answer.Covered own = answer.manifest().covered().getFirst();
+    return "local: the logs of %s up to batch %d, unmasked; no other site was asked"
+        .formatted(own.site(), own.sequence());
+  }
+
+  /** What an answer covers, of the sites that were asked. */
+  public static String share(Answer answer) {
+    String share = share(answer.manifest().covered().size(), answer.manifest().members());
+    return answer.sites() == null
+        ? share
+        : share + TextTable.harmless(" that were asked (" + answer.sites() + ")");
   }
 
   /** Formats a percentage. It rounds down, so that only full coverage reads as 100%. */
@@ -76,7 +95,8 @@ public final class CoverageText {
     List<List<String>> rows = new ArrayList<>();
     for (Missing site : manifest.missing()) {
       rows.add(
-          List.of(site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", ""));
+          List.of(
+              site.site(), "MISSING: " + site.reason() + DeclineText.brief(site), "", "", "", ""));
     }
     for (Answer.Covered site : manifest.covered()) {
       rows.add(
@@ -84,11 +104,12 @@ public final class CoverageText {
               site.site(),
               stateOf(site),
               Long.toString(site.sequence()),
+              Objects.requireNonNullElse(site.oldestRecord(), ""),
               Objects.requireNonNullElse(site.newestRecord(), ""),
               site.snapshot()));
     }
     return TextTable.of(
-        List.of("site", "state", "sequence", "newest record", "snapshot"),
+        List.of("site", "state", "sequence", "oldest record", "newest record", "snapshot"),
         rows,
         column -> column == 2);
   }

@@ -26,7 +26,6 @@ import org.muster.engine.rows.RowSource;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.NetworkSet;
-import org.muster.engine.rows.ordering.SqlOrder;
 
 /**
  * The operators of the in-memory engine, for one step of one query. Each gives the rows that DuckDB
@@ -48,6 +47,10 @@ public final class InMemoryEngine {
     this.resources = resources;
   }
 
+  public Resources resources() {
+    return resources;
+  }
+
   /** Whether the sort has a small limit, and a first key that is a whole number or a time. */
   public static boolean canFindLeading(Sort sort, List<Type> types) {
 
@@ -57,7 +60,7 @@ public final class InMemoryEngine {
         && sort.getKeysCount() > 0
         && sort.getKeysList().stream()
             .allMatch(key -> key.getColumn() >= 0 && key.getColumn() < types.size())
-        && SqlOrder.suits(types.get(sort.getKeys(0).getColumn()));
+        && TopRows.canCompare(types.get(sort.getKeys(0).getColumn()));
   }
 
   static boolean canRankBy(SortKey key, List<Type> types) {
@@ -98,19 +101,14 @@ public final class InMemoryEngine {
       return project(held, pipeline.outputs());
     }
 
-    return hold(pipeline, Pages.of(pipeline, resources));
-  }
-
-  /** The same, from pages that have been opened. */
-  Pipeline.Held hold(Pipeline pipeline, Pages source) {
-    // Rows that are known not to fit should not be unpacked or paired in vain.
+    Pages source = Pages.of(pipeline, resources);
+    // Rows that are known not to fit should not be unpacked in vain.
     long expected =
         switch (pipeline.source()) {
           case Pipeline.Streamed streamed when pipeline.conditions().isEmpty() ->
               streamed.rows().count();
           case Pipeline.Encoded encoded when encoded.codes().isCounted() ->
               pipeline.countOfEncoded();
-          case Pairs pairs when pipeline.conditions().isEmpty() -> pairs.count();
           default -> source instanceof StoredPages stored ? stored.count() : 0;
         };
     Scalar outputs = outputsOf(pipeline);
@@ -131,12 +129,6 @@ public final class InMemoryEngine {
           aggregate(weighted.get().input(), weighted.get().grouping()), grouping);
     }
     return new Aggregation(input, grouping, resources).result();
-  }
-
-  public Pipeline join(Pipeline left, Pipeline right, HashJoin join) {
-    return join.kind() == Join.Kind.INNER
-        ? new InnerJoin(join, this, resources).run(left, right)
-        : join.probe(left, hold(right), this, resources);
   }
 
   /**
@@ -194,18 +186,9 @@ public final class InMemoryEngine {
    * A semi, anti or mark join, given a function that says which keys have a match. The other
    * columns are read only for the rows that are kept.
    */
-  Pipeline marked(
+  private Pipeline marked(
       Pipeline left, Join.Kind kind, List<Expression> keys, Function<Rows, Vector> matches) {
-    return Pipeline.of(marked(left, Pages.of(left, resources), kind, keys, matches));
-  }
-
-  /** The same, from pages that have been opened. */
-  Pipeline.Held marked(
-      Pipeline left,
-      Pages source,
-      Join.Kind kind,
-      List<Expression> keys,
-      Function<Rows, Vector> matches) {
+    Pages source = Pages.of(left, resources);
     Scalar keysOf = outputsOf(left.project(keys));
     Scalar outputs = outputsOf(left);
     int[] places = new int[Page.MOST_ROWS];
@@ -231,7 +214,7 @@ public final class InMemoryEngine {
     if (kind == Join.Kind.MARK) {
       types.add(Expressions.truth().getType());
     }
-    return gather(pages, types, 0, resources);
+    return Pipeline.of(gather(pages, types, 0, resources));
   }
 
   /** The inputs must have the same types, but for their nullability. */
@@ -256,7 +239,7 @@ public final class InMemoryEngine {
   }
 
   /** Unpacking received rows again would cost more than holding them does. */
-  private Pipeline toReadTwice(Pipeline input) {
+  Pipeline toReadTwice(Pipeline input) {
     return input.source() instanceof Pipeline.Streamed
         ? Pipeline.of(hold(input))
         : input.keepingGroups();
@@ -275,7 +258,12 @@ public final class InMemoryEngine {
         resources.requireHeap(run.size(), Long.BYTES * added.vectors().size());
         new RunPages(held.types(), HeldRows.of(run), List.of(), resources)
             .read()
-            .forEachRemaining(page -> added.append(new Rows(scalars.evaluate(page))));
+            .forEachRemaining(
+                page -> {
+                  Rows values = new Rows(scalars.evaluate(page));
+                  values.vectors().forEach(vector -> resources.requireHeap(vector.textBytes(), 1));
+                  added.append(values);
+                });
       }
       wider.accept(
           new Rows(Stream.concat(run.vectors().stream(), added.vectors().stream()).toList()));

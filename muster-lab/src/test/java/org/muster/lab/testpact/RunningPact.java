@@ -7,12 +7,16 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.muster.peer.configuration.ConfigurationFile;
 
 /**
  * A pact of real processes for the tests of one class, in a static {@code @RegisterExtension}
@@ -21,9 +25,16 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class RunningPact implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
   private final PactDesign design;
   private @Nullable TestPact pact;
+  private String settings = "";
 
   public RunningPact(PactDesign design) {
     this.design = design;
+  }
+
+  /** Gives every site this network as its own, which the default policy then masks. */
+  public RunningPact owning(String network) {
+    settings = "networks = [\"" + network + "\"]\n";
+    return this;
   }
 
   public TestPact get() {
@@ -38,6 +49,11 @@ public final class RunningPact implements BeforeAllCallback, AfterEachCallback, 
     return get().site(number);
   }
 
+  public static Connection connect(PactSite site, String token) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + site.sqlAddress() + "/muster", "any", token);
+  }
+
   /** One counter, summed over the sites that are given. */
   public static long total(List<PactSite> sites, String counter) throws IOException {
     long total = 0;
@@ -50,7 +66,17 @@ public final class RunningPact implements BeforeAllCallback, AfterEachCallback, 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
     PeerCommandLine.prepare();
-    pact = TestPact.up(Files.createTempDirectory("muster-test-"), design);
+    pact = TestPact.found(Files.createTempDirectory("muster-test-"), design);
+    for (PactSite site : settings.isEmpty() ? List.<PactSite>of() : sites()) {
+      Path file = configurationOf(site);
+      Files.writeString(file, settings + Files.readString(file));
+    }
+    pact.start();
+  }
+
+  /** For a site that has a process to itself. */
+  public static Path configurationOf(PactSite site) throws IOException {
+    return ConfigurationFile.within(Path.of(site.command().getLast())).getFirst();
   }
 
   @Override
