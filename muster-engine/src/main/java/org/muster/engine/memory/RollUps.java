@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,6 +58,13 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
             .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
             .map(parts -> ofStretch(parts, format))
             .toList());
+  }
+
+  /** Without those that were made from any other segment. */
+  RollUps ofOnly(Set<Segment> segments) {
+    Predicate<RollUp> stays = rollUp -> segments.containsAll(rollUp.of());
+    return new RollUps(
+        ofMinutes.stream().filter(stays).toList(), ofStretches.stream().filter(stays).toList());
   }
 
   private RollUp ofStretch(List<RollUp> parts, SegmentFormat format) {
