@@ -158,7 +158,9 @@ final class ContributionTracker implements Cancellable {
         && in(State.UNREACHABLE).allMatch(site -> detector.isAbsent(site.name));
   }
 
-  /** How many suspected sites are still worth waiting for. One missed probe does not settle that. */
+  /**
+   * How many suspected sites are still worth waiting for. One missed probe does not settle that.
+   */
   int newlySilent() {
     return (int)
         in(State.UNREACHABLE).filter(site -> job.mayBeBusy(site.name, startedAt, ceiling)).count();

@@ -1,11 +1,11 @@
 package org.muster.protocol.dataflow.root;
 
-import java.util.IntSummaryStatistics;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -224,8 +224,7 @@ final class Root implements Cancellable {
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
     if (state != State.REDUCING
-        && (awaitsOnlyAFewSilentSites()
-            || job.hasReached(timetable.chooseBy()))) {
+        && (awaitsOnlyAFewSilentSites() || job.hasReached(timetable.chooseBy()))) {
       decide(choose());
     }
   }
