@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.scenarios;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -15,7 +16,6 @@ class NewlySilentSitesTest {
   private static final long PAUSE_MILLIS = 2_500;
 
   private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(400, 0.01, 1);
-  private Reply reply;
 
   @Test
   void theRootGoesOnWithoutAFewUnlessTheTermsNeedThem() {
@@ -33,8 +33,9 @@ class NewlySilentSitesTest {
     for (Site site : paused) {
       trial.faults.repairAfter(PAUSE_MILLIS, trial.faults.strike(site, Outage.PAUSE));
     }
-    trial.clients.ask(trial.pact.sites().getFirst(), Shape.HISTOGRAM, terms, got -> reply = got);
+    List<Reply> replies = new ArrayList<>();
+    trial.clients.ask(trial.pact.sites().getFirst(), Shape.HISTOGRAM, terms, replies::add);
     trial.awaitReplies();
-    return ((Reply.Answered) reply).answer().missing().size();
+    return ((Reply.Answered) replies.getFirst()).answer().missing().size();
   }
 }
