@@ -89,6 +89,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - **Known limit:** [A few damaged lines are, byte for byte, sound ones](well-formed-lines-with-two-meanings.md)
 - **Known limit:** [A running total that follows a flow of no duration is taken for a new flow](flow-of-no-duration-counted-again.md)
 - **Known limit:** [A file that state format 2 imported is stored again if it now gives much later times](redated-file-of-format-2-stored-again.md)
+- **Known limit:** [A line without a year was stored again under another year](lines-in-another-year-stored-again.md)
 - [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - [A blocklist that was cut or zeroed replaced the good one without a complaint](cut-blocklist-blocked-too-much.md)
 - [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
@@ -191,6 +192,10 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [Standard elements of NetFlow and IPFIX were passed over, and the row was stored anyway](standard-flow-elements-were-passed-over.md)
 - [A window over a million partitions gave each row another partition's value](window-gave-another-partitions-value.md)
 - [A time's type hung on how it was sent or spelled](a-times-type-hung-on-how-it-was-sent.md)
+- [Undoing or replacing an import lost rows](corrections-lost-rows.md)
+- [An empty window frame had a negative count](empty-frame-had-a-negative-count.md)
+- [A collector's losses showed only once it could commit them](gaps-needed-a-commit.md)
+- [A restore brought back rows that had been withdrawn or erased](restore-brought-back-withdrawn-rows.md)
 
 ## Crashes and hangs
 
@@ -276,14 +281,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 - **Known limit:** [Sites with all their batches stay `recovering` after five neighbours lose their disks](five-neighbours-lost-their-disks.md)
 - **Open:** [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
-- **Open:** [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - **Known limit:** [Many sites that lost their disks together wait for members that are gone for good](many-wiped-sites-wait-for-destroyed-ones.md)
 - **Known limit:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
-- **Open:** [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - **Known limit:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Open:** [Newcomers and wiped sites can wait for each other when the founders are gone](newcomers-and-wiped-sites-wait-for-each-other.md)
 - **Open:** [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
+- [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
+- [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - [A site that joined with a full disk can stay a newcomer after it has every answer](once-full-newcomer-never-counts.md)
 - [A pact's only member was `recovering` after its marks are linked or given to their own owner](only-member-recovers-after-its-marks-are-touched.md)
 - [The last member of a pact was `recovering` if it started together with a newcomer](last-member-was-told-it-lost-logs.md)
