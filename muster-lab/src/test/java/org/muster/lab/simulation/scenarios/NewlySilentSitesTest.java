@@ -1,8 +1,8 @@
 package org.muster.lab.simulation.scenarios;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.query.Terms;

@@ -227,8 +227,7 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING
-        && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
