@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -75,6 +76,13 @@ final class Root implements Cancellable {
    * one that is cut off.
    */
   private static final double CUT_OFF_SHARE = 0.75;
+
+  /**
+   * The root goes on without newly silent sites if they are at most this share of the sealed ones.
+   * In a large pact some site has always just stalled. When many are silent, a busy machine is the
+   * likelier cause, and in a small pact each site matters more.
+   */
+  private static final double FEW_SILENT = 0.003;
 
   /** Packing may always take this long before the root asks for a backup. */
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
@@ -219,10 +227,18 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING
-        && (groups.stream().noneMatch(GroupTracker::isAwaited) || turn.isTimeToChoose())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
+  }
+
+  private boolean awaitsOnlyAFewSilentSites() {
+    IntSummaryStatistics silent =
+        groups.stream()
+            .filter(GroupTracker::isAwaited)
+            .mapToInt(GroupTracker::newlySilent)
+            .summaryStatistics();
+    return silent.getMin() > 0 && silent.getSum() <= FEW_SILENT * sitesOf(offers());
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
@@ -284,8 +300,11 @@ final class Root implements Cancellable {
   }
 
   private double shareOf(List<Choice.Offer> offers) {
-    return offers.stream().mapToDouble(offer -> offer.attempt().covered()).sum()
-        / context.addressed(query).size();
+    return (double) sitesOf(offers) / context.addressed(query).size();
+  }
+
+  private static int sitesOf(List<Choice.Offer> offers) {
+    return offers.stream().mapToInt(offer -> offer.attempt().covered()).sum();
   }
 
   private List<Choice.Offer> offers() {
