@@ -56,3 +56,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 5% of the records from {{ $labels.source }} at {{ $labels.instance }} cannot be read."
+
+      - alert: MusterExporterSilent
+        expr: muster_exporter_silent == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Exporter {{ $labels.exporter }} of {{ $labels.source }} at {{ $labels.instance }} has fallen silent. /v1/sources gives its address."
+
+      # A lost datagram counts as one record, though most hold dozens.
+      - alert: MusterExporterLosing
+        expr: |
+          increase(muster_exporter_lost_records_total[15m]) + increase(muster_exporter_lost_datagrams_total[15m])
+            > 0.001 * increase(muster_exporter_records_total[15m])
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Datagrams from exporter {{ $labels.exporter }} of {{ $labels.source }} at {{ $labels.instance }} keep getting lost."

@@ -25,6 +25,11 @@ public interface RecordSink {
   /** Takes a record to hold, evidence about held ones, or a gap, in order with the rows. */
   void remark(Remark remark);
 
+  /** Takes a gap that a sender's sequence numbers show. */
+  default void lost(SequenceLoss loss) {
+    remark(loss.gap());
+  }
+
   /** Takes a row that a record gives, beside its others, only if an option says so. */
   default void supplement(Row row) {
     row(row);

@@ -1,5 +1,6 @@
 package org.muster.ingest.netflow;
 
+import org.muster.ingest.SequenceLoss;
 import com.google.common.hash.Hashing;
 import java.util.function.Consumer;
 import org.muster.ingest.packets.SequenceGaps;
@@ -57,7 +58,7 @@ final class MessageStream {
    */
   private int inclusiveVotes;
 
-  MessageStream(Header first, Count count, Consumer<Gap> gaps) {
+  MessageStream(Header first, Count count, Consumer<SequenceLoss> gaps) {
     beginning = Stretch.from(first);
     stretch = beginning;
     lastSequence = first.sequence();
@@ -66,7 +67,7 @@ final class MessageStream {
             ? 1
             : 0;
     numbers =
-        new SequenceGaps(
+        new SequenceGaps(first.exporter().sender(), 
             numbersOf(first, count, inclusiveVotes),
             first.exporter().version() != Exporter.NETFLOW_V9,
             gaps);
@@ -131,7 +132,7 @@ final class MessageStream {
         .setInclusiveVotes(inclusiveVotes);
   }
 
-  static MessageStream restore(SavedTemplates.Position saved, Consumer<Gap> gaps) {
+  static MessageStream restore(SavedTemplates.Position saved, Consumer<SequenceLoss> gaps) {
     Header last =
         new Header(
             Sender.of(saved.getPorts(0)), saved.getExportMillis(), 0, 0, saved.getSequence());

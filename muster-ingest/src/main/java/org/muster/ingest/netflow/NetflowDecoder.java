@@ -105,8 +105,7 @@ public final class NetflowDecoder {
     replies = new Replies(collector != null);
     Consumer<Gap> gaps = collector == null ? _ -> {} : sink::remark;
     numbering =
-        new Numbering(
-            gaps,
+        new Numbering(collector == null ? _ -> {} : sink::lost,
             sender ->
                 settled.addAll(
                     List.of(

@@ -1,5 +1,6 @@
 package org.muster.ingest.netflow;
 
+import org.muster.ingest.SequenceLoss;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.LinkedHashMap;
@@ -15,7 +16,7 @@ import org.muster.store.Gap;
 final class Numbering {
   private static final int MOST_SENDERS = 10_000;
 
-  private final Consumer<Gap> gaps;
+  private final Consumer<SequenceLoss> gaps;
   private final Consumer<Sender> whenSeparate;
   private final Cache<Sender, MessageStream> streams = bounded();
   private final Cache<Exporter, Sender> latest = bounded();
@@ -25,7 +26,7 @@ final class Numbering {
   /**
    * @param whenSeparate hears of each port that proves to be a device of its own
    */
-  Numbering(Consumer<Gap> gaps, Consumer<Sender> whenSeparate) {
+  Numbering(Consumer<SequenceLoss> gaps, Consumer<Sender> whenSeparate) {
     this.gaps = gaps;
     this.whenSeparate = whenSeparate;
   }

@@ -1,5 +1,6 @@
 package org.muster.ingest.packets;
 
+import org.muster.ingest.SequenceLoss;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -38,7 +39,8 @@ public final class SequenceGaps {
   private record Hole(long fromMillis, long toMillis, long noticedAt) {}
 
   private final boolean numbersRecords;
-  private final Consumer<Gap> gaps;
+  private final Consumer<SequenceLoss> gaps;
+private final String sender;
 
   /** By numbers that do not wrap. */
   private final RangeMap<Long, Hole> holes = TreeRangeMap.create();
@@ -50,7 +52,8 @@ public final class SequenceGaps {
   /**
    * @param numbersRecords the numbers count records, and not messages
    */
-  public SequenceGaps(Message first, boolean numbersRecords, Consumer<Gap> gaps) {
+  public SequenceGaps(String sender, Message first, boolean numbersRecords, Consumer<SequenceLoss> gaps) {
+this.sender = sender;
     this.numbersRecords = numbersRecords;
     this.gaps = gaps;
     last = first;
@@ -126,13 +129,13 @@ public final class SequenceGaps {
       Hole hole = missing.getValue();
       if (hole.noticedAt() < millis) {
         long count = missing.getKey().upperEndpoint() - missing.getKey().lowerEndpoint();
-        gaps.accept(
-            new Gap(
+        Gap gap = new Gap(
                 Table.FLOWS,
                 hole.fromMillis(),
                 hole.toMillis(),
                 GapCause.SEQUENCE_GAP,
-                numbersRecords ? count : null));
+                numbersRecords ? count : null);
+gaps.accept(new SequenceLoss(sender, count, gap));
         each.remove();
       }
     }

@@ -1,5 +1,6 @@
 package org.muster.ingest.sflow;
 
+import org.muster.ingest.SequenceLoss;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -48,7 +49,7 @@ public final class SflowDecoder {
   private record Agent(String sender, ByteString id) {}
 
   private final RecordSink sink;
-  private final Consumer<Gap> gaps;
+  private final Consumer<SequenceLoss> gaps;
   private final Map<Agent, SequenceGaps> agents =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -61,7 +62,7 @@ public final class SflowDecoder {
     this(sink, _ -> {});
   }
 
-  public SflowDecoder(RecordSink sink, Consumer<Gap> gaps) {
+  public SflowDecoder(RecordSink sink, Consumer<SequenceLoss> gaps) {
     this.sink = sink;
     this.gaps = gaps;
   }
@@ -120,7 +121,7 @@ public final class SflowDecoder {
     if (numbers != null) {
       numbers.giveUpBefore(Long.MAX_VALUE);
     }
-    agents.put(agent, new SequenceGaps(datagram, false, gaps));
+    agents.put(agent, new SequenceGaps(agent.sender(), datagram, false, gaps));
   }
 
   /** Decodes one sample. It has its own length, so a bad one does not spoil the next. */

@@ -64,7 +64,7 @@ final class NetflowCollector {
     this.disk = disk;
     this.fileName = fileName;
     decoder =
-        new NetflowDecoder(new ToSource(), subject -> settled.forEach(each -> each.add(subject)));
+        new NetflowDecoder(new ForwardingSink(() -> sink, () -> {}), subject -> settled.forEach(each -> each.add(subject)));
     boolean stale = false;
     try {
       Optional<ByteString> saved = disk.read(fileName);
@@ -93,7 +93,7 @@ final class NetflowCollector {
     return new DatagramReceiver.Handler() {
       @Override
       public void received(InetSocketAddress sender, ByteBuffer datagram) {
-        decode(source, sender, datagram);
+        decode(source.from(sender.getAddress()), sender, datagram);
       }
 
       @Override
@@ -197,30 +197,5 @@ final class NetflowCollector {
     return System.nanoTime() / 1_000_000;
   }
 
-  private final class ToSource implements RecordSink {
-    @Override
-    public void row(Row row) {
-      sink.row(row);
-    }
-
-    @Override
-    public void remark(Remark remark) {
-      sink.remark(remark);
-    }
-
-    @Override
-    public void runningTotal(RunningTotal total) {
-      sink.runningTotal(total);
-    }
-
-    @Override
-    public void skipped() {
-      sink.skipped();
-    }
-
-    @Override
-    public void malformed(String place, MalformedException problem) {
-      sink.malformed(place, problem);
-    }
-  }
+  
 }

@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.SequenceLoss;
+import java.net.InetAddress;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.Closeable;
@@ -109,6 +111,17 @@ final class RowQueue implements RecordSink, Closeable {
     if (remark instanceof HeldRecord held) {
       account(held.asGap(causeIf(taken), System.currentTimeMillis()));
     }
+  }
+
+  @Override
+  public void lost(SequenceLoss loss) {
+    status.exporters().noteLoss(loss);
+    remark(loss.gap());
+  }
+
+  /** Returns the sink for one sender's records. */
+  RecordSink from(InetAddress sender) {
+    return status.exporters().from(sender.getHostAddress(), this);
   }
 
   @Override

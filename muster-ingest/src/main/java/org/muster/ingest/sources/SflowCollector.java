@@ -12,14 +12,22 @@ final class SflowCollector implements DatagramReceiver.Handler {
   private final SflowDecoder decoder;
   private final Clock clock;
 
-  SflowCollector(RecordSink sink, Clock clock) {
+  private final RowQueue queue;
+
+  /** That of the agent whose datagram is being decoded. */
+  private RecordSink sink;
+
+  SflowCollector(RowQueue queue, Clock clock) {
+    this.queue = queue;
+    sink = queue;
     this.clock = clock;
-    decoder = new SflowDecoder(sink, sink::remark);
+    decoder = new SflowDecoder(new ForwardingSink(() -> sink, () -> {}), queue::lost);
   }
 
   @Override
   public void received(InetSocketAddress sender, ByteBuffer datagram) {
-    decoder.decode(sender.getAddress().getHostAddress(), datagram, clock.millis());
+    sink = queue.from(sender.getAddress());
+decoder.decode(sender.getAddress().getHostAddress(), datagram, clock.millis());
   }
 
   @Override

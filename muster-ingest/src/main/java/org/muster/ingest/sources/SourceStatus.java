@@ -31,7 +31,8 @@ public final class SourceStatus {
   private final boolean continuous;
   private final Ticker ticker;
   private final RecordTally tally = new RecordTally();
-  private volatile @Nullable String trouble;
+  private final Exporters exporters;
+private volatile @Nullable String trouble;
   private @Nullable String missing;
   private long missingUntilNanos;
   private long storedAtNanos;
@@ -51,6 +52,7 @@ public final class SourceStatus {
     this.name = name;
     this.continuous = continuous;
     this.ticker = ticker;
+exporters = new Exporters(ticker);
     storedAtNanos = ticker.read();
     periodStartNanos = storedAtNanos;
   }
@@ -64,11 +66,17 @@ public final class SourceStatus {
     return tally;
   }
 
+  /** Returns the senders of a source that listens. Other sources have none. */
+  public Exporters exporters() {
+    return exporters;
+  }
+
   /** Returns what keeps the source from working at present. It quotes no log line. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble)
         .or(this::missingRecords)
-        .or(() -> continuous ? lackOfRows() : Optional.empty());
+        .or(() -> continuous ? lackOfRows() : Optional.empty())
+.or(exporters::trouble);
   }
 
   private synchronized Optional<String> missingRecords() {

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.RecordSink;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.Entry.comparingByValue;
@@ -82,7 +83,7 @@ final class SyslogServer implements Closeable {
         .toString()
         .replace("\0", "")
         .lines()
-        .forEach(line -> parsers.acceptDatagramLine(sender, line, queue));
+        .forEach(line -> parsers.acceptDatagramLine(sender, line, queue.from(sender.getAddress())));
   }
 
   private void acceptAll(ServerSocket server) {
@@ -139,7 +140,8 @@ final class SyslogServer implements Closeable {
   private void serve(Socket socket) {
     String sender = socket.getInetAddress().getHostAddress();
     LineParser parser = parsers.forConnection();
-    LineReader lines = null;
+    RecordSink sink = queue.from(socket.getInetAddress());
+LineReader lines = null;
     try (socket) {
       // A quiet sender is not hung up on, since its next message would be lost. A dead one is
       // found.
@@ -152,7 +154,7 @@ final class SyslogServer implements Closeable {
           Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
         if (fits(message, sender)) {
-          parser.accept(message, () -> sender, queue);
+          parser.accept(message, () -> sender, sink);
         }
       }
     } catch (MalformedException e) {
@@ -164,7 +166,7 @@ final class SyslogServer implements Closeable {
     }
     String rest = lines == null ? null : lines.rest();
     if (rest != null && fits(rest, sender)) {
-      parser.acceptUnterminated(rest, () -> sender, queue);
+      parser.acceptUnterminated(rest, () -> sender, sink);
     }
   }
 

@@ -46,7 +46,7 @@ class SequenceNumbersTest {
     "not numbered, 0@0 0@1 0@2, 0"
   })
   void inEachProtocol(String history, String arrivals, long lost) {
-    SflowDecoder sflow = new SflowDecoder(found, found::remark);
+    SflowDecoder sflow = new SflowDecoder(found, found::lost);
     for (String arrival : arrivals.split(" ", -1)) {
       int number = Integer.parseInt(arrival.split("@", -1)[0]);
       int second = Integer.parseInt(arrival.split("@", -1)[1]);

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import com.google.common.net.InetAddresses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -146,6 +147,23 @@ class SourcesTest {
     await(() -> tally().stored() == 1 + 4 + 3 && tally().malformedInAll() == 2);
     assertThat(count(store, Table.FIREWALL)).isEqualTo(8);
     assertThat(tally().malformed()).containsOnlyKeys(DropReason.TOO_LONG, DropReason.BAD_SYNTAX);
+  }
+
+  @Test
+  void lossesAreCountedForTheExporterThatHadThem() throws Exception {
+    sources.collectFlows(new ListeningAddress(address, List.of()), templates);
+    for (int step = 1; step <= 2; step++) {
+      try (DatagramSocket exporter = new DatagramSocket(0, InetAddresses.forString("127.0.0." + step))) {
+        for (int message = 0; message < 4; message++) {
+          byte[] bytes = Exports.ipfix(EXPORT_SECONDS, 100 + step * message, 0, Exports.flowSets(Map.of(150, EXPORT_SECONDS, 1, 40)));
+          exporter.send(new DatagramPacket(bytes, bytes.length, address));
+        }
+      }
+    }
+    Exporters exporters = sources.statuses().getFirst().exporters();
+    await(() -> exporters.reports().stream().anyMatch(each -> each.lostRecords() == 3));
+    assertThat(exporters.reports()).map(each -> each.address() + " " + each.records() + " " + each.lostRecords())
+        .containsExactly("127.0.0.1 4 0", "127.0.0.2 4 3");
   }
 
   @Test

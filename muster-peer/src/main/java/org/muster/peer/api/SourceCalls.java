@@ -1,5 +1,6 @@
 package org.muster.peer.api;
 
+import org.muster.ingest.sources.Exporters;
 import static org.muster.peer.api.Replies.JSON;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -32,7 +33,17 @@ public final class SourceCalls {
       ObjectNode malformed = entry.putObject("malformed");
       tally.malformed().forEach((reason, count) -> malformed.put(reason.toString(), count));
       tally.latestProblems().forEach(entry.putArray("latest_problems")::add);
+      ArrayNode exporters = entry.putArray("exporters");
+      source.exporters().reports().forEach(exporter -> describe(exporter, exporters.addObject()));
     }
     return reply;
+  }
+
+  private static void describe(Exporters.Report exporter, ObjectNode entry) {
+    entry.put("address", exporter.address()).put("number", exporter.number()).put("records", exporter.records())
+        .put("records_in_last_minute", exporter.recordsInLastMinute())
+        .put("seconds_since_last_record", exporter.sinceLastRecord().toSeconds())
+        .put("usual_pause_seconds", exporter.usualPause().toSeconds()).put("silent", exporter.silent())
+        .put("lost_datagrams", exporter.lostDatagrams()).put("lost_records", exporter.lostRecords());
   }
 }

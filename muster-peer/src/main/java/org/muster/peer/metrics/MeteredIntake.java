@@ -26,7 +26,7 @@ import org.muster.store.LogBatch;
  */
 final class MeteredIntake implements TableCalls.Intake {
   private final TableCalls.Intake intake;
-  private final List<SourceStatus> sources;
+  private final SourceMetrics sources;
   private final Histogram durations;
   private final LongAdder stored = new LongAdder();
   private final LongAdder skipped = new LongAdder();
@@ -38,7 +38,7 @@ final class MeteredIntake implements TableCalls.Intake {
       PrometheusRegistry registry,
       Histogram durations) {
     this.intake = intake;
-    this.sources = sources;
+    this.sources = new SourceMetrics(sources, registry);
     this.durations = durations;
     CounterWithCallback.builder()
         .name("muster_ingest_records")
@@ -95,18 +95,16 @@ final class MeteredIntake implements TableCalls.Intake {
     return "failed";
   }
 
-  /** A source's name holds a path or an address, so its label is its format and its position. */
+  
   private void report(CounterWithCallback.Callback samples) {
     samples.call(stored.doubleValue(), "http", "stored");
     samples.call(skipped.doubleValue(), "http", "skipped");
     samples.call(malformed.doubleValue(), "http", "malformed");
-    int position = 0;
-    for (SourceStatus source : sources) {
-      String label = source.name().replaceFirst("(?s) .*", "") + "-" + ++position;
+    sources.forEachSource((label, source) -> {
       RecordTally tally = source.tally();
       samples.call((double) tally.stored(), label, "stored");
       samples.call((double) tally.skipped(), label, "skipped");
       samples.call((double) tally.malformedInAll(), label, "malformed");
-    }
+    });
   }
 }

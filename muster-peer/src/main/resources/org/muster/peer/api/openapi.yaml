@@ -243,6 +243,21 @@ paths:
                         skipped: {type: integer}
                         malformed: {type: object, additionalProperties: {type: integer}}
                         latest_problems: {type: array, items: {type: string}}
+                        exporters:
+                          description: The addresses that have sent records to a source that listens.
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              address: {type: string}
+                              number: {type: integer, description: Its label in the metrics.}
+                              records: {type: integer}
+                              records_in_last_minute: {type: integer}
+                              seconds_since_last_record: {type: integer}
+                              usual_pause_seconds: {type: integer}
+                              silent: {type: boolean}
+                              lost_datagrams: {type: integer, description: Of NetFlow v9 and sFlow.}
+                              lost_records: {type: integer, description: Of NetFlow v5 and IPFIX.}
         default: {$ref: "#/components/responses/Error"}
   /v1/batches:
     get:

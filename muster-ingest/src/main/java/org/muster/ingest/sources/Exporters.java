@@ -1,0 +1,154 @@
+package org.muster.ingest.sources;
+
+import com.google.common.base.Ticker;
+import java.util.List;
+import java.util.LinkedHashMap;
+import org.muster.ingest.RecordSink;
+import java.util.Map;
+import java.util.Collections;
+import java.time.Duration;
+import org.muster.ingest.SequenceLoss;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Watches each address that sends records to one listener, so that none falls silent unnoticed. */
+public final class Exporters {
+  /** UDP's senders are easily forged. Newcomers are left out, since a silent one must not be. */
+  private static final int MOST_WATCHED = 1_000;
+
+  /** An exporter has no usual pause until it has sent in this many different seconds. */
+  private static final int BURSTS_TO_LEARN = 5;
+
+  private static final int PAUSES_TO_SILENCE = 3;
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+  private static final long MINUTE = Duration.ofMinutes(1).toNanos();
+  private static final long HOUR = Duration.ofHours(1).toNanos();
+  private static final long WEEK = Duration.ofDays(7).toNanos();
+
+  /**
+   * What is known of one exporter.
+   *
+   * @param number stands for the address where that must not be shown
+   * @param lostDatagrams by the sequence numbers of NetFlow v9 and sFlow
+   * @param lostRecords by those of NetFlow v5 and IPFIX, which number records instead
+   */
+  public record Report(String address, int number, long records, long recordsInLastMinute, Duration sinceLastRecord,
+      Duration usualPause, boolean silent, long lostDatagrams, long lostRecords) {}
+
+  private final Ticker ticker;
+  private final Map<String, Watch> watched = new LinkedHashMap<>();
+  private int numbered;
+
+  Exporters(Ticker ticker) {
+    this.ticker = ticker;
+  }
+
+  /** Returns a sink that passes everything on, and counts the records as this sender's. */
+  RecordSink from(String address, RecordSink sink) {
+    return new ForwardingSink(() -> sink, () -> noteRecord(address));
+  }
+
+  private synchronized void noteRecord(String address) {
+    long now = ticker.read();
+    Watch watch = watched.get(address);
+    if (watch == null && watched.size() < MOST_WATCHED) {
+      watch = new Watch(address, ++numbered, now);
+      watched.put(address, watch);
+    }
+    if (watch != null) {
+      watch.noteRecord(now);
+    }
+  }
+
+  synchronized void noteLoss(SequenceLoss loss) {
+    Watch watch = watched.get(loss.sender());
+    if (watch != null && loss.gap().records() == null) {
+      watch.lostDatagrams += loss.numbers();
+    } else if (watch != null) {
+      watch.lostRecords += loss.numbers();
+    }
+  }
+
+  /** In the order of their first records. One that has been silent for a week is forgotten. */
+  public synchronized List<Report> reports() {
+    long now = ticker.read();
+    watched.values().removeIf(watch -> now - watch.lastRecord > (watch.isRegular() ? WEEK : HOUR));
+    return watched.values().stream().map(watch -> watch.report(now)).toList();
+  }
+
+  Optional<String> trouble() {
+    List<Report> silent = reports().stream().filter(Report::silent).toList();
+    return silent.stream().findFirst().map(first ->
+        "its exporter %s has sent no record for %d s, though it usually pauses for %d s at most%s".formatted(
+            first.address(), first.sinceLastRecord().toSeconds(), first.usualPause().toSeconds(),
+            silent.size() > 1 ? ", and /v1/sources names " + (silent.size() - 1) + " more" : ""));
+  }
+
+  /** Its times are the ticker's nanoseconds. */
+  private static final class Watch {
+    private final String address;
+    private final int number;
+
+    /** The longest pauses of the last week, by when they ended. */
+    private final TreeMap<Long, Long> pauses = new TreeMap<>();
+
+    private long records;
+    private long bursts = 1;
+    private long lastBurst;
+    private long lastRecord;
+    private long minuteStart;
+    private long inThisMinute;
+    private long inLastMinute;
+    private long lostDatagrams;
+    private long lostRecords;
+
+    Watch(String address, int number, long now) {
+      this.address = address;
+      this.number = number;
+      lastBurst = now;
+      minuteStart = now;
+    }
+
+    void noteRecord(long now) {
+      if (now - lastBurst >= SECOND) {
+        notePause(now);
+      }
+      turnMinute(now);
+      inThisMinute++;
+      records++;
+      lastRecord = now;
+    }
+
+    private void notePause(long now) {
+      pauses.headMap(now - WEEK).clear();
+      pauses.put(now, now - lastBurst);
+      if (pauses.size() > 2) {
+        pauses.values().remove(Collections.min(pauses.values()));
+      }
+      lastBurst = now;
+      bursts++;
+    }
+
+    private void turnMinute(long now) {
+      long minutes = (now - minuteStart) / MINUTE;
+      if (minutes > 0) {
+        inLastMinute = minutes == 1 ? inThisMinute : 0;
+        inThisMinute = 0;
+        minuteStart += minutes * MINUTE;
+      }
+    }
+
+    boolean isRegular() {
+      return bursts >= BURSTS_TO_LEARN;
+    }
+
+    Report report(long now) {
+      turnMinute(now);
+      // The second longest, so that a quiet night is usual and a single outage is not.
+      long usual = pauses.isEmpty() ? 0 : Collections.min(pauses.values());
+      long silence = now - lastRecord;
+      return new Report(address, number, records, inLastMinute, Duration.ofNanos(silence), Duration.ofNanos(usual),
+          isRegular() && silence > Math.max(MINUTE, PAUSES_TO_SILENCE * usual), lostDatagrams, lostRecords);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package org.muster.ingest.sources;
+
+import org.muster.store.Remark;
+import org.muster.ingest.SequenceLoss;
+import org.muster.store.HeldRecord;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.MalformedException;
+import org.muster.core.schema.Row;
+import java.util.function.Supplier;
+import org.muster.ingest.totals.RunningTotal;
+
+/**
+ * Passes on what a listener's decoder finds.
+ *
+ * @param atRecord runs for each record that is to be stored or held
+ */
+record ForwardingSink(Supplier<RecordSink> target, Runnable atRecord) implements RecordSink {
+  @Override
+  public void row(Row row) {
+    atRecord.run();
+    target.get().row(row);
+  }
+
+  @Override
+  public void remark(Remark remark) {
+    if (remark instanceof HeldRecord) {
+      atRecord.run();
+    }
+    target.get().remark(remark);
+  }
+
+  @Override
+  public void runningTotal(RunningTotal total) {
+    atRecord.run();
+    target.get().runningTotal(total);
+  }
+
+  @Override
+  public void lost(SequenceLoss loss) {
+    target.get().lost(loss);
+  }
+
+  @Override
+  public void skipped() {
+    target.get().skipped();
+  }
+
+  @Override
+  public void malformed(String place, MalformedException problem) {
+    target.get().malformed(place, problem);
+  }
+}
