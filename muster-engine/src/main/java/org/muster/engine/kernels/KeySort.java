@@ -24,7 +24,7 @@ public final class KeySort {
     if (keys.length < count) {
       int room = count + count / 4;
       keys = new long[room];
-      places = new int[room];
+      places = places.length < room ? new int[room] : places;
       spareKeys = new long[room];
       sparePlaces = new int[room];
     }
@@ -33,6 +33,15 @@ public final class KeySort {
       deal(0, count, differences, 0);
     }
     insertAll(keys, places, count);
+    return places;
+  }
+
+  /** The same places as they are, for a reader to whom the order does not matter. */
+  public int[] unsorted(int count) {
+    places = places.length < count ? new int[count + count / 4] : places;
+    for (int i = 0; i < count; i++) {
+      places[i] = i;
+    }
     return places;
   }
 

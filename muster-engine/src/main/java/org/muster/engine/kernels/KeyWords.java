@@ -13,14 +13,25 @@ public final class KeyWords {
    */
   public static long pack(
       long[] values, int from, int to, long base, int shift, long kept, long[] words) {
-    long factor = 1L << shift;
     long all = 0;
     for (int row = from; row < to; row++) {
       long excess = values[row] - base;
       all |= excess;
-      words[row - from] = (words[row - from] & kept) | (excess * factor);
+      words[row - from] = (words[row - from] & kept) | (excess << shift);
     }
     return all;
+  }
+
+  /** Moves a least and a greatest value apart, until those of some rows lie between them. */
+  public static void widen(long[] values, int from, int to, long[] ends) {
+    long least = ends[0];
+    long greatest = ends[1];
+    for (int row = from; row < to; row++) {
+      least = Math.min(least, values[row]);
+      greatest = Math.max(greatest, values[row]);
+    }
+    ends[0] = least;
+    ends[1] = greatest;
   }
 
   /** Sets one bit for each marked row. Gives 1 if there is any, or else 0. */
@@ -101,6 +112,25 @@ public final class KeyWords {
   public static void lookUp(long[] codes, int rows, int firstCode, int[] table, long[] values) {
     for (int row = 0; row < rows; row++) {
       values[row] = table[(int) codes[row] - firstCode];
+    }
+  }
+
+  /** Makes NULLs of the rows whose word has a bit. Says whether any has. */
+  public static boolean unpackMarks(
+      long[] words, int[] picks, int count, int shift, long[] values, boolean[] nulls) {
+    long any = 0;
+    for (int row = 0; row < count; row++) {
+      long mark = words[picks[row]] >>> shift & 1;
+      nulls[row] = mark != 0;
+      values[row] &= mark - 1;
+      any |= mark;
+    }
+    return any != 0;
+  }
+
+  public static void number(int first, int count, int[] rows) {
+    for (int i = 0; i < count; i++) {
+      rows[i] = first + i;
     }
   }
 

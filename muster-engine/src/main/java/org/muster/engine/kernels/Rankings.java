@@ -1,8 +1,35 @@
 package org.muster.engine.kernels;
 
+import java.util.Arrays;
 /** Loops that find the rows which can be among a ranking's first. */
 public final class Rankings {
   private Rankings() {}
+
+  /** Of some values with these bits inverted. It is the least long if there are fewer. */
+  public static long nthGreatest(long[] values, int rows, long inversion, int n) {
+    long[] heap = new long[n];
+    Arrays.fill(heap, Long.MIN_VALUE);
+    for (int row = 0; row < rows; row++) {
+      long value = values[row] ^ inversion;
+      if (value > heap[0]) {
+        replaceLeast(heap, value);
+      }
+    }
+    return heap[0];
+  }
+
+  private static void replaceLeast(long[] heap, long value) {
+    int place = 0;
+    for (int child = 1; child < heap.length; child = 2 * place + 1) {
+      child += child + 1 < heap.length && heap[child + 1] < heap[child] ? 1 : 0;
+      if (heap[child] >= value) {
+        break;
+      }
+      heap[place] = heap[child];
+      place = child;
+    }
+    heap[place] = value;
+  }
 
   /**
    * Writes the rows whose value, with some bits inverted, reaches the bar, and counts them. Few do,

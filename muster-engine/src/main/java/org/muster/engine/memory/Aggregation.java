@@ -39,7 +39,7 @@ import org.muster.engine.rows.ordering.KeyHashes;
  */
 final class Aggregation {
   private static final int CODES_IN_RANGE = 1 << 15;
-  private static final int ROWS_IN_RANGE = 1 << 15;
+  private static final int ROWS_IN_RANGE = 1 << 16;
   private static final long MOST_BYTES = 48 << 20;
 
   /** Arrays that one range has made larger than this would only slow down the next. */
@@ -133,6 +133,10 @@ final class Aggregation {
     return keys.leader().isPresent();
   }
 
+  boolean hasOnePart() {
+ return keys.parts().size() == 1;
+ }
+
   long mostGroups() {
     return Math.max(1, pages.mostRows());
   }
@@ -152,15 +156,15 @@ final class Aggregation {
     boolean isDense = keyFields.size() == 1 && keys.mayVisit(end());
     return endOfRange(
         from,
-        isDense ? CODES_IN_RANGE : end(),
+        keys.mayVisit(end()) ? CODES_IN_RANGE : end(),
         growsWithRows || !isDense ? ROWS_IN_RANGE : Integer.MAX_VALUE);
   }
 
   /**
-   * The groups whose first part is from one code to just before another. Each run is sorted by that
+   * The groups whose first part is from one code to just before another. Each run can be sorted by that
    * part, and is the room that is given, filled anew.
    */
-  Iterator<Rows> read(int fromCode, int toCode, Rows room) {
+  Iterator<Rows> read(int fromCode, int toCode, boolean sorted, Rows room) {
     return new AbstractIterator<>() {
       private final Deque<Partition> partitions = new ArrayDeque<>();
       private final int end = roundUp(toCode);
@@ -176,7 +180,7 @@ final class Aggregation {
             partitions.push(new Partition(0, 0));
           }
           Partition next = partitions.pop();
-          if (!group(from, to, next, room)) {
+          if (!group(from, to, next, sorted, room)) {
             for (int part = 0; part < 1 << BITS_OF_A_SPLIT; part++) {
               partitions.push(
                   new Partition(next.bits + BITS_OF_A_SPLIT, next.number | part << next.bits));
@@ -204,7 +208,7 @@ final class Aggregation {
   }
 
   /** Says whether the groups were few enough. However it ends, nothing is left of its rows. */
-  private boolean group(int from, int to, Partition partition, Rows result) {
+  private boolean group(int from, int to, Partition partition, boolean sorted, Rows result) {
     boolean isReusable = false;
     try {
       keys.turnTo(from, to);
@@ -219,7 +223,7 @@ final class Aggregation {
       }
       result.clear();
       List<Vector> fields = result.vectors();
-      numbers.drain(
+      numbers.drain(sorted, 
           totals,
           fields.subList(0, keyFields.size()),
           fields.subList(keyFields.size(), fields.size()));

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.function.Function;
 import com.google.common.collect.AbstractIterator;
 import java.util.Collections;
 import java.util.Iterator;
@@ -27,6 +28,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
   private final Scalar outputs;
   private final Rows run;
   private final Heap heap;
+  private final boolean pagesAscend;
   private Iterator<Page> range = Collections.emptyIterator();
   private int nextCode;
   private long reservedBytes;
@@ -35,6 +37,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     this.pages = pages;
     this.leader = leader;
     this.heap = heap;
+ pagesAscend = pages instanceof RunPages runs && runs.hasDistinctCodes() && leader.equals(Subnets.ofOneAddress(leader.column()));
     CodedRows coded = pages.coded().orElseThrow();
     dictionary = coded.dictionaryOf(leader.column());
     outputs = coded.interpreter().compile(pipeline.outputs());
@@ -42,23 +45,26 @@ final class AscendingRuns extends AbstractIterator<Rows> {
   }
 
   /**
-   * Present if the first of these outputs that is no constant is the address by which the rows can
-   * be read, or its subnet.
+   * The rows in the order of some columns, if they have codes. Unless the first column that is no
+   * constant is the address by which they can be read, or its subnet, they are all sorted. Groups
+   * that are too many for that come by ranges anyway, which only packs less well.
    */
   static Optional<Iterator<Rows>> of(Pipeline pipeline, List<Integer> order, Resources resources) {
     if (!(pipeline.source() instanceof CodedSource source)) {
       return Optional.empty();
     }
+    Pages pages = Pages.of(pipeline, resources);
+    Function<Subnets, Iterator<Rows>> byRanges =
+        leader -> new AscendingRuns(pipeline, pages, leader, resources);
     return order.stream()
         .map(pipeline.outputs()::get)
         .filter(output -> !output.hasLiteral())
         .findFirst()
         .flatMap(first -> Subnets.of(first, source))
-        .flatMap(
-            leader ->
-                Optional.of(Pages.of(pipeline, resources))
-                    .filter(pages -> pages.sortedBy().equals(Optional.of(leader.column())))
-                    .map(pages -> new AscendingRuns(pipeline, pages, leader, resources)));
+        .filter(leader -> pages.sortedBy().equals(Optional.of(leader.column())))
+        .map(byRanges)
+        .or(() -> SortedCodes.of(pipeline, pages, order, resources))
+        .or(() -> pages.sortedBy().map(Subnets::ofOneAddress).map(byRanges));
   }
 
   @Override
@@ -71,6 +77,9 @@ final class AscendingRuns extends AbstractIterator<Rows> {
         nextCode = leader.roundUp(dictionary, pages.endOfRange(from, mostCodes, ROWS_IN_RANGE));
         range = pages.read(from, nextCode);
       }
+      if (pagesAscend && range.hasNext()) {
+ return new Rows(outputs.evaluate(range.next()));
+ }
       while (hasRoom() && range.hasNext()) {
         run.append(new Rows(outputs.evaluate(range.next())));
       }

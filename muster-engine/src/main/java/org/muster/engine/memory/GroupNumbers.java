@@ -22,8 +22,8 @@ sealed interface GroupNumbers {
 
   long bytes();
 
-  /** Moves all the groups to empty vectors, by their first key unless that is text. */
-  void drain(Totals totals, List<Vector> keys, List<Vector> measures);
+  /** Moves all the groups to empty vectors, if so asked by their first key unless that is text. */
+  void drain(boolean sorted, Totals totals, List<Vector> keys, List<Vector> measures);
 
   /** Every key that is possible has its own number, whose digits are the key's fields. */
   final class Dense implements GroupNumbers {
@@ -95,7 +95,7 @@ sealed interface GroupNumbers {
     }
 
     @Override
-    public void drain(Totals totals, List<Vector> keys, List<Vector> measures) {
+    public void drain(boolean sorted, Totals totals, List<Vector> keys, List<Vector> measures) {
       present = present.length < count ? new int[count] : present;
       // Without keys there is one group, even if it has no rows.
       int size = keys.isEmpty() ? 1 : totals.withRows(count, present);
@@ -144,8 +144,8 @@ sealed interface GroupNumbers {
     }
 
     @Override
-    public void drain(Totals totals, List<Vector> keys, List<Vector> measures) {
-      int[] order = table.order(sort);
+    public void drain(boolean sorted, Totals totals, List<Vector> keys, List<Vector> measures) {
+      int[] order = sorted ? table.order(sort) : sort.unsorted(table.count());
       table.copyKeys(order, table.count(), keys);
       totals.drain(order, table.count(), measures);
       table.clear();

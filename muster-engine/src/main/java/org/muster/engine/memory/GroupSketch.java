@@ -1,5 +1,12 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.Field;
+import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import org.muster.engine.kernels.Rankings;
+import org.muster.engine.kernels.Sketching;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.ArrayList;
@@ -28,20 +35,22 @@ final class GroupSketch {
   /** Fewer rows are grouped about as quickly as they are sketched. */
   private static final int LEAST_ROWS = 2 * Page.MOST_ROWS;
 
-  /** A bucket that reaches this weight stays there, and so is heavy by any threshold. */
-  private static final long UNBOUNDED = 1L << 61;
+  /** The rows of one page, and the hashes of their keys. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Hashed(Segment segment, int[] rows, int[] hashes) {}
 
   private final Pipeline input;
   private final StoredPages pages;
   private final long[] weights;
 
-  /** For each page, the bucket of each row. */
-  private final List<int[]> bucketsOfRows = new ArrayList<>();
+  private final int shift;
+  private final List<Hashed> hashed = new ArrayList<>();
 
   private GroupSketch(Pipeline input, StoredPages pages, int buckets) {
     this.input = input;
     this.pages = pages;
     weights = new long[buckets];
+ shift = Integer.numberOfLeadingZeros(buckets) + 1;
   }
 
   /** Whether the groups are likely to be many. They are if an address is one of several keys. */
@@ -75,12 +84,12 @@ final class GroupSketch {
       return Optional.empty();
     }
     StoredPages pages = (StoredPages) Pages.of(input, resources);
-    long rows = pages.count();
+    long rows = pages.mostRows();
     if (rows < LEAST_ROWS) {
       return Optional.empty();
     }
     int buckets = (int) Math.min(mostBuckets, 2 * Long.highestOneBit(rows));
-    resources.requireHeap(rows + 2L * buckets, Integer.BYTES);
+    resources.requireHeap(rows + buckets, Long.BYTES);
     CodedRows coded = pages.coded().orElseThrow();
     GroupSketch sketch = new GroupSketch(input, pages, buckets);
     sketch.fill(
@@ -93,18 +102,7 @@ final class GroupSketch {
 
   /** The greatest weight that so many buckets reach. */
   long weightOfHeaviest(int buckets) {
-    LongPriorityQueue heaviest = new LongHeapPriorityQueue();
-    long bar = -1;
-    for (long weight : weights) {
-      if (weight > bar) {
-        heaviest.enqueue(weight);
-        if (heaviest.size() > buckets) {
-          heaviest.dequeueLong();
-        }
-        bar = heaviest.size() < buckets ? -1 : heaviest.firstLong();
-      }
-    }
-    return heaviest.firstLong();
+    return Rankings.nthGreatest(weights, weights.length, 0, buckets);
   }
 
   /**
@@ -112,73 +110,42 @@ final class GroupSketch {
    * this weight or more, or that has a NULL for a weight.
    */
   Pipeline groupsOfAtLeast(long weight) {
-    long least = Math.min(weight, UNBOUNDED);
-    byte[] isHeavy = new byte[weights.length];
-    for (int bucket = 0; bucket < isHeavy.length; bucket++) {
-      isHeavy[bucket] = (byte) (weights[bucket] >= least ? 1 : 0);
+    long least = Math.clamp(weight, 0, Sketching.UNBOUNDED);
+    Map<Segment, IntArrayList> chosen = new HashMap<>();
+    int[] kept = new int[Page.MOST_ROWS];
+    for (Hashed page : hashed) {
+      int count = Sketching.keep(page.hashes, shift, weights, least, page.rows, kept);
+      IntArrayList rows = chosen.computeIfAbsent(page.segment, _ -> new IntArrayList());
+      rows.addElements(rows.size(), kept, 0, count);
     }
-    Iterator<int[]> buckets = bucketsOfRows.iterator();
     Pipeline.Stored all = (Pipeline.Stored) input.source();
+    // The chosen rows have met the conditions.
     return new Pipeline(
-        all.only(pages.keeping((_, places) -> keep(isHeavy, buckets.next(), places))),
-        input.conditions(),
+        all.only(pages.selectionOf(Maps.transformValues(chosen, IntArrayList::toIntArray))),
+        List.of(),
         input.outputs());
   }
 
-  private static int keep(byte[] isHeavy, int[] buckets, int[] rows) {
-    int kept = 0;
-    for (int i = 0; i < buckets.length; i++) {
-      rows[kept] = i;
-      kept += isHeavy[buckets[i]];
-    }
-    return kept;
-  }
-
   private void fill(Scalar keys, Optional<Scalar> weight) {
-
-    long[] hashes = new long[Page.MOST_ROWS];
-    for (Iterator<Page> all = pages.read(); all.hasNext(); ) {
-      Page page = all.next();
-      int count = page.size();
-      int[] buckets = new int[count];
-      bucketsOfRows.add(buckets);
-      if (count > 0) {
-
-        Arrays.fill(hashes, 0, count, 0);
-        keys.evaluate(page).forEach(field -> KeyHashes.include(hashes, field));
-        toBuckets(hashes, weights.length - 1, buckets);
-        weight.ifPresentOrElse(
-            each -> add(each.evaluate(page).getFirst(), buckets, weights),
-            () -> count(buckets, weights));
-      }
-    }
+    pages.forEach(
+        (segment, page) -> {
+          int[] hashes = new int[page.size()];
+          hashed.add(new Hashed(segment, Arrays.copyOf(page.rows(), page.size()), hashes));
+          for (Vector field : keys.evaluate(page)) {
+            boolean isText = field.field() == Field.VARCHAR;
+            Sketching.include(isText ? field.placesIn(String::hashCode) : field.values(), hashes);
+          }
+          weight.ifPresentOrElse(
+              each -> add(each.evaluate(page).getFirst(), hashes),
+              () -> Sketching.count(hashes, shift, weights));
+        });
   }
 
-  private static void toBuckets(long[] hashes, int mask, int[] buckets) {
-    for (int row = 0; row < buckets.length; row++) {
-      buckets[row] = (int) hashes[row] & mask;
-    }
-  }
-
-  private static void count(int[] buckets, long[] weights) {
-    for (int bucket : buckets) {
-      weights[bucket]++;
-    }
-  }
-
-  /** A negative number would lower the bound on the other groups in its bucket, so it weighs 0. */
-  private static void add(Vector added, int[] buckets, long[] weights) {
-    long[] values = added.narrowValues();
-    for (int row = 0; row < buckets.length; row++) {
-      long positive = values[row] & ~(values[row] >> 63);
-      long room = UNBOUNDED - weights[buckets[row]];
-      weights[buckets[row]] = positive < room ? UNBOUNDED - room + positive : UNBOUNDED;
-    }
+  private void add(Vector added, int[] hashes) {
+    Sketching.add(hashes, shift, added.narrowValues(), weights);
     boolean[] nulls = added.nulls();
-    for (int row = 0; nulls != null && row < buckets.length; row++) {
-      if (nulls[row]) {
-        weights[buckets[row]] = UNBOUNDED;
-      }
+    if (nulls != null) {
+      Sketching.unbound(hashes, shift, nulls, weights);
     }
   }
 }

@@ -41,7 +41,7 @@ final class Grouped implements Pipeline.Computed {
       int to = aggregation.endOfRange(keptUntil);
       List<Rows> copies = new ArrayList<>();
       long bytes = 0;
-      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, room); runs.hasNext(); ) {
+      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, aggregation.hasRanges(), room); runs.hasNext(); ) {
         Rows copy = Rows.empty(room.fields());
         copy.append(runs.next());
         if (keptBytes + bytes > MOST_KEPT_BYTES || !heap.reserveSpareHeap(copy.bytes())) {
@@ -79,16 +79,27 @@ final class Grouped implements Pipeline.Computed {
 
   @Override
   public Iterator<RunPages.Run> runs() {
-    return new Reader().runs(0, aggregation.end());
+    return new Reader(false).runs(0, aggregation.end());
   }
 
   @Override
   public Optional<RunPages.Ranges> ranges() {
-    return aggregation.hasRanges() ? Optional.of(new Reader()) : Optional.empty();
+    return aggregation.hasRanges() ? Optional.of(new Reader(true)) : Optional.empty();
   }
 
   private final class Reader implements RunPages.Ranges {
     private final Rows room = Rows.empty(Field.of(types));
+
+    private final boolean sorts;
+
+    Reader(boolean sorts) {
+      this.sorts = sorts;
+    }
+
+    @Override
+    public boolean hasDistinctCodes() {
+      return aggregation.hasOnePart();
+    }
 
     @Override
     public int column() {
@@ -116,7 +127,7 @@ final class Grouped implements Pipeline.Computed {
       return Iterators.concat(
           ready.iterator(),
           Iterators.transform(
-              aggregation.read(Math.max(from, keptUntil), to, room), RunPages.Run::of));
+              aggregation.read(Math.max(from, keptUntil), to, sorts, room), RunPages.Run::of));
     }
 
     private int countBefore(Rows run, int code) {

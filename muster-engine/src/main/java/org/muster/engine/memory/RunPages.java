@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.KeyWords;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -24,6 +25,9 @@ final class RunPages implements Pages {
   /** Reads runs as {@link Pages} reads the rows of a range. */
   interface Ranges {
     int column();
+
+ /** Whether no two rows have the same code. */
+ boolean hasDistinctCodes();
 
     int endOfRange(int fromCode, int mostCodes, long mostRows);
 
@@ -113,6 +117,10 @@ final class RunPages implements Pages {
     return ranges.map(Ranges::column);
   }
 
+  boolean hasDistinctCodes() {
+ return ranges.filter(Ranges::hasDistinctCodes).isPresent();
+ }
+
   @Override
   public int endOfRange(int fromCode, int mostCodes, long most) {
     return ranges.orElseThrow().endOfRange(fromCode, mostCodes, most);
@@ -145,9 +153,7 @@ final class RunPages implements Pages {
       protected @Nullable Page computeNext() {
         while (next < run.end) {
           int count = Math.min(rows.length, run.end - next);
-          for (int i = 0; i < count; i++) {
-            rows[i] = next + i;
-          }
+          KeyWords.number(next, count, rows);
           next += count;
           for (int i = 0; i < conditions.size() && count > 0; i++) {
             count = conditions.get(i).select(page.turnTo(block, rows, count), rows, rows);

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import java.util.function.BiConsumer;
+import java.util.Objects;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -23,12 +25,6 @@ import org.muster.engine.rows.ValueSet;
  * most segments whole. A page has rows of one segment, so the codes of its sources ascend.
  */
 final class StoredPages implements Pages {
-  /** Chooses some of a page's rows. */
-  interface PageFilter {
-    /** Writes their places in the page, in ascending order, and says how many they are. */
-    int choose(Page page, int[] places);
-  }
-
   private record Bar(int place, ValueSet values) {}
 
   private final CodedRows stored;
@@ -41,6 +37,9 @@ final class StoredPages implements Pages {
   private @Nullable Reading ofRanges;
   private @Nullable Bar bar;
   private long count = -1;
+  private long mostRows = -1;
+  private @Nullable SegmentScan largest;
+  private int rowsOfLargest;
 
   StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
     TimeWindow window = source.windowOf(conditions);
@@ -89,26 +88,33 @@ final class StoredPages implements Pages {
   /** A bound on the number of rows, for which none is read. */
   @Override
   public long mostRows() {
-    return mostRows(0, Integer.MAX_VALUE);
-  }
-
-  private long mostRows(int fromCode, int toCode) {
-    long rows = 0;
-    for (SegmentScan scan : scans) {
-      scan.seek(fromCode, toCode);
-      rows += scan.skipAll();
+    if (mostRows < 0) {
+      mostRows = 0;
+      for (SegmentScan scan : scans) {
+        scan.seek(0, Integer.MAX_VALUE);
+        int rows = scan.skipAll();
+        mostRows += rows;
+        if (rows > rowsOfLargest) {
+          rowsOfLargest = rows;
+          largest = scan;
+        }
+      }
     }
-    return rows;
+    return mostRows;
   }
 
-  /**
-   * Where a range of sources may end, so as to have at most so many codes and rows, or one code.
-   */
+  /** Judges by the largest segment, since each search misses the cache several times. */
+  private long rowsWithin(int fromCode, int toCode) {
+    SegmentScan sample = Objects.requireNonNull(largest);
+    sample.seek(fromCode, toCode);
+    return sample.skipAll() * mostRows / rowsOfLargest;
+  }
+
   @Override
   public int endOfRange(int fromCode, int mostCodes, long mostRows) {
     int codes = Math.min(mostCodes, stored.dictionaryOf(sortedBy.orElseThrow()).size() - fromCode);
-    while (codes > 1) {
-      long rows = mostRows(fromCode, fromCode + codes);
+    while (codes > 1 && mostRows() > mostRows) {
+      long rows = rowsWithin(fromCode, fromCode + codes);
       if (rows <= mostRows) {
         break;
       }
@@ -162,23 +168,17 @@ final class StoredPages implements Pages {
     return ofRanges.pages(fromCode, toCode);
   }
 
-  /** The rows that a filter chooses, from each of the pages that {@link #read()} gives. */
-  Pipeline.Selection keeping(PageFilter filter) {
-    Map<Segment, IntArrayList> chosen = new HashMap<>();
-    int[] places = new int[Page.MOST_ROWS];
+  /** Gives the pages of {@link #read()}, each with its segment. */
+  void forEach(BiConsumer<Segment, Page> reader) {
     Reading reading = new Reading(scans);
-    for (Iterator<Page> pages = reading.pages(0, Integer.MAX_VALUE); pages.hasNext(); ) {
-      Page page = pages.next();
-      int kept = filter.choose(page, places);
-      if (kept > 0) {
-        IntArrayList rows =
-            chosen.computeIfAbsent(
-                reading.own.get(reading.current).segment(), _ -> new IntArrayList());
-        rows.addElements(rows.size(), page.narrowTo(places, kept).rows(), 0, kept);
-      }
-    }
-    return new Pipeline.Selection(
-        recent, Map.copyOf(Maps.transformValues(chosen, IntArrayList::toIntArray)));
+    reading
+        .pages(0, Integer.MAX_VALUE)
+        .forEachRemaining(page -> reader.accept(reading.own.get(reading.current).segment(), page));
+  }
+
+  /** Of some rows of each segment, which ascend. */
+  Pipeline.Selection selectionOf(Map<Segment, int[]> rows) {
+    return new Pipeline.Selection(recent, Map.copyOf(rows));
   }
 
   /** The room and the places of one reader. */

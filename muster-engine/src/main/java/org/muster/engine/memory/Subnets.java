@@ -10,10 +10,14 @@ import org.muster.core.plan.Expression;
  * neighbouring codes, so the first of those can stand for it.
  */
 record Subnets(int column, int ipv4Bits, int ipv6Bits) {
+  static Subnets ofOneAddress(int column) {
+ return new Subnets(column, 32, 128);
+ }
+
   /** Present if the expression is a column of addresses, or their subnets. */
   static Optional<Subnets> of(Expression expression, CodedSource source) {
     if (expression.hasColumn()) {
-      return Optional.of(new Subnets(expression.getColumn(), 32, 128))
+      return Optional.of(ofOneAddress(expression.getColumn()))
           .filter(_ -> source.isAddress(expression.getColumn()));
     }
     List<Expression> arguments = expression.getCall().getArgumentsList();

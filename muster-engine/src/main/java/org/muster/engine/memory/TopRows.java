@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Expression;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -32,6 +33,7 @@ final class TopRows {
 
   private final Pipeline input;
   private final Resources resources;
+  private final Pages pages;
   private final List<Type> types;
   private final List<SortKey> keys;
   private final int[][] fieldsOfKeys;
@@ -53,6 +55,7 @@ final class TopRows {
   TopRows(Pipeline input, Sort sort, Resources resources) {
     this.input = input;
     this.resources = resources;
+    pages = Pages.of(input, resources);
     types = input.types();
     keys =
         sort.getKeysList().stream()
@@ -76,7 +79,6 @@ final class TopRows {
 
   /** The rows that are within the sort's limit, in its order, and any that tie with the last. */
   Pipeline.Held run() {
-    Pages pages = Pages.of(input, resources);
     pages.read(keys.getFirst().getDescending()).forEachRemaining(this::offer);
     trim();
     resources.releaseHeap(reservedBytes - held.bytes());
@@ -118,9 +120,7 @@ final class TopRows {
     if (bar != null && bar.vector(fieldsOfKeys[0][0]).isPlain()) {
       least = bar.vector(fieldsOfKeys[0][0]).value(0);
     } else if (bar == null && page.size() > wanted) {
-      long[] sorted = Arrays.copyOf(first.values(), page.size());
-      Arrays.sort(sorted);
-      least = sorted[inversion == 0 ? sorted.length - wanted : wanted - 1];
+      least = Rankings.nthGreatest(first.values(), page.size(), inversion, wanted) ^ inversion;
     } else {
       return;
     }
@@ -138,6 +138,7 @@ final class TopRows {
       Rows last = held.pick(new int[] {order[count - 1]}, 1);
       last.vectors().forEach(Vector::dropUnusedMarks);
       bar = last;
+ raise(last.vector(fieldsOfKeys[0][0]));
       if (!isTotal) {
         compare(
             key -> Arrays.stream(fieldsOfKeys[key]).mapToObj(held::vector).toList(),
@@ -150,6 +151,21 @@ final class TopRows {
     }
     held = held.pick(order, count);
     sizeToTrim = count + Math.max(count, LEAST_SURPLUS);
+  }
+
+  /** Has a scan of the logs pass over the rows, and whole minutes, that are below the bar. */
+  private void raise(Vector last) {
+    Expression key = input.outputs().get(keys.getFirst().getColumn());
+    if (pages instanceof StoredPages stored
+        && key.hasColumn()
+        && last.isPlain()
+        && SIGNED.contains(last.field())) {
+      boolean descends = keys.getFirst().getDescending();
+      stored.raise(
+          key.getColumn(),
+          descends ? last.value(0) : Long.MIN_VALUE,
+          descends ? Long.MAX_VALUE : last.value(0));
+    }
   }
 
   /** Gives each row a verdict, which is negative if it comes before the other row. */

@@ -48,8 +48,8 @@ final class KeyLayout {
     for (int field = 0; field < added.size(); field++) {
       long[] ends =
           earlier == null ? new long[] {Long.MAX_VALUE, Long.MIN_VALUE} : earlier.ranges.get(field);
-      include(known.get(field).values, 0, count, ends);
-      include(added.get(field).values, from, to, ends);
+      KeyWords.widen(known.get(field).values, 0, count, ends);
+      KeyWords.widen(added.get(field).values, from, to, ends);
       ranges.add(ends);
       boolean hasNulls =
           added.get(field).nulls != null || (earlier != null && earlier.nulls.get(field).mask != 0);
@@ -58,17 +58,6 @@ final class KeyLayout {
     }
     values.replaceAll(this::fromTheTop);
     nulls.replaceAll(this::fromTheTop);
-  }
-
-  private static void include(long[] values, int from, int to, long[] ends) {
-    long least = ends[0];
-    long greatest = ends[1];
-    for (int row = from; row < to; row++) {
-      least = values[row] < least ? values[row] : least;
-      greatest = values[row] > greatest ? values[row] : greatest;
-    }
-    ends[0] = least;
-    ends[1] = greatest;
   }
 
   private Place allotRange(long least, long greatest) {
@@ -158,12 +147,10 @@ final class KeyLayout {
     KeyWords.unpack(
         packed[place.word], picks, count, place.base, place.shift, place.mask, target.values());
     Place mark = nulls.get(field);
-    long[] marks = packed[mark.word];
-    long bit = mark.mask << mark.shift;
-    for (int row = 0; bit != 0 && row < count; row++) {
-      if ((marks[picks[row]] & bit) != 0) {
-        target.setNull(row);
-      }
+    if (mark.mask != 0
+        && !KeyWords.unpackMarks(
+            packed[mark.word], picks, count, mark.shift, target.values(), target.allNulls())) {
+      target.dropUnusedMarks();
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import org.muster.engine.kernels.Probing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.muster.engine.rows.operators.KeyLayout.Lane;
  * A hash table that numbers distinct keys from zero, in the order in which it first sees them. Keys
  * are equal if their bits are, and NULL equals NULL. It serves grouping, joins and IN lists.
  *
- * <p>Rows are taken some thousands at a time. Loops without branches first try each row's own slot,
+ * <p>Rows are taken some thousands at a time. To find keys, loops without branches first try each row's own slot,
  * so that the processor can wait for many cache misses at once. Only the other rows are then probed
  * one by one.
  */
@@ -54,12 +55,14 @@ public final class KeyTable {
 
   private int count;
   private long rowsToCome;
+  private double shareOfNew;
 
   // The rows at hand: their packed words, their hashes, and the places of those that need probing.
   private long[][] words = {};
   private long[] hashes = {};
   private long[] differences = {};
   private int[] unresolved = {};
+  private int[] found = {};
 
   public KeyTable(List<Field> fields) {
     dictionaries = Rows.empty(fields);
@@ -105,48 +108,29 @@ public final class KeyTable {
       if (count == 0) {
         append(0);
       }
-      int missing = tryOwnSlots(to - from, numbers, from);
       rowsToCome -= to - from;
-      makeRoom(count + missing, (double) missing / (to - from));
       if (keys.length == 1) {
-        addOneWord(missing, numbers, from);
+        int before = count;
+        makeRoom(count + to - from + 1, shareOfNew);
+        count = Probing.add(words[0], to - from, seed, slots, keys[0], count, found);
+        shareOfNew = (double) (count - before) / (to - from);
       } else {
-        addSeveralWords(missing, numbers, from);
+        addSeveralWords(to - from);
       }
+      System.arraycopy(found, 0, numbers, from, to - from);
     }
   }
 
-  private void addSeveralWords(int missing, int[] numbers, int first) {
+  private void addSeveralWords(int rows) {
+    int missing = tryOwnSlots(rows);
+    makeRoom(count + missing, (double) missing / rows);
     for (int i = 0; i < missing; i++) {
       int row = unresolved[i];
       int slot = slotOf(row);
       if (slots[slot] == 0 && !matches(0, row)) {
         slots[slot] = append(row);
       }
-      numbers[first + row] = slots[slot];
-    }
-  }
-
-  /** The same for the usual keys, without a call for each row. */
-  private void addOneWord(int missing, int[] numbers, int first) {
-    int[] table = slots;
-    long[] known = keys[0];
-    long[] rows = words[0];
-    for (int i = 0; i < missing; i++) {
-      int row = unresolved[i];
-      long key = rows[row];
-      int slot = (int) (mix(seed ^ key) >>> Integer.SIZE) & (table.length - 1);
-      int number = table[slot];
-      while (number != 0 && known[number] != key) {
-        slot = (slot + 1) & (table.length - 1);
-        number = table[slot];
-      }
-      if (known[number] != key) {
-        number = count++;
-        known[number] = key;
-        table[slot] = number;
-      }
-      numbers[first + row] = number;
+      found[row] = slots[slot];
     }
   }
 
@@ -162,7 +146,8 @@ public final class KeyTable {
       int to = Math.min(size, from + ROWS_AT_A_TIME);
       makeRoomAtHand(to - from);
       boolean allFit = layout.pack(lanes, from, to, words);
-      int missing = tryOwnSlots(to - from, numbers, from);
+      int missing = tryOwnSlots(to - from);
+ System.arraycopy(found, 0, numbers, from, to - from);
       for (int i = 0; i < missing; i++) {
         int row = unresolved[i];
         if (numbers[from + row] == 0) {
@@ -238,6 +223,7 @@ public final class KeyTable {
       hashes = new long[room];
       differences = new long[room];
       unresolved = new int[room];
+ found = new int[room];
       words = new long[words.length][room];
     }
   }
@@ -260,89 +246,30 @@ public final class KeyTable {
    * Writes what the slot of each row at hand holds. Notes the rows for which that is another key,
    * and counts them.
    */
-  private int tryOwnSlots(int size, int[] numbers, int first) {
+  private int tryOwnSlots(int size) {
     if (keys.length == 1) {
-      return tryOneWord(words[0], size, numbers, first);
+      return Probing.tryOwnSlots(words[0], size, seed, slots, keys[0], found, unresolved);
     }
     hash(words, 0, size, hashes);
-    readSlots(slots, hashes, size, numbers, first);
+    Probing.readSlots(slots, hashes, size, found);
     for (int word = 0; word < keys.length; word++) {
-      compare(keys[word], words[word], size, numbers, first, word == 0 ? 0 : -1, differences);
+      Probing.compare(keys[word], words[word], size, found, word == 0 ? 0 : -1, differences);
     }
-    return selectNonZero(differences, size, unresolved);
-  }
-
-  /** The same for the usual keys, in one loop. */
-  private int tryOneWord(long[] rows, int size, int[] numbers, int first) {
-    int[] table = slots;
-    long[] known = keys[0];
-    int[] places = unresolved;
-    long start = seed;
-    int missing = 0;
-    for (int row = 0; row < size; row++) {
-      long key = rows[row];
-      int number = table[(int) (mix(start ^ key) >>> Integer.SIZE) & (table.length - 1)];
-      numbers[first + row] = number;
-      long difference = known[number] ^ key;
-      places[missing] = row;
-      missing += (int) ((difference | -difference) >>> 63);
-    }
-    return missing;
+    return Probing.selectNonZero(differences, size, unresolved);
   }
 
   private void hash(long[][] packed, int from, int to, long[] target) {
-    long[] first = packed[0];
-    long start = seed;
-    for (int row = from; row < to; row++) {
-      target[row - from] = mix(start ^ first[row]);
-    }
+    Probing.hash(packed[0], from, to, seed, target);
     for (int word = 1; word < packed.length; word++) {
-      long[] lane = packed[word];
-      for (int row = from; row < to; row++) {
-        target[row - from] = mix(target[row - from] ^ lane[row]);
-      }
+      Probing.hashFurther(packed[word], from, to, target);
     }
-  }
-
-  private static long mix(long value) {
-    long product = value * SplitMix.GOLDEN_RATIO;
-    return (product ^ (product >>> 32)) * SplitMix.GOLDEN_RATIO;
-  }
-
-  private static void readSlots(int[] slots, long[] hashes, int size, int[] numbers, int first) {
-    int mask = slots.length - 1;
-    for (int row = 0; row < size; row++) {
-      numbers[first + row] = slots[(int) (hashes[row] >>> Integer.SIZE) & mask];
-    }
-  }
-
-  private static void compare(
-      long[] known,
-      long[] rows,
-      int size,
-      int[] numbers,
-      int first,
-      long kept,
-      long[] differences) {
-    for (int row = 0; row < size; row++) {
-      differences[row] = (differences[row] & kept) | (known[numbers[first + row]] ^ rows[row]);
-    }
-  }
-
-  private static int selectNonZero(long[] values, int size, int[] places) {
-    int selected = 0;
-    for (int row = 0; row < size; row++) {
-      places[selected] = row;
-      selected += (int) ((values[row] | -values[row]) >>> 63);
-    }
-    return selected;
   }
 
   /** The slot that holds the key of a row at hand, or the empty one where it belongs. */
   private int slotOf(int row) {
     int[] table = slots;
-    long hash = keys.length == 1 ? mix(seed ^ words[0][row]) : hashes[row];
-    int slot = (int) (hash >>> Integer.SIZE) & (table.length - 1);
+    long hash = keys.length == 1 ? Probing.mix(seed ^ words[0][row]) : hashes[row];
+    int slot = Probing.slotOf(hash, table);
     while (table[slot] != 0 && !matches(table[slot], row)) {
       slot = (slot + 1) & (table.length - 1);
     }
@@ -391,13 +318,7 @@ public final class KeyTable {
     for (int from = 1; from < count; from += some.length) {
       int to = Math.min(count, from + some.length);
       hash(keys, from, to, some);
-      for (int number = from; number < to; number++) {
-        int slot = (int) (some[number - from] >>> Integer.SIZE) & (slotCount - 1);
-        while (table[slot] != 0) {
-          slot = (slot + 1) & (slotCount - 1);
-        }
-        table[slot] = number;
-      }
+      Probing.enter(some, from, to, table);
     }
     slots = table;
   }

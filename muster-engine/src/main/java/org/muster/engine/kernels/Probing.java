@@ -1,0 +1,114 @@
+package org.muster.engine.kernels;
+
+/**
+ * The loops of a hash table with linear probing. A slot holds a key's number, or zero if it is
+ * empty. Key 0 is not entered: a row that finds an empty slot is compared with it anyway.
+ */
+public final class Probing {
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+  private Probing() {}
+
+  public static long mix(long value) {
+    long product = value * GOLDEN_RATIO;
+    return (product ^ (product >>> 32)) * GOLDEN_RATIO;
+  }
+
+  /**
+   * For keys of one word, writes what each row's own slot holds. Notes the rows for which that is
+   * another key, and counts them.
+   */
+  public static int tryOwnSlots(
+      long[] words, int rows, long seed, int[] slots, long[] keys, int[] numbers, int[] missed) {
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      long key = words[row];
+      int number = slots[slotOf(mix(seed ^ key), slots)];
+      numbers[row] = number;
+      missed[count] = row;
+      count += isNonZero(keys[number] ^ key);
+    }
+    return count;
+  }
+
+  /**
+   * Writes the number of each row's key, which is one word. New keys get the numbers from {@code
+   * count} on, and there must be room for them. Returns the new count.
+   */
+  public static int add(
+      long[] words, int rows, long seed, int[] slots, long[] keys, int count, int[] numbers) {
+    int next = count;
+    for (int row = 0; row < rows; row++) {
+      long key = words[row];
+      int slot = slotOf(mix(seed ^ key), slots);
+      int number = slots[slot];
+      int differs = isNonZero(keys[number] ^ key);
+      // Whether a key is new cannot be predicted, so only a collision takes a branch.
+      while ((number & -differs) != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+        number = slots[slot];
+        differs = isNonZero(keys[number] ^ key);
+      }
+      number |= next & -differs;
+      slots[slot] = number;
+      keys[next] = key;
+      next += differs;
+      numbers[row] = number;
+    }
+    return next;
+  }
+
+  public static void hash(long[] words, int from, int to, long seed, long[] hashes) {
+    for (int row = from; row < to; row++) {
+      hashes[row - from] = mix(seed ^ words[row]);
+    }
+  }
+
+  public static void hashFurther(long[] words, int from, int to, long[] hashes) {
+    for (int row = from; row < to; row++) {
+      hashes[row - from] = mix(hashes[row - from] ^ words[row]);
+    }
+  }
+
+  public static void readSlots(int[] slots, long[] hashes, int rows, int[] numbers) {
+    for (int row = 0; row < rows; row++) {
+      numbers[row] = slots[slotOf(hashes[row], slots)];
+    }
+  }
+
+  /** Adds the bits in which each row's word differs from its key's, to those that are kept. */
+  public static void compare(
+      long[] keys, long[] words, int rows, int[] numbers, long kept, long[] differences) {
+    for (int row = 0; row < rows; row++) {
+      differences[row] = (differences[row] & kept) | (keys[numbers[row]] ^ words[row]);
+    }
+  }
+
+  public static int selectNonZero(long[] values, int rows, int[] places) {
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      places[count] = row;
+      count += isNonZero(values[row]);
+    }
+    return count;
+  }
+
+  /** Enters distinct keys, from one number to just before another, given their hashes. */
+  public static void enter(long[] hashes, int from, int to, int[] slots) {
+    for (int number = from; number < to; number++) {
+      int slot = slotOf(hashes[number - from], slots);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      slots[slot] = number;
+    }
+  }
+
+  public static int slotOf(long hash, int[] slots) {
+    return (int) (hash >>> Integer.SIZE) & (slots.length - 1);
+  }
+
+  private static int isNonZero(long value) {
+    return (int) ((value | -value) >>> 63);
+  }
+}
