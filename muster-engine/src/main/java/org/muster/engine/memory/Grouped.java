@@ -44,7 +44,7 @@ final class Grouped implements Pipeline.Computed {
       for (Iterator<Rows> runs = aggregation.read(keptUntil, to, aggregation.hasRanges(), room); runs.hasNext(); ) {
         Rows copy = Rows.empty(room.fields());
         copy.append(runs.next());
-        if (keptBytes + bytes > MOST_KEPT_BYTES || !heap.reserveSpareHeap(copy.bytes())) {
+        if (keptBytes + bytes > MOST_KEPT_BYTES || !heap.reserveSpareHeap(copy.bytes(), keptBytes + bytes)) {
           heap.releaseHeap(bytes);
           isFull = true;
           return;

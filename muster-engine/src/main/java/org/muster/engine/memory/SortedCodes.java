@@ -41,7 +41,7 @@ final class SortedCodes {
     while (input.hasNext()) {
       all.append(new Rows(values.evaluate(input.next())));
       long more = all.bytes() + (long) BYTES_TO_SORT_A_ROW * all.size() - reserved;
-      if (!heap.reserveHeap(more, 1)) {
+      if (!heap.reserveSpareHeap(more, reserved)) {
         heap.releaseHeap(reserved);
         return Optional.empty();
       }

@@ -2,15 +2,15 @@ package org.muster.engine.rows;
 
 /** The part of the heap that one piece of work may fill with rows. */
 public interface Heap {
-  long FEW_BYTES = 64 << 10;
-  long LEFT_BYTES = 16 << 20;
+  long FEW_BYTES = 1 << 20;
+  long LEFT_BYTES = 8 << 20;
 
   /** Whether this many more rows may be held until the work ends. */
   boolean reserveHeap(long rows, int bytesPerRow);
 
   /** The same for bytes that only save time, which must leave room for what is needed. */
-  default boolean reserveSpareHeap(long bytes) {
-    long left = bytes < FEW_BYTES ? 0 : LEFT_BYTES;
+  default boolean reserveSpareHeap(long bytes, long heldBytes) {
+    long left = heldBytes + bytes < FEW_BYTES ? 0 : LEFT_BYTES;
     boolean granted = reserveHeap(bytes + left, 1);
     releaseHeap(granted ? left : 0);
     return granted;
