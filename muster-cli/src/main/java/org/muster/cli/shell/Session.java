@@ -1,18 +1,21 @@
 package org.muster.cli.shell;
 
 import com.google.common.base.Enums;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.ListOptions;
+import org.muster.client.Addressees;
 import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
@@ -39,6 +42,9 @@ final class Session {
   private @Nullable Answer last;
   private boolean withContext;
 
+  /** Whom questions go to when they are no longer local. */
+  private Addressees inPact = new Addressees.All();
+
   Session(MusterClient client, KnownTables catalogue, Pager pager, Question terms) {
     this.client = client;
     this.catalogue = catalogue;
@@ -54,6 +60,12 @@ final class Session {
     try {
       Answer answer = ProgressLine.ask(client, terms.withSql(sql), out, pager.isScreen());
       show(answer, String.format(Locale.ROOT, " in %.2f s", (System.nanoTime() - start) / 1e9));
+      if (answer.nextPage() != null) {
+        out.printf(
+            Locale.ROOT,
+            "Those are the first of %,d rows. `muster query --local` prints them all.%n",
+            answer.totalRows());
+      }
     } catch (PeerException error) {
       out.print(Errors.explain(error, sql));
       error
@@ -81,6 +93,9 @@ final class Session {
         withContext = !withContext;
         out.println("Owners and countries are " + (withContext ? "shown." : "not shown."));
       }
+      case LOCAL ->
+          address(terms.addressees() instanceof Addressees.Local ? inPact : new Addressees.Local());
+      case ONLY -> address(argument.isEmpty() ? new Addressees.All() : sitesCalled(argument));
       case COVERAGE -> setCoverage(argument);
       case DEADLINE -> setDeadline(argument);
       case FORMAT -> setFormat(argument);
@@ -145,6 +160,40 @@ final class Session {
     }
     terms = terms.withTables(Maps.filterKeys(terms.tables(), other -> !other.equals(name)));
     out.println(name + " is no longer attached.");
+  }
+
+  private Addressees sitesCalled(String argument) throws IOException {
+    var members = client.members();
+    List<String> names = new ArrayList<>();
+    List<String> kinds = new ArrayList<>();
+    List<String> regions = new ArrayList<>();
+    for (String word : Splitter.onPattern("[,\\s]+").split(argument)) {
+      if (members.stream().anyMatch(member -> member.site().equals(word))) {
+        names.add(word);
+      } else if (members.stream().anyMatch(member -> member.kind().equals(word))) {
+        kinds.add(word);
+      } else if (members.stream().anyMatch(member -> member.region().equals(word))) {
+        regions.add(word);
+      } else {
+        throw new IllegalArgumentException(
+            "'" + word + "' is no site, kind or region. \\sites lists them.");
+      }
+    }
+    return new Addressees.Sites(names, kinds, regions);
+  }
+
+  private void address(Addressees addressees) {
+    if (!(terms.addressees() instanceof Addressees.Local)) {
+      inPact = terms.addressees();
+    }
+    terms = terms.addressedTo(addressees);
+    out.println(
+        switch (addressees) {
+          case Addressees.Sites sites -> TextTable.harmless("Questions go only to: " + sites + ".");
+          case Addressees.All _ -> "Questions go to every site.";
+          case Addressees.Local _ ->
+              "Questions read this site's own logs, unmasked, and go nowhere.";
+        });
   }
 
   private void setCoverage(String argument) {

@@ -298,6 +298,11 @@ class RoleScriptsTest {
     public void announce() {}
 
     @Override
+    public long confirmedSequence() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
     public void whenNoted(long sequence, Runnable task) {
       task.run();
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.query.Contribution;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -15,7 +16,8 @@ import org.muster.protocol.dataflow.role.Context;
 
 /**
  * Takes one contribution through its steps, which stand here in their order: await the lists, be
- * admitted and logged, scan, hold, hash, await the witnesses, be released and logged, and sign.
+ * admitted and logged, scan, hold, await a train, hash, await the witnesses, be released and
+ * logged, and sign.
  */
 final class ContributionRun implements Cancellable {
   /** A signed contribution, and what must be asked before each copy of its rows leaves. */
@@ -23,6 +25,7 @@ final class ContributionRun implements Cancellable {
 
   private final Context context;
   private final Witnesses witnesses;
+  private final Trains trains;
   private final Query query;
   private final Supplier<List<String>> aggregators;
   private final Consumer<Result> done;
@@ -32,6 +35,8 @@ final class ContributionRun implements Cancellable {
   /** The query with its lists' contents, until the engine has it. */
   private Query withLists;
 
+  private Cancellable expected = Cancellable.NOTHING;
+
   /**
    * @param aggregators gives those that wait for the contribution just then
    * @param done is not called before {@link #start} returns
@@ -39,11 +44,13 @@ final class ContributionRun implements Cancellable {
   ContributionRun(
       Context context,
       Witnesses witnesses,
+      Trains trains,
       Query query,
       Supplier<List<String>> aggregators,
       Consumer<Result> done) {
     this.context = context;
     this.witnesses = witnesses;
+    this.trains = trains;
     this.query = query;
     this.aggregators = aggregators;
     this.done = done;
@@ -66,20 +73,26 @@ final class ContributionRun implements Cancellable {
       return context.loop().schedule(0, () -> finish(absent(Reason.RECOVERING)));
     }
     withLists = full;
-    // The witnesses write while the engine computes.
+    // Until the witnesses have a new batch, queries that follow closely read the snapshot before.
     witnesses.announce();
     check.begin();
     return check;
   }
 
   private void scan() {
-    scope.add(context.engine().contribute(withLists, check::workStarted, this::hold));
+    expected = trains.expectResult();
+    scope.add(expected);
+    scope.add(
+        context
+            .engine()
+            .contribute(withLists, witnesses.confirmedSequence(), check::workStarted, this::hold));
     withLists = query;
   }
 
   /** Rows for which neither the heap nor the disk has room are given up. */
   private void hold(Contribution computed) {
     check.workEnded();
+    expected.cancel();
     if (!computed.hasRows()) {
       finish(check.withoutRows(computed));
       return;
@@ -92,7 +105,13 @@ final class ContributionRun implements Cancellable {
                 query,
                 List.of(rows.getBundle()),
                 orAbsent(
-                    Reason.OVERLOADED, held -> hash(rows.toBuilder().setBundle(held).build()))));
+                    Reason.OVERLOADED,
+                    held -> awaitTrain(rows.toBuilder().setBundle(held).build()))));
+  }
+
+  private void awaitTrain(Contribution.Rows rows) {
+    boolean isUrgent = !trains.areRunning() || LookUps.isLookUp(query.getPlan());
+    scope.add(trains.release(() -> hash(rows), isUrgent));
   }
 
   private void hash(Contribution.Rows rows) {
