@@ -39,7 +39,7 @@ import org.muster.engine.rows.ordering.KeyHashes;
  */
 final class Aggregation {
   private static final int CODES_IN_RANGE = 1 << 15;
-  private static final int ROWS_IN_RANGE = 1 << 16;
+  private static final int ROWS_IN_RANGE = 1 << 15;
   private static final long MOST_BYTES = 48 << 20;
 
   /** Arrays that one range has made larger than this would only slow down the next. */

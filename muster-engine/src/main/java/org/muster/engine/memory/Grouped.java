@@ -131,9 +131,12 @@ final class Grouped implements Pipeline.Computed {
     }
 
     private int countBefore(Rows run, int code) {
-      int low = code == aggregation.end() ? run.size() : 0;
-      int high = code == 0 ? 0 : run.size();
       Vector codes = run.vector(0);
+      if (!aggregation.hasRanges() || codes.value(run.size() - 1) < code) {
+        return code == 0 ? 0 : run.size();
+      }
+      int low = 0;
+      int high = codes.value(0) >= code ? 0 : run.size();
       while (low < high) {
         int middle = (low + high) >>> 1;
         if (codes.value(middle) < code) {

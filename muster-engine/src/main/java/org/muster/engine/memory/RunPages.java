@@ -26,8 +26,10 @@ final class RunPages implements Pages {
   interface Ranges {
     int column();
 
- /** Whether no two rows have the same code. */
- boolean hasDistinctCodes();
+ /** Whether it is known that no two rows have the same code. */
+ default boolean hasDistinctCodes() {
+ return false;
+ }
 
     int endOfRange(int fromCode, int mostCodes, long mostRows);
 

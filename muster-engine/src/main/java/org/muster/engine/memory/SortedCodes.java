@@ -1,5 +1,9 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.AbstractIterator;
+import java.util.ArrayList;
+import org.muster.engine.rows.merging.KeyRanges;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Field;
@@ -16,60 +20,87 @@ import org.muster.engine.memory.expressions.Scalar;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Vector;
 /**
- * A pipeline's rows in an order that is not theirs. They are held and sorted with codes for their
- * addresses, which takes a third of the room, and are decoded a page at a time.
+ * Sorts a pipeline's rows with codes for their addresses, which take a third of the room. They are
+ * held as short sorted runs, and those are merged and decoded one range of keys at a time, so that
+ * no sort leaves the processor's cache. A run that it gives is overwritten by the next.
  */
-final class SortedCodes {
-  private static final int BYTES_TO_SORT_A_ROW = 24;
+final class SortedCodes extends AbstractIterator<Rows> {
+  private static final int ROWS_IN_A_RUN = 1 << 13;
 
-  private SortedCodes() {}
+  private final Pipeline pipeline;
+  private final CodedRows coded;
+  private final List<Expression> outputs;
+  private final List<Type> types;
+  private final int[] key;
+  private final RowOrder order = new RowOrder();
+  private final KeyRanges ranges;
+  private final Rows decoded;
+  private Rows unsorted;
 
-  /** Empty if the heap has no room. Each run is overwritten by the next. */
+  private SortedCodes(Pipeline pipeline, CodedRows coded, List<Integer> columns, Heap heap) {
+    this.pipeline = pipeline;
+    this.coded = coded;
+    outputs = pipeline.outputs().stream().map(coded.source()::coded).toList();
+    types = Expressions.typesOf(outputs, coded.source().types());
+    key = Field.positions(types, columns);
+    ranges = new KeyRanges(ROWS_IN_A_RUN, heap);
+    unsorted = Rows.empty(Field.of(types));
+    decoded = Rows.empty(Field.of(pipeline.types()));
+  }
+
+  /** Empty if the heap has no room. */
   static Optional<Iterator<Rows>> of(Pipeline pipeline, Pages pages, List<Integer> order, Heap heap) {
-    CodedRows coded = pages.coded().orElseThrow();
-    List<Expression> outputs = pipeline.outputs().stream().map(coded.source()::coded).toList();
-    List<Type> types = Expressions.typesOf(outputs, coded.source().types());
+    SortedCodes sorted = new SortedCodes(pipeline, pages.coded().orElseThrow(), order, heap);
+    return sorted.hold(pages, heap) ? Optional.of(sorted) : Optional.empty();
+  }
+
+  private boolean hold(Pages pages, Heap heap) {
     Scalar values = coded.interpreter().compile(outputs);
-    Rows all = Rows.empty(Field.of(types));
-    long reserved = 0;
     // Rows that are sorted by their source leave less to do.
     Iterator<Page> input =
         pages
             .sortedBy()
             .map(column -> pages.read(0, coded.dictionaryOf(column).size()))
             .orElseGet(pages::read);
+    List<Iterator<Rows>> runs = new ArrayList<>();
+    long reserved = 0;
     while (input.hasNext()) {
-      all.append(new Rows(values.evaluate(input.next())));
-      long more = all.bytes() + (long) BYTES_TO_SORT_A_ROW * all.size() - reserved;
-      if (!heap.reserveSpareHeap(more, reserved)) {
+      unsorted.clear();
+      do {
+        unsorted.append(new Rows(values.evaluate(input.next())));
+      } while (unsorted.size() < ROWS_IN_A_RUN && input.hasNext());
+      Rows run = unsorted.pick(order.sort(unsorted, key), unsorted.size());
+      if (!heap.reserveSpareHeap(run.bytes(), reserved)) {
         heap.releaseHeap(reserved);
-        return Optional.empty();
+        return false;
       }
-      reserved += more;
+      reserved += run.bytes();
+      runs.add(Iterators.singletonIterator(run));
     }
-    int[] sorted = new RowOrder().sort(all, Field.positions(types, order));
-    Rows page = Rows.empty(Field.of(pipeline.types()));
-    return Optional.of(
-        Iterators.transform(
-            IntStream.iterate(0, from -> from < all.size(), from -> from + Page.MOST_ROWS).iterator(),
-            from -> {
-              page.clear();
-              int to = Math.min(all.size(), from + Page.MOST_ROWS);
-              Iterator<Vector> held = all.vectors().iterator();
-              Iterator<Vector> targets = page.vectors().iterator();
-              for (int column = 0; column < outputs.size(); column++) {
-                Expression output = pipeline.outputs().get(column);
-                boolean isCode = !output.equals(outputs.get(column));
-                for (int field = Field.of(types.get(column)).size(); field > 0; field--) {
-                  Vector picked = targets.next();
-                  picked.append(held.next(), sorted, from, to);
-                  if (isCode) {
-                    decode(coded.dictionaryOf(output.getColumn()), picked, targets);
-                  }
-                }
-              }
-              return page;
-            }));
+    unsorted = ranges.add(runs, unsorted.fields(), key, false);
+    return true;
+  }
+
+  @Override
+  protected @Nullable Rows computeNext() {
+    if (!ranges.advance()) {
+      return endOfData();
+    }
+    int[] sorted = order.sort(unsorted, key);
+    decoded.clear();
+    Iterator<Vector> held = unsorted.vectors().iterator();
+    Iterator<Vector> targets = decoded.vectors().iterator();
+    for (int column = 0; column < outputs.size(); column++) {
+      Expression output = pipeline.outputs().get(column);
+      for (int field = Field.of(types.get(column)).size(); field > 0; field--) {
+        Vector picked = targets.next();
+        picked.append(held.next(), sorted, 0, unsorted.size());
+        if (!output.equals(outputs.get(column))) {
+          decode(coded.dictionaryOf(output.getColumn()), picked, targets);
+        }
+      }
+    }
+    return decoded;
   }
 
   /** The codes become the addresses' first field, and the next targets get the others. */

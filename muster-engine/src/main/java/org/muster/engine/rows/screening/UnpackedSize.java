@@ -25,6 +25,10 @@ public final class UnpackedSize implements RowSink {
   public static long of(Rows run) {
     long bytes = (long) run.size() * Math.max(LEAST_ROW_BYTES, Long.BYTES * run.vectors().size());
     for (Vector vector : run.vectors()) {
+      if (vector.dictionary().size() == 1 && vector.nulls() == null) {
+        bytes += (long) vector.size() * vector.dictionary().getFirst().length();
+        continue;
+      }
       for (int row = 0; vector.field() == Field.VARCHAR && row < vector.size(); row++) {
         bytes += vector.isNull(row) ? 0 : vector.text(row).length();
       }
