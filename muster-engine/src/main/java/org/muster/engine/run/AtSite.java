@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Table;
 import org.muster.engine.duckdb.UncheckedSqlException;
@@ -30,7 +31,7 @@ import org.muster.store.TableReader;
  * Stage 0. A statement whose scans can all be served from memory runs in the worker's own database,
  * where its plan is kept. Any other runs in the site's.
  */
-record AtSite(SiteData site, Workspace workspace, QueryLists lists) implements Place {
+record AtSite(Plan plan, SiteData site, Workspace workspace, QueryLists lists) implements Place {
   private record OfBlocklist(SiteStore store, long version, Exchange exchange, Class<?> form) {}
 
   @Override
@@ -135,6 +136,6 @@ record AtSite(SiteData site, Workspace workspace, QueryLists lists) implements P
   }
 
   private TableCopy.Reader readerOf(Table table) {
-    return new SnapshotReader(site, table);
+    return new SnapshotReader(site, table, plan);
   }
 }

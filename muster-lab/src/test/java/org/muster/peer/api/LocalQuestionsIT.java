@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -147,8 +146,7 @@ class LocalQuestionsIT {
   }
 
   private static Connection connect(String token) throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + pact.site(0).sqlAddress() + "/muster", "any", token);
+    return RunningPact.connect(pact.site(0), token);
   }
 
   /** What the site's audit log says of the questions that hold this text. */

@@ -160,6 +160,7 @@ public final class Asking implements Cancellable {
             .setAsOfMillis(question.asOfMillis())
             .setTerms(question.terms())
             .setScout(isScout)
+            .setCautions(question.cautions())
             .setWaitedMillis(isScout ? 0 : question.terms().getDeadlineMillis() - remainingMillis)
             .build();
     this.query =
