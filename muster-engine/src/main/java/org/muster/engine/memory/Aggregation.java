@@ -45,6 +45,9 @@ final class Aggregation {
   /** Arrays that one range has made larger than this would only slow down the next. */
   private static final long MOST_REUSED_BYTES = 8 << 20;
 
+  /** Most places of a larger array stay empty, and a hash table takes less room. */
+  private static final int MOST_DENSE_VALUES = 1 << 19;
+
   private static final int BITS_OF_A_SPLIT = 2;
   private static final int MOST_PARTITION_BITS = 8;
 
@@ -254,7 +257,7 @@ final class Aggregation {
       bounds.set(0, new Bounds(from, to - 1L, false));
     }
     return bounds.size() == keys.parts().size()
-            && GroupNumbers.Dense.countOf(bounds).filter(keys::mayVisit).isPresent()
+            && GroupNumbers.Dense.countOf(bounds).filter(count -> keys.mayVisit(count) && (count <= CODES_IN_RANGE || (long) count * types.size() <= MOST_DENSE_VALUES)).isPresent()
         ? dense.within(bounds)
         : hashed;
   }
