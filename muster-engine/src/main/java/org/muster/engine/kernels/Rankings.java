@@ -1,6 +1,7 @@
 package org.muster.engine.kernels;
 
 import java.util.Arrays;
+
 /** Loops that find the rows which can be among a ranking's first. */
 public final class Rankings {
   private Rankings() {}

@@ -42,7 +42,8 @@ public final class Sketching {
   }
 
   /** Writes the rows whose buckets have at least a weight, and counts them. */
-  public static int keep(int[] hashes, int shift, long[] weights, long least, int[] rows, int[] kept) {
+  public static int keep(
+      int[] hashes, int shift, long[] weights, long least, int[] rows, int[] kept) {
     int count = 0;
     for (int i = 0; i < hashes.length; i++) {
       kept[count] = rows[i];

@@ -137,8 +137,8 @@ final class Aggregation {
   }
 
   boolean hasOnePart() {
- return keys.parts().size() == 1;
- }
+    return keys.parts().size() == 1;
+  }
 
   long mostGroups() {
     return Math.max(1, pages.mostRows());
@@ -164,8 +164,8 @@ final class Aggregation {
   }
 
   /**
-   * The groups whose first part is from one code to just before another. Each run can be sorted by that
-   * part, and is the room that is given, filled anew.
+   * The groups whose first part is from one code to just before another. Each run can be sorted by
+   * that part, and is the room that is given, filled anew.
    */
   Iterator<Rows> read(int fromCode, int toCode, boolean sorted, Rows room) {
     return new AbstractIterator<>() {
@@ -257,7 +257,13 @@ final class Aggregation {
       bounds.set(0, new Bounds(from, to - 1L, false));
     }
     return bounds.size() == keys.parts().size()
-            && GroupNumbers.Dense.countOf(bounds).filter(count -> keys.mayVisit(count) && (count <= CODES_IN_RANGE || (long) count * types.size() <= MOST_DENSE_VALUES)).isPresent()
+            && GroupNumbers.Dense.countOf(bounds)
+                .filter(
+                    count ->
+                        keys.mayVisit(count)
+                            && (count <= CODES_IN_RANGE
+                                || (long) count * types.size() <= MOST_DENSE_VALUES))
+                .isPresent()
         ? dense.within(bounds)
         : hashed;
   }

@@ -1,11 +1,11 @@
 package org.muster.engine.memory;
 
-import java.util.function.Function;
 import com.google.common.collect.AbstractIterator;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -37,7 +37,10 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     this.pages = pages;
     this.leader = leader;
     this.heap = heap;
- pagesAscend = pages instanceof RunPages runs && runs.hasDistinctCodes() && leader.equals(Subnets.ofOneAddress(leader.column()));
+    pagesAscend =
+        pages instanceof RunPages runs
+            && runs.hasDistinctCodes()
+            && leader.equals(Subnets.ofOneAddress(leader.column()));
     CodedRows coded = pages.coded().orElseThrow();
     dictionary = coded.dictionaryOf(leader.column());
     outputs = coded.interpreter().compile(pipeline.outputs());
@@ -78,8 +81,8 @@ final class AscendingRuns extends AbstractIterator<Rows> {
         range = pages.read(from, nextCode);
       }
       if (pagesAscend && range.hasNext()) {
- return new Rows(outputs.evaluate(range.next()));
- }
+        return new Rows(outputs.evaluate(range.next()));
+      }
       while (hasRoom() && range.hasNext()) {
         run.append(new Rows(outputs.evaluate(range.next())));
       }

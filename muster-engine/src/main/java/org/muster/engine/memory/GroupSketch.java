@@ -1,27 +1,23 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Field;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import org.muster.engine.kernels.Rankings;
-import org.muster.engine.kernels.Sketching;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.Rankings;
+import org.muster.engine.kernels.Sketching;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
-import org.muster.engine.rows.ordering.KeyHashes;
 
 /**
  * Upper bounds on the totals of the groups in a site's logs: one row of a count-min sketch. Each
@@ -50,7 +46,7 @@ final class GroupSketch {
     this.input = input;
     this.pages = pages;
     weights = new long[buckets];
- shift = Integer.numberOfLeadingZeros(buckets) + 1;
+    shift = Integer.numberOfLeadingZeros(buckets) + 1;
   }
 
   /** Whether the groups are likely to be many. They are if an address is one of several keys. */

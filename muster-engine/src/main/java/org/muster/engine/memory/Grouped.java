@@ -41,10 +41,12 @@ final class Grouped implements Pipeline.Computed {
       int to = aggregation.endOfRange(keptUntil);
       List<Rows> copies = new ArrayList<>();
       long bytes = 0;
-      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, aggregation.hasRanges(), room); runs.hasNext(); ) {
+      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, aggregation.hasRanges(), room);
+          runs.hasNext(); ) {
         Rows copy = Rows.empty(room.fields());
         copy.append(runs.next());
-        if (keptBytes + bytes > MOST_KEPT_BYTES || !heap.reserveSpareHeap(copy.bytes(), keptBytes + bytes)) {
+        if (keptBytes + bytes > MOST_KEPT_BYTES
+            || !heap.reserveSpareHeap(copy.bytes(), keptBytes + bytes)) {
           heap.releaseHeap(bytes);
           isFull = true;
           return;

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.KeyWords;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -26,10 +26,10 @@ final class RunPages implements Pages {
   interface Ranges {
     int column();
 
- /** Whether it is known that no two rows have the same code. */
- default boolean hasDistinctCodes() {
- return false;
- }
+    /** Whether it is known that no two rows have the same code. */
+    default boolean hasDistinctCodes() {
+      return false;
+    }
 
     int endOfRange(int fromCode, int mostCodes, long mostRows);
 
@@ -120,8 +120,8 @@ final class RunPages implements Pages {
   }
 
   boolean hasDistinctCodes() {
- return ranges.filter(Ranges::hasDistinctCodes).isPresent();
- }
+    return ranges.filter(Ranges::hasDistinctCodes).isPresent();
+  }
 
   @Override
   public int endOfRange(int fromCode, int mostCodes, long most) {

@@ -1,24 +1,24 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
-import java.util.ArrayList;
-import org.muster.engine.rows.merging.KeyRanges;
-import org.jspecify.annotations.Nullable;
-import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Heap;
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.rows.ordering.RowOrder;
-import org.muster.engine.rows.Rows;
-import org.muster.engine.memory.expressions.Scalar;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.merging.KeyRanges;
+import org.muster.engine.rows.ordering.RowOrder;
+
 /**
  * Sorts a pipeline's rows with codes for their addresses, which take a third of the room. They are
  * held as short sorted runs, and those are merged and decoded one range of keys at a time, so that
@@ -49,7 +49,8 @@ final class SortedCodes extends AbstractIterator<Rows> {
   }
 
   /** Empty if the heap has no room. */
-  static Optional<Iterator<Rows>> of(Pipeline pipeline, Pages pages, List<Integer> order, Heap heap) {
+  static Optional<Iterator<Rows>> of(
+      Pipeline pipeline, Pages pages, List<Integer> order, Heap heap) {
     SortedCodes sorted = new SortedCodes(pipeline, pages.coded().orElseThrow(), order, heap);
     return sorted.hold(pages, heap) ? Optional.of(sorted) : Optional.empty();
   }

@@ -1,17 +1,15 @@
 package org.muster.engine.memory;
 
-import java.util.function.BiConsumer;
-import java.util.Objects;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Maps;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Page;

@@ -11,8 +11,8 @@ import org.muster.core.plan.Expression;
  */
 record Subnets(int column, int ipv4Bits, int ipv6Bits) {
   static Subnets ofOneAddress(int column) {
- return new Subnets(column, 32, 128);
- }
+    return new Subnets(column, 32, 128);
+  }
 
   /** Present if the expression is a column of addresses, or their subnets. */
   static Optional<Subnets> of(Expression expression, CodedSource source) {

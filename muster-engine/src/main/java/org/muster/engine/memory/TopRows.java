@@ -1,12 +1,12 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Expression;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
@@ -142,7 +142,7 @@ final class TopRows {
       Rows last = held.pick(new int[] {order[count - 1]}, 1);
       last.vectors().forEach(Vector::dropUnusedMarks);
       bar = last;
- raise(last.vector(fieldsOfKeys[0][0]));
+      raise(last.vector(fieldsOfKeys[0][0]));
       if (!isTotal) {
         compare(
             key -> Arrays.stream(fieldsOfKeys[key]).mapToObj(held::vector).toList(),

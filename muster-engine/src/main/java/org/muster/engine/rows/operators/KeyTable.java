@@ -1,6 +1,5 @@
 package org.muster.engine.rows.operators;
 
-import org.muster.engine.kernels.Probing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,8 +7,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
-import org.muster.core.runtime.SplitMix;
 import org.muster.engine.kernels.KeySort;
+import org.muster.engine.kernels.Probing;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -19,9 +18,9 @@ import org.muster.engine.rows.operators.KeyLayout.Lane;
  * A hash table that numbers distinct keys from zero, in the order in which it first sees them. Keys
  * are equal if their bits are, and NULL equals NULL. It serves grouping, joins and IN lists.
  *
- * <p>Rows are taken some thousands at a time. To find keys, loops without branches first try each row's own slot,
- * so that the processor can wait for many cache misses at once. Only the other rows are then probed
- * one by one.
+ * <p>Rows are taken some thousands at a time. To find keys, loops without branches first try each
+ * row's own slot, so that the processor can wait for many cache misses at once. Only the other rows
+ * are then probed one by one.
  */
 public final class KeyTable {
   public static final int MOST_FIELDS = 64;
@@ -147,7 +146,7 @@ public final class KeyTable {
       makeRoomAtHand(to - from);
       boolean allFit = layout.pack(lanes, from, to, words);
       int missing = tryOwnSlots(to - from);
- System.arraycopy(found, 0, numbers, from, to - from);
+      System.arraycopy(found, 0, numbers, from, to - from);
       for (int i = 0; i < missing; i++) {
         int row = unresolved[i];
         if (numbers[from + row] == 0) {
@@ -223,7 +222,7 @@ public final class KeyTable {
       hashes = new long[room];
       differences = new long[room];
       unresolved = new int[room];
- found = new int[room];
+      found = new int[room];
       words = new long[words.length][room];
     }
   }
