@@ -1,5 +1,7 @@
 package org.muster.engine;
 
+import org.muster.core.runtime.Interruption;
+import org.muster.engine.run.Overtaken;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -28,7 +30,10 @@ final class Contributions {
   private static final String NO_LONGER_MASKED =
       "This site masked its hosts in that answer. Restore its networks and policy to replay it.";
 
-  private final SiteStore store;
+  /** While a query loads a long window, others may add this many batches to the copy in memory. */
+private static final int MOST_SNAPSHOTS = 50;
+
+private final SiteStore store;
   private final SiteProfile profile;
   private final Memory memory;
   private final ScanThreads scanThreads;
@@ -51,7 +56,17 @@ final class Contributions {
     }
     // The last batch may be the one that keeps the site from being stale.
     long least = query.getTerms().hasMaxLagMillis() ? Long.MAX_VALUE : leastSequence;
-    try (Snapshot snapshot = store.pinAtLeast(least)) {
+    for (int attempt = 1; ; attempt++, least = Long.MAX_VALUE) {
+      try {
+        return ofAtLeast(least, query, computation, attempt < MOST_SNAPSHOTS);
+      } catch (Overtaken byLaterBatches) {
+        Interruption.check();
+      }
+    }
+  }
+
+  private Contribution ofAtLeast(long sequence, Query query, Computation computation, boolean mayMoveOn) throws SQLException, IOException {
+    try (Snapshot snapshot = store.pinAtLeast(sequence)) {
       // Pinning may have opened the store anew.
       if (store.hasLostLogs()) {
         return absent(MissingSite.Reason.RECOVERING);
@@ -63,7 +78,7 @@ final class Contributions {
           query.getFullManifest()
               ? snapshot.covered(ScanPeriods.of(query.getPlan()))
               : snapshot.covered();
-      Contribution.Rows rows = rows(snapshot, computation, profile.pseudonyms(), memory);
+      Contribution.Rows rows = rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);
       return Contribution.newBuilder().setRows(rows.toBuilder().mergeSnapshot(covered)).build();
     }
   }
@@ -75,7 +90,7 @@ final class Contributions {
       Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
       return new OwnRows(
           snapshot.covered(ScanPeriods.of(query.getPlan())),
-          computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept), shelf));
+          computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept, false), shelf));
     }
   }
 
@@ -84,27 +99,25 @@ final class Contributions {
     try (Snapshot snapshot =
         store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
       if (earlier.getMasked() == profile.pseudonyms().masks()) {
-        return rows(snapshot, computation, profile.pseudonyms(), memory);
+        return rows(view(snapshot, profile.pseudonyms(), memory, false), computation);
       }
       if (earlier.getMasked()) {
         throw new QueryException(NO_LONGER_MASKED);
       }
       // The site began to mask after that answer, so the rows in memory are of no use.
-      return rows(snapshot, computation, Pseudonyms.NONE, noMemory());
+      return rows(view(snapshot, Pseudonyms.NONE, noMemory(), false), computation);
     }
   }
 
-  private Contribution.Rows rows(
-      Snapshot snapshot, Computation computation, Pseudonyms pseudonyms, Memory kept)
-      throws SQLException {
-    Bundle bundle = computation.contribute(view(snapshot, pseudonyms, kept));
+  private static Contribution.Rows rows(SiteData site, Computation computation) throws SQLException {
+    Bundle bundle = computation.contribute(site);
     return Contribution.Rows.newBuilder()
-        .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
+        .setSnapshot(site.snapshot().covered().toBuilder().setMasked(site.pseudonyms().masks()))
         .setBundle(bundle)
         .build();
   }
 
-  private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept) throws SQLException {
+  private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept, boolean mayMoveOn) throws SQLException {
     snapshot.equip(AddedFunctions::register);
     return new SiteData(
         profile.site(),
@@ -113,8 +126,7 @@ final class Contributions {
         pseudonyms,
         store,
         snapshot,
-        kept,
-        scanThreads);
+        kept, scanThreads, mayMoveOn);
   }
 
   private static Memory noMemory() {

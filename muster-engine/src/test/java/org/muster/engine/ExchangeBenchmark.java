@@ -198,8 +198,7 @@ public final class ExchangeBenchmark {
                   Pseudonyms.NONE,
                   store,
                   snapshot,
-                  memory,
-                  new ScanThreads(1));
+                  memory, new ScanThreads(1), false);
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own, Spools.TEMPORARY)
                 .contribute(site)

@@ -1,5 +1,6 @@
 package org.muster.engine.duckdb;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
@@ -98,20 +99,29 @@ final class VectorMemory {
           }
         }
       }
-      case VARCHAR -> {
-        for (int row = 0; row < count; row++) {
-          if (isValid(validity, row)) {
-            boolean repeats =
-                row > 0 && isValid(validity, row - 1) && isSameText(data, row, row - 1);
-            values[first + row] =
-                repeats ? values[first + row - 1] : readText(source, data, row, target);
-          }
-        }
-      }
+      case VARCHAR -> readTexts(source, data, validity, target, first);
     }
     for (int row = 0; validity != null && row < count; row++) {
       if (!isValid(validity, row)) {
         target.setNull(first + row);
+      }
+    }
+  }
+
+  /** Fetching a text is slow and most columns have few, so an earlier row with the same is sought. */
+  private static void readTexts(DuckDBReadableVector source, ByteBuffer data, @Nullable ByteBuffer validity, Vector target, int first) {
+    long[] values = target.values();
+    long[] words = new long[2 * (target.size() - first)];
+    data.asLongBuffer().get(words);
+    // By a hash of its two words, the row after the last that had a text.
+    int[] seen = new int[1 << Byte.SIZE];
+    for (int row = 0; 2 * row < words.length; row++) {
+      if (isValid(validity, row)) {
+        int slot = (int) (HashCommon.mix(words[2 * row] + 31 * words[2 * row + 1]) >>> -Byte.SIZE);
+        int earlier = seen[slot] - 1;
+        boolean repeats = earlier >= 0 && words[2 * earlier] == words[2 * row] && words[2 * earlier + 1] == words[2 * row + 1];
+        values[first + row] = repeats ? values[first + earlier] : readText(source, data, row, target);
+        seen[slot] = row + 1;
       }
     }
   }

@@ -51,6 +51,18 @@ public final class Dictionaries {
     }
   }
 
+  /** Moves each bit to the place that a permutation gives it. */
+  public static long[] moveBits(long[] bits, int[] permutation) {
+    long[] moved = new long[bits.length];
+    for (int word = 0; word < bits.length; word++) {
+      for (long left = bits[word]; left != 0; left &= left - 1) {
+        int place = permutation[word * Long.SIZE + Long.numberOfTrailingZeros(left)];
+        moved[place >>> 6] |= 1L << place;
+      }
+    }
+    return moved;
+  }
+
   public static void markUsed(long[] codes, int count, boolean[] used) {
     for (int row = 0; row < count; row++) {
       used[(int) codes[row]] = true;

@@ -75,30 +75,50 @@ public final class Filters {
     return kept;
   }
 
-  /** There is a bit for each number, which is set if it passes. */
-  public static int keepMarked(char[] numbers, long[] bits, int[] rows, int count) {
+  /** A number passes if its sum with the base has its bit set. */
+public static int selectMarked(char[] numbers, int base, long[] bits, int from, int to, int[] rows) {
     int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      int number = numbers[row];
+    for (int row = from; row < to; row++) {
+      int number = base + numbers[row];
       rows[kept] = row;
       kept += (int) (bits[number >>> 6] >>> number) & 1;
     }
     return kept;
   }
 
-  /** The same, given the number of each of these rows in turn. */
-  public static int keepMarkedInTurn(long[] numbers, long[] bits, int[] rows, int count) {
+public static int selectMarked(int[] numbers, int base, long[] bits, int from, int to, int[] rows) {
     int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int number = (int) numbers[i];
-      rows[kept] = rows[i];
+    for (int row = from; row < to; row++) {
+      int number = base + numbers[row];
+      rows[kept] = row;
       kept += (int) (bits[number >>> 6] >>> number) & 1;
     }
     return kept;
   }
 
-  /** There is a one or a zero for each of these rows in turn. The two lists of rows may be one. */
+public static int keepMarked(char[] numbers, int base, long[] bits, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      int number = base + numbers[row];
+      rows[kept] = row;
+      kept += (int) (bits[number >>> 6] >>> number) & 1;
+    }
+    return kept;
+  }
+
+public static int keepMarked(int[] numbers, int base, long[] bits, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      int number = base + numbers[row];
+      rows[kept] = row;
+      kept += (int) (bits[number >>> 6] >>> number) & 1;
+    }
+    return kept;
+  }
+
+/** There is a one or a zero for each of these rows in turn. The two lists of rows may be one. */
   public static int keepTrue(long[] truths, int[] rows, int count, int[] passing) {
     int kept = 0;
     for (int i = 0; i < count; i++) {

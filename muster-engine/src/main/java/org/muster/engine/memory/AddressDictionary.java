@@ -120,9 +120,7 @@ final class AddressDictionary {
     return codeOfSerial;
   }
 
-  int serialOf(int code) {
-    return serialOfCode[code];
-  }
+  
 
   /** Those of its addresses that are among some others, or in some networks. */
   CodeSet codesIn(Rows networks) {
@@ -135,7 +133,7 @@ final class AddressDictionary {
           countBefore(first[0], first[1], first[2], false),
           countBefore(last[0], last[1], last[2], true));
     }
-    return new CodeSet(codes, size());
+    return new CodeSet(codes, serialOfCode);
   }
 
   CodeSet codesIn(NetworkSet networks) {
@@ -145,7 +143,7 @@ final class AddressDictionary {
           networks
               .asRows(size() / ADDRESSES_PER_SEARCH)
               .map(this::codesIn)
-              .orElseGet(() -> new CodeSet(networks.holdsEach(ipv4, highs, lows), size()));
+              .orElseGet(() -> new CodeSet(networks.holdsEach(ipv4, highs, lows), serialOfCode));
       marks.put(networks, found);
     }
     return found;
@@ -155,7 +153,7 @@ final class AddressDictionary {
     BitSet codes = new BitSet();
     codes.set(0, ipv4.length, families.contains(4L));
     codes.set(ipv4.length, size(), families.contains(6L));
-    return new CodeSet(codes, size());
+    return new CodeSet(codes, serialOfCode);
   }
 
   /** The number of addresses that come before this one or, past equals, not after it. */

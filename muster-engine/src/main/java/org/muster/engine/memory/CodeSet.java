@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.Dictionaries;
 import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -13,14 +14,17 @@ final class CodeSet {
   private static final int MOST_RANGES = Segment.MOST_ROWS / 32;
 
   private final BitSet codes;
-  private final int size;
+  private final int[] serialOfCode;
+private final int size;
   private final Supplier<long[]> bits;
+private final Supplier<long[]> bitsOfSerials = Suppliers.memoize(this::markSerials);
   private final Supplier<Optional<int[]>> ranges = Suppliers.memoize(this::findRanges);
 
-  /** The size is that of the dictionary. */
-  CodeSet(BitSet codes, int size) {
+  /** The table is the dictionary's. */
+CodeSet(BitSet codes, int[] serialOfCode) {
     this.codes = codes;
-    this.size = size;
+    this.serialOfCode = serialOfCode;
+size = serialOfCode.length;
     bits =
         Suppliers.memoize(() -> Arrays.copyOf(codes.toLongArray(), Math.ceilDiv(size, Long.SIZE)));
   }
@@ -28,19 +32,19 @@ final class CodeSet {
   CodeSet complement() {
     BitSet others = codes.get(0, size);
     others.flip(0, size);
-    return new CodeSet(others, size);
+    return new CodeSet(others, serialOfCode);
   }
 
   CodeSet and(CodeSet other) {
     BitSet both = codes.get(0, size);
     both.and(other.codes);
-    return new CodeSet(both, size);
+    return new CodeSet(both, serialOfCode);
   }
 
   CodeSet or(CodeSet other) {
     BitSet either = codes.get(0, size);
     either.or(other.codes);
-    return new CodeSet(either, size);
+    return new CodeSet(either, serialOfCode);
   }
 
   boolean isEmpty() {
@@ -53,6 +57,20 @@ final class CodeSet {
 
   long[] bits() {
     return bits.get();
+  }
+
+  /** The same by serial number, which is what segments store. */
+  long[] bitsOfSerials() {
+    return bitsOfSerials.get();
+  }
+
+  private long[] markSerials() {
+    return Dictionaries.moveBits(bits(), serialOfCode);
+  }
+
+  /** Present if the set has exactly one address. */
+  Optional<Integer> onlySerial() {
+    return ranges().filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1).map(ends -> serialOfCode[ends[0]]);
   }
 
   /** For each range of codes, its first and the one after its last. Empty if they are many. */

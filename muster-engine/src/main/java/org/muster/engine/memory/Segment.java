@@ -224,6 +224,11 @@ final class Segment implements Page.Block {
     return picks -> picks.keepListed(combinations.ofRows(), table);
   }
 
+  /** A test that passes the rows whose address has a serial number with its bit set. */
+  Picks.Test marked(int place, long[] bits) {
+    return vectors[place].marked(bits);
+  }
+
   /**
    * The first row, from one on, whose source has this code or a greater one, or else the size.
    *
@@ -269,6 +274,11 @@ final class Segment implements Page.Block {
     NarrowVector[] others = vectors.clone();
     others[place] = NarrowVector.ofPlaces(numbers);
     return new Segment(others, otherCombined, combinations.ofRows(), combinations.count(), format);
+  }
+
+  /** The serial number of the source of a row just before this one, or of itself. */
+  int sourceNear(int row) {
+    return fences[row / ROWS_PER_FENCE];
   }
 
   long earliest() {

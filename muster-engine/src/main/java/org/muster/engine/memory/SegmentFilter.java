@@ -56,7 +56,7 @@ final class SegmentFilter {
 
   private final CodedRows rows;
   private final Page page;
-  private final Vector codes = new Vector(Field.INTEGER);
+  
   private final IdentityHashMap<IsTrue, Compiled> compiled = new IdentityHashMap<>();
   private final IdentityHashMap<Any, Alternatives> alternatives = new IdentityHashMap<>();
 
@@ -69,7 +69,7 @@ final class SegmentFilter {
   Picks.Test testOf(StoredCondition condition, Segment segment, Page.Block block) {
     return switch (condition) {
       case HasValue test -> segment.within(rows.vectorOf(test.column()), test.values());
-      case HasAddress test -> testOfAddress(test, segment, block);
+      case HasAddress test -> testOfAddress(test, segment);
       case IsTrue test -> testOfExpression(test, block);
       case All all -> inTurn(testsOf(all.parts(), true, segment, block));
       case Any any -> {
@@ -120,24 +120,15 @@ final class SegmentFilter {
     };
   }
 
-  private Picks.Test testOfAddress(HasAddress test, Segment segment, Page.Block block) {
+  private Picks.Test testOfAddress(HasAddress test, Segment segment) {
     CodeSet wanted = test.codes();
     if (wanted.isEmpty() || wanted.isFull()) {
       return wanted.isEmpty() ? Picks.Test.NONE : Picks.Test.ALL;
     }
-    Optional<int[]> one =
-        wanted.ranges().filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1);
-    if (one.isPresent()) {
-      int serial = rows.dictionaryOf(test.column()).serialOf(one.get()[0]);
-      return segment.within(rows.vectorOf(test.column()), ValueSet.between(serial, serial));
-    }
-    int field = rows.fieldOfCodes(test.column());
-    long[] bits = wanted.bits();
-    return picks -> {
-      codes.clear();
-      block.appendTo(field, codes, picks.rows(), picks.count());
-      picks.keepFirst(Filters.keepMarkedInTurn(codes.values(), bits, picks.rows(), picks.count()));
-    };
+    int place = rows.vectorOf(test.column());
+    return wanted.onlySerial()
+        .map(serial -> segment.within(place, ValueSet.between(serial, serial)))
+        .orElseGet(() -> segment.marked(place, wanted.bitsOfSerials()));
   }
 
   private Picks.Test testOfExpression(IsTrue condition, Page.Block block) {

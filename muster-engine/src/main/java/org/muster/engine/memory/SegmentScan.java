@@ -102,10 +102,8 @@ final class SegmentScan {
     endCode = toCode;
   }
 
-  /** How many rows are sought, before any is tested. It moves to the end. */
-  int skipAll() {
-    int count = 0;
-    for (; findRows(); row = endRow) {
+  /** How many rows are sought, before any is tested. */
+ int countSought() { int count = 0; for (seek(0, Integer.MAX_VALUE); findRows(); row = endRow) {
       count += endRow - row;
     }
     return chosen == null ? count : Math.min(count, chosen.length);

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -40,7 +41,11 @@ final class StoredPages implements Pages {
 
   private @Nullable Reading ofRanges;
   private @Nullable Bar bar;
-  private long count = -1;
+  private @Nullable SourceHistogram histogram;
+
+// Negative until they are known.
+private long sought = -1;
+private long count = -1;
 
   StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
     TimeWindow window = source.windowOf(conditions);
@@ -94,16 +99,10 @@ final class StoredPages implements Pages {
   /** A bound on the number of rows, for which none is read. */
   @Override
   public long mostRows() {
-    return mostRows(0, Integer.MAX_VALUE);
-  }
-
-  private long mostRows(int fromCode, int toCode) {
-    long rows = 0;
-    for (SegmentScan scan : scans) {
-      scan.seek(fromCode, toCode);
-      rows += scan.skipAll();
+    if (sought < 0) {
+      sought = scans.stream().mapToLong(SegmentScan::countSought).sum();
     }
-    return rows;
+    return sought;
   }
 
   /**
@@ -111,15 +110,15 @@ final class StoredPages implements Pages {
    */
   @Override
   public int endOfRange(int fromCode, int mostCodes, long mostRows) {
-    int codes = Math.min(mostCodes, stored.dictionaryOf(sortedBy.orElseThrow()).size() - fromCode);
-    while (codes > 1) {
-      long rows = mostRows(fromCode, fromCode + codes);
-      if (rows <= mostRows) {
-        break;
-      }
-      codes = Math.clamp(codes * mostRows / rows * 7 / 8, Math.max(1, codes / 16), codes - 1);
+    AddressDictionary sources = stored.dictionaryOf(sortedBy.orElseThrow());
+    int end = fromCode + Math.min(mostCodes, sources.size() - fromCode);
+    if (end == fromCode || (count < 0 ? mostRows() : count) <= mostRows) {
+      return end;
     }
-    return fromCode + codes;
+    if (histogram == null) {
+      histogram = new SourceHistogram(Lists.transform(scans, SegmentScan::segment), sources.codesOfSerials());
+    }
+    return Math.min(end, histogram.endOfRange(fromCode, mostRows));
   }
 
   /** The number of rows, for which all are tested. Once it is known, reading them cannot fail. */

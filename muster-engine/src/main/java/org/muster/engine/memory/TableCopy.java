@@ -68,6 +68,9 @@ public final class TableCopy {
     default boolean isLookUp() {
       return false;
     }
+
+    /** Hears that the copy has gone on, and can no longer serve its snapshot. It may throw. */
+    default void overtaken() {}
   }
 
   private interface Reading {
@@ -117,11 +120,14 @@ public final class TableCopy {
   private final Ticker ticker;
 
   // These are written only under the lock.
-  private final Lock updating = new ReentrantLock();
+  private final ReentrantLock updating = new ReentrantLock(true);
   private volatile Contents contents;
   private volatile boolean loadingSpan;
   private volatile long bytes;
   private boolean hasRoomForRollUps = true;
+
+/** Whether a load has just broken off, so that others can add their batches. */
+private boolean gaveWay;
   private volatile long trimmedAtNanos;
 
   /** The start of the longest window that was served since the last trim. */
@@ -162,15 +168,18 @@ public final class TableCopy {
         return ready;
       }
       if (Uninterruptibles.tryLockUninterruptibly(updating, POLL_PERIOD)) {
-        break;
+        try {
+          gaveWay = false;
+          Optional<RecentRows> rows = bringUpTo(wanted, head, reader);
+          if (!gaveWay) {
+            return rows;
+          }
+        } finally {
+          measure();
+          updating.unlock();
+        }
       }
       Interruption.check();
-    }
-    try {
-      return bringUpTo(wanted, head, reader);
-    } finally {
-      measure();
-      updating.unlock();
     }
   }
 
@@ -215,7 +224,11 @@ public final class TableCopy {
     // Withdrawing a blocklist brings back an earlier version.
     if (versionOf(head) < contents.version
         && head.withdrawalSequence() <= contents.cuts.withdrawalSequence()) {
-      return ready(wanted, head);
+      Optional<RecentRows> earlier = ready(wanted, head);
+      if (earlier.isEmpty()) {
+        reader.overtaken();
+      }
+      return earlier;
     }
     trimIfDue(horizon(head));
     if (head.cuts().precede(contents.cuts) || isTooEarly(wanted)) {
@@ -232,9 +245,14 @@ public final class TableCopy {
         tooEarly = Optional.of(wanted);
         return Optional.empty();
       }
-      reachFurtherIfSmall(head, reader);
+      if (!gaveWay) {
+        reachFurtherIfSmall(head, reader);
+      }
     }
     earliestWanted = Math.min(earliestWanted, wanted);
+    if (gaveWay) {
+      return Optional.empty();
+    }
     rollUp();
     return Optional.of(contents.rows);
   }
@@ -347,7 +365,7 @@ public final class TableCopy {
         && head.retainedFromMillis() > Math.floorDiv(contents.fromMicros, 1000);
   }
 
-  /** Goes back in steps, so that a query that is stopped on the way leaves its work to the next. */
+  /** Goes back in steps, so that a query that is stopped on the way leaves its work to the next, and so that others need wait for only one step. False if there is no room. */
   private boolean reachBackTo(long micros, Head head, Reader reader) throws SQLException {
     long start = contents.fromMicros;
     long horizon = horizon(head);
@@ -366,6 +384,10 @@ public final class TableCopy {
           return false;
         }
         contents = contents.with(rows.get(), from);
+        gaveWay = from > micros && updating.hasQueuedThreads();
+        if (gaveWay) {
+          return true;
+        }
         step *=
             bytes - bytesBefore < SMALL_BYTES / 8 ? 32 : bytes - bytesBefore < LARGE_BYTES ? 2 : 1;
       }

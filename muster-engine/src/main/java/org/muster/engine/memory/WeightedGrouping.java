@@ -55,7 +55,7 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
               ? Expressions.truth()
               : read.get(measure.getArguments(0));
       Optional<Expression> weighed =
-          measure.getArgumentsCount() > 1
+          measure.getArgumentsCount() > 1 || measure.getOrderByCount() > 0
               ? Optional.empty()
               : new Weighing(weighted, grain).argumentOf(measure, argument);
       if (weighed.isEmpty()) {

@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import java.util.stream.LongStream;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -179,6 +180,16 @@ public final class NarrowVector {
     }
   }
 
+  /** A test that passes the rows for whose place in a table a bit is set. */
+  public Picks.Test marked(long[] bits) {
+    int base = (int) bounds.least();
+    return switch (width) {
+      case Character.BYTES -> picks -> picks.keepMarked((char[]) numbers, base, bits);
+      case Integer.BYTES -> picks -> picks.keepMarked((int[]) numbers, base, bits);
+      default -> within(ValueSet.of(LongStream.rangeClosed(base, bounds.greatest()).filter(place -> ((bits[(int) place / Long.SIZE] >>> place) & 1) != 0).toArray()));
+    };
+  }
+
   /** A test that passes the rows whose values are in the set. */
   public Picks.Test within(ValueSet wanted) {
     ValueSet present = wanted.within(bounds);
@@ -216,7 +227,7 @@ public final class NarrowVector {
     }
     long[] bits = Arrays.copyOf(marks.toLongArray(), (int) lastNumber / Long.SIZE + 1);
     return picks ->
-        picks.keepFirst(Filters.keepMarked((char[]) numbers, bits, picks.rows(), picks.count()));
+        picks.keepMarked((char[]) numbers, 0, bits);
   }
 
   /**

@@ -9,6 +9,8 @@ import org.muster.store.Snapshot;
 /**
  * Where stage 0 runs: a site, one snapshot of its store, and what it keeps in memory. All that the
  * memory holds of a store must have been masked with the same pseudonyms.
+ *
+ * @param mayMoveOn whether the caller will take a newer snapshot if it is told {@link Overtaken}
  */
 public record SiteData(
     String name,
@@ -18,4 +20,4 @@ public record SiteData(
     SiteStore store,
     Snapshot snapshot,
     Memory memory,
-    ScanThreads scanThreads) {}
+    ScanThreads scanThreads, boolean mayMoveOn) {}

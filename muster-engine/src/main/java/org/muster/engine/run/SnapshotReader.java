@@ -31,6 +31,13 @@ import org.muster.store.Period;
  */
 record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCopy.Reader {
   @Override
+  public void overtaken() {
+    if (site.mayMoveOn()) {
+      throw new Overtaken();
+    }
+  }
+
+  @Override
   public boolean isLookUp() {
     return LookUps.isLookUp(plan);
   }
