@@ -1,7 +1,5 @@
 package org.muster.engine;
 
-import org.muster.core.runtime.Interruption;
-import org.muster.engine.run.Overtaken;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -13,6 +11,7 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
+import org.muster.core.runtime.Interruption;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.sql.ScanPeriods;
 import org.muster.engine.lanes.ScanThreads;
@@ -20,6 +19,7 @@ import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.JsonPages;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
+import org.muster.engine.run.Overtaken;
 import org.muster.engine.run.SiteData;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -31,9 +31,9 @@ final class Contributions {
       "This site masked its hosts in that answer. Restore its networks and policy to replay it.";
 
   /** While a query loads a long window, others may add this many batches to the copy in memory. */
-private static final int MOST_SNAPSHOTS = 50;
+  private static final int MOST_SNAPSHOTS = 50;
 
-private final SiteStore store;
+  private final SiteStore store;
   private final SiteProfile profile;
   private final Memory memory;
   private final ScanThreads scanThreads;
@@ -65,7 +65,9 @@ private final SiteStore store;
     }
   }
 
-  private Contribution ofAtLeast(long sequence, Query query, Computation computation, boolean mayMoveOn) throws SQLException, IOException {
+  private Contribution ofAtLeast(
+      long sequence, Query query, Computation computation, boolean mayMoveOn)
+      throws SQLException, IOException {
     try (Snapshot snapshot = store.pinAtLeast(sequence)) {
       // Pinning may have opened the store anew.
       if (store.hasLostLogs()) {
@@ -78,7 +80,8 @@ private final SiteStore store;
           query.getFullManifest()
               ? snapshot.covered(ScanPeriods.of(query.getPlan()))
               : snapshot.covered();
-      Contribution.Rows rows = rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);
+      Contribution.Rows rows =
+          rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);
       return Contribution.newBuilder().setRows(rows.toBuilder().mergeSnapshot(covered)).build();
     }
   }
@@ -109,7 +112,8 @@ private final SiteStore store;
     }
   }
 
-  private static Contribution.Rows rows(SiteData site, Computation computation) throws SQLException {
+  private static Contribution.Rows rows(SiteData site, Computation computation)
+      throws SQLException {
     Bundle bundle = computation.contribute(site);
     return Contribution.Rows.newBuilder()
         .setSnapshot(site.snapshot().covered().toBuilder().setMasked(site.pseudonyms().masks()))
@@ -117,7 +121,8 @@ private final SiteStore store;
         .build();
   }
 
-  private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept, boolean mayMoveOn) throws SQLException {
+  private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept, boolean mayMoveOn)
+      throws SQLException {
     snapshot.equip(AddedFunctions::register);
     return new SiteData(
         profile.site(),
@@ -126,7 +131,9 @@ private final SiteStore store;
         pseudonyms,
         store,
         snapshot,
-        kept, scanThreads, mayMoveOn);
+        kept,
+        scanThreads,
+        mayMoveOn);
   }
 
   private static Memory noMemory() {

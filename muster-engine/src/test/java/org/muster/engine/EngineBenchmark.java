@@ -276,7 +276,9 @@ public final class EngineBenchmark {
                     pseudonyms.get(site),
                     stores.get(site),
                     snapshot,
-                    memory, new ScanThreads(1), false));
+                    memory,
+                    new ScanThreads(1),
+                    false));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());

@@ -198,7 +198,9 @@ public final class ExchangeBenchmark {
                   Pseudonyms.NONE,
                   store,
                   snapshot,
-                  memory, new ScanThreads(1), false);
+                  memory,
+                  new ScanThreads(1),
+                  false);
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own, Spools.TEMPORARY)
                 .contribute(site)

@@ -1,8 +1,8 @@
 package org.muster.engine.duckdb;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -108,8 +108,15 @@ final class VectorMemory {
     }
   }
 
-  /** Fetching a text is slow and most columns have few, so an earlier row with the same is sought. */
-  private static void readTexts(DuckDBReadableVector source, ByteBuffer data, @Nullable ByteBuffer validity, Vector target, int first) {
+  /**
+   * Fetching a text is slow and most columns have few, so an earlier row with the same is sought.
+   */
+  private static void readTexts(
+      DuckDBReadableVector source,
+      ByteBuffer data,
+      @Nullable ByteBuffer validity,
+      Vector target,
+      int first) {
     long[] values = target.values();
     long[] words = new long[2 * (target.size() - first)];
     data.asLongBuffer().get(words);
@@ -119,8 +126,12 @@ final class VectorMemory {
       if (isValid(validity, row)) {
         int slot = (int) (HashCommon.mix(words[2 * row] + 31 * words[2 * row + 1]) >>> -Byte.SIZE);
         int earlier = seen[slot] - 1;
-        boolean repeats = earlier >= 0 && words[2 * earlier] == words[2 * row] && words[2 * earlier + 1] == words[2 * row + 1];
-        values[first + row] = repeats ? values[first + earlier] : readText(source, data, row, target);
+        boolean repeats =
+            earlier >= 0
+                && words[2 * earlier] == words[2 * row]
+                && words[2 * earlier + 1] == words[2 * row + 1];
+        values[first + row] =
+            repeats ? values[first + earlier] : readText(source, data, row, target);
         seen[slot] = row + 1;
       }
     }

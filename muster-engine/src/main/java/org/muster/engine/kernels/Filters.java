@@ -76,7 +76,8 @@ public final class Filters {
   }
 
   /** A number passes if its sum with the base has its bit set. */
-public static int selectMarked(char[] numbers, int base, long[] bits, int from, int to, int[] rows) {
+  public static int selectMarked(
+      char[] numbers, int base, long[] bits, int from, int to, int[] rows) {
     int kept = 0;
     for (int row = from; row < to; row++) {
       int number = base + numbers[row];
@@ -86,7 +87,8 @@ public static int selectMarked(char[] numbers, int base, long[] bits, int from, 
     return kept;
   }
 
-public static int selectMarked(int[] numbers, int base, long[] bits, int from, int to, int[] rows) {
+  public static int selectMarked(
+      int[] numbers, int base, long[] bits, int from, int to, int[] rows) {
     int kept = 0;
     for (int row = from; row < to; row++) {
       int number = base + numbers[row];
@@ -96,7 +98,7 @@ public static int selectMarked(int[] numbers, int base, long[] bits, int from, i
     return kept;
   }
 
-public static int keepMarked(char[] numbers, int base, long[] bits, int[] rows, int count) {
+  public static int keepMarked(char[] numbers, int base, long[] bits, int[] rows, int count) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
@@ -107,7 +109,7 @@ public static int keepMarked(char[] numbers, int base, long[] bits, int[] rows, 
     return kept;
   }
 
-public static int keepMarked(int[] numbers, int base, long[] bits, int[] rows, int count) {
+  public static int keepMarked(int[] numbers, int base, long[] bits, int[] rows, int count) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
@@ -118,7 +120,7 @@ public static int keepMarked(int[] numbers, int base, long[] bits, int[] rows, i
     return kept;
   }
 
-/** There is a one or a zero for each of these rows in turn. The two lists of rows may be one. */
+  /** There is a one or a zero for each of these rows in turn. The two lists of rows may be one. */
   public static int keepTrue(long[] truths, int[] rows, int count, int[] passing) {
     int kept = 0;
     for (int i = 0; i < count; i++) {

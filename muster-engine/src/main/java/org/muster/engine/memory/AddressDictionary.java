@@ -120,8 +120,6 @@ final class AddressDictionary {
     return codeOfSerial;
   }
 
-  
-
   /** Those of its addresses that are among some others, or in some networks. */
   CodeSet codesIn(Rows networks) {
     long[] first = new long[FIELDS.size()];

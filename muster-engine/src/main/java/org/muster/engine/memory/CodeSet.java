@@ -1,12 +1,12 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.Dictionaries;
 import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.muster.engine.kernels.Dictionaries;
 
 /** An immutable set of one dictionary's addresses, with a bit for each code. Thread-safe. */
 final class CodeSet {
@@ -15,16 +15,16 @@ final class CodeSet {
 
   private final BitSet codes;
   private final int[] serialOfCode;
-private final int size;
+  private final int size;
   private final Supplier<long[]> bits;
-private final Supplier<long[]> bitsOfSerials = Suppliers.memoize(this::markSerials);
+  private final Supplier<long[]> bitsOfSerials = Suppliers.memoize(this::markSerials);
   private final Supplier<Optional<int[]>> ranges = Suppliers.memoize(this::findRanges);
 
   /** The table is the dictionary's. */
-CodeSet(BitSet codes, int[] serialOfCode) {
+  CodeSet(BitSet codes, int[] serialOfCode) {
     this.codes = codes;
     this.serialOfCode = serialOfCode;
-size = serialOfCode.length;
+    size = serialOfCode.length;
     bits =
         Suppliers.memoize(() -> Arrays.copyOf(codes.toLongArray(), Math.ceilDiv(size, Long.SIZE)));
   }
@@ -70,7 +70,9 @@ size = serialOfCode.length;
 
   /** Present if the set has exactly one address. */
   Optional<Integer> onlySerial() {
-    return ranges().filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1).map(ends -> serialOfCode[ends[0]]);
+    return ranges()
+        .filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1)
+        .map(ends -> serialOfCode[ends[0]]);
   }
 
   /** For each range of codes, its first and the one after its last. Empty if they are many. */

@@ -56,7 +56,7 @@ final class SegmentFilter {
 
   private final CodedRows rows;
   private final Page page;
-  
+
   private final IdentityHashMap<IsTrue, Compiled> compiled = new IdentityHashMap<>();
   private final IdentityHashMap<Any, Alternatives> alternatives = new IdentityHashMap<>();
 
@@ -126,7 +126,8 @@ final class SegmentFilter {
       return wanted.isEmpty() ? Picks.Test.NONE : Picks.Test.ALL;
     }
     int place = rows.vectorOf(test.column());
-    return wanted.onlySerial()
+    return wanted
+        .onlySerial()
         .map(serial -> segment.within(place, ValueSet.between(serial, serial)))
         .orElseGet(() -> segment.marked(place, wanted.bitsOfSerials()));
   }

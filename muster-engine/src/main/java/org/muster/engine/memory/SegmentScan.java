@@ -103,7 +103,9 @@ final class SegmentScan {
   }
 
   /** How many rows are sought, before any is tested. */
- int countSought() { int count = 0; for (seek(0, Integer.MAX_VALUE); findRows(); row = endRow) {
+  int countSought() {
+    int count = 0;
+    for (seek(0, Integer.MAX_VALUE); findRows(); row = endRow) {
       count += endRow - row;
     }
     return chosen == null ? count : Math.min(count, chosen.length);

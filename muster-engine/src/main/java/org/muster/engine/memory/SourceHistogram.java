@@ -1,6 +1,7 @@
 package org.muster.engine.memory;
 
 import java.util.List;
+
 /**
  * About how many rows of some segments each range of sources has. It is made from a sample of the
  * rows, since searching every segment for every trial of a range's end cost more than a scan did.

@@ -1,7 +1,7 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -43,9 +43,9 @@ final class StoredPages implements Pages {
   private @Nullable Bar bar;
   private @Nullable SourceHistogram histogram;
 
-// Negative until they are known.
-private long sought = -1;
-private long count = -1;
+  // Negative until they are known.
+  private long sought = -1;
+  private long count = -1;
 
   StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
     TimeWindow window = source.windowOf(conditions);
@@ -116,7 +116,9 @@ private long count = -1;
       return end;
     }
     if (histogram == null) {
-      histogram = new SourceHistogram(Lists.transform(scans, SegmentScan::segment), sources.codesOfSerials());
+      histogram =
+          new SourceHistogram(
+              Lists.transform(scans, SegmentScan::segment), sources.codesOfSerials());
     }
     return Math.min(end, histogram.endOfRange(fromCode, mostRows));
   }

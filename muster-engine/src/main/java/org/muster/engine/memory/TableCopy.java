@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import org.muster.core.plan.Table;
@@ -126,8 +125,9 @@ public final class TableCopy {
   private volatile long bytes;
   private boolean hasRoomForRollUps = true;
 
-/** Whether a load has just broken off, so that others can add their batches. */
-private boolean gaveWay;
+  /** Whether a load has just broken off, so that others can add their batches. */
+  private boolean gaveWay;
+
   private volatile long trimmedAtNanos;
 
   /** The start of the longest window that was served since the last trim. */
@@ -365,7 +365,10 @@ private boolean gaveWay;
         && head.retainedFromMillis() > Math.floorDiv(contents.fromMicros, 1000);
   }
 
-  /** Goes back in steps, so that a query that is stopped on the way leaves its work to the next, and so that others need wait for only one step. False if there is no room. */
+  /**
+   * Goes back in steps, so that a query that is stopped on the way leaves its work to the next, and
+   * so that others need wait for only one step. False if there is no room.
+   */
   private boolean reachBackTo(long micros, Head head, Reader reader) throws SQLException {
     long start = contents.fromMicros;
     long horizon = horizon(head);

@@ -1,12 +1,11 @@
 package org.muster.engine.rows;
 
-import java.util.stream.LongStream;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.muster.engine.kernels.Filters;
+import java.util.stream.LongStream;
 import org.muster.engine.kernels.Narrowing;
 import org.muster.engine.kernels.Widening;
 
@@ -186,7 +185,12 @@ public final class NarrowVector {
     return switch (width) {
       case Character.BYTES -> picks -> picks.keepMarked((char[]) numbers, base, bits);
       case Integer.BYTES -> picks -> picks.keepMarked((int[]) numbers, base, bits);
-      default -> within(ValueSet.of(LongStream.rangeClosed(base, bounds.greatest()).filter(place -> ((bits[(int) place / Long.SIZE] >>> place) & 1) != 0).toArray()));
+      default ->
+          within(
+              ValueSet.of(
+                  LongStream.rangeClosed(base, bounds.greatest())
+                      .filter(place -> ((bits[(int) place / Long.SIZE] >>> place) & 1) != 0)
+                      .toArray()));
     };
   }
 
@@ -226,8 +230,7 @@ public final class NarrowVector {
       marks.set((int) ends[i], (int) ends[i + 1]);
     }
     long[] bits = Arrays.copyOf(marks.toLongArray(), (int) lastNumber / Long.SIZE + 1);
-    return picks ->
-        picks.keepMarked((char[]) numbers, 0, bits);
+    return picks -> picks.keepMarked((char[]) numbers, 0, bits);
   }
 
   /**

@@ -78,11 +78,17 @@ public final class Picks {
   }
 
   void keepMarked(char[] numbers, int base, long[] bits) {
-    keepFirst(isRun ? Filters.selectMarked(numbers, base, bits, first, first + count, rows) : Filters.keepMarked(numbers, base, bits, rows, count));
+    keepFirst(
+        isRun
+            ? Filters.selectMarked(numbers, base, bits, first, first + count, rows)
+            : Filters.keepMarked(numbers, base, bits, rows, count));
   }
 
   void keepMarked(int[] numbers, int base, long[] bits) {
-    keepFirst(isRun ? Filters.selectMarked(numbers, base, bits, first, first + count, rows) : Filters.keepMarked(numbers, base, bits, rows, count));
+    keepFirst(
+        isRun
+            ? Filters.selectMarked(numbers, base, bits, first, first + count, rows)
+            : Filters.keepMarked(numbers, base, bits, rows, count));
   }
 
   void keepWithin(char[] numbers, int least, int length) {

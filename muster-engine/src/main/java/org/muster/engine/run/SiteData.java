@@ -20,4 +20,5 @@ public record SiteData(
     SiteStore store,
     Snapshot snapshot,
     Memory memory,
-    ScanThreads scanThreads, boolean mayMoveOn) {}
+    ScanThreads scanThreads,
+    boolean mayMoveOn) {}

@@ -53,7 +53,9 @@ public final class DuckDbAlone implements AutoCloseable {
               profile.pseudonyms(),
               store,
               snapshot,
-              new Memory(MemoryAccount.alone(0), Ticker.systemTicker()), unsliced, false);
+              new Memory(MemoryAccount.alone(0), Ticker.systemTicker()),
+              unsliced,
+              false);
       List<Target> targets = outputs(plan, 0, rows);
       if (!targets.isEmpty()) {
         new AtSite(plan, site, workspace, QueryLists.NONE)

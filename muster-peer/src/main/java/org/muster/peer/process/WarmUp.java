@@ -16,7 +16,10 @@ import org.muster.sql.Planner;
  * and those that came meanwhile would each read the store. Nothing leaves the site.
  */
 final class WarmUp {
-  /** A site that answers while it loads holds up every question, which a missing one does not. After this long it starts even so. */
+  /**
+   * A site that answers while it loads holds up every question, which a missing one does not. After
+   * this long it starts even so.
+   */
   private static final long LONGEST_SECONDS = 20;
 
   /** What most questions read comes first, in case there is no time or no room for it all. */
