@@ -199,7 +199,8 @@ public final class ExchangeBenchmark {
                   store,
                   snapshot,
                   memory,
-                  new ScanThreads(1));
+                  new ScanThreads(1),
+                  false);
           for (SyntheticQuestion question : QUESTIONS) {
             new Computation(plan(question, hour), own, Spools.TEMPORARY)
                 .contribute(site)

@@ -1,6 +1,7 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,10 +35,11 @@ final class StoredPages implements Pages {
 
   private @Nullable Reading ofRanges;
   private @Nullable Bar bar;
+  private @Nullable SourceHistogram histogram;
+
+  // Negative until they are known.
+  private long sought = -1;
   private long count = -1;
-  private long mostRows = -1;
-  private @Nullable SegmentScan largest;
-  private int rowsOfLargest;
 
   StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
     TimeWindow window = source.windowOf(conditions);
@@ -91,39 +93,25 @@ final class StoredPages implements Pages {
   /** A bound on the number of rows, for which none is read. */
   @Override
   public long mostRows() {
-    if (mostRows < 0) {
-      mostRows = 0;
-      for (SegmentScan scan : scans) {
-        scan.seek(0, Integer.MAX_VALUE);
-        int rows = scan.skipAll();
-        mostRows += rows;
-        if (rows > rowsOfLargest) {
-          rowsOfLargest = rows;
-          largest = scan;
-        }
-      }
+    if (sought < 0) {
+      sought = scans.stream().mapToLong(SegmentScan::countSought).sum();
     }
-    return mostRows;
-  }
-
-  /** Judges by the largest segment, since each search misses the cache several times. */
-  private long rowsWithin(int fromCode, int toCode) {
-    SegmentScan sample = Objects.requireNonNull(largest);
-    sample.seek(fromCode, toCode);
-    return sample.skipAll() * mostRows / rowsOfLargest;
+    return sought;
   }
 
   @Override
   public int endOfRange(int fromCode, int mostCodes, long mostRows) {
-    int codes = Math.min(mostCodes, stored.dictionaryOf(sortedBy.orElseThrow()).size() - fromCode);
-    while (codes > 1 && mostRows() > mostRows) {
-      long rows = rowsWithin(fromCode, fromCode + codes);
-      if (rows <= mostRows) {
-        break;
-      }
-      codes = Math.clamp(codes * mostRows / rows * 7 / 8, Math.max(1, codes / 16), codes - 1);
+    AddressDictionary sources = stored.dictionaryOf(sortedBy.orElseThrow());
+    int end = fromCode + Math.min(mostCodes, sources.size() - fromCode);
+    if (end == fromCode || (count < 0 ? mostRows() : count) <= mostRows) {
+      return end;
     }
-    return fromCode + codes;
+    if (histogram == null) {
+      histogram =
+          new SourceHistogram(
+              Lists.transform(scans, SegmentScan::segment), sources.codesOfSerials());
+    }
+    return Math.min(end, histogram.endOfRange(fromCode, mostRows));
   }
 
   /** The number of rows, for which all are tested. Once it is known, reading them cannot fail. */

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.muster.engine.kernels.Filters;
+import java.util.stream.LongStream;
 import org.muster.engine.kernels.Narrowing;
 import org.muster.engine.kernels.Widening;
 
@@ -179,6 +179,21 @@ public final class NarrowVector {
     }
   }
 
+  /** A test that passes the rows for whose place in a table a bit is set. */
+  public Picks.Test marked(long[] bits) {
+    int base = (int) bounds.least();
+    return switch (width) {
+      case Character.BYTES -> picks -> picks.keepMarked((char[]) numbers, base, bits);
+      case Integer.BYTES -> picks -> picks.keepMarked((int[]) numbers, base, bits);
+      default ->
+          within(
+              ValueSet.of(
+                  LongStream.rangeClosed(base, bounds.greatest())
+                      .filter(place -> ((bits[(int) place / Long.SIZE] >>> place) & 1) != 0)
+                      .toArray()));
+    };
+  }
+
   /** A test that passes the rows whose values are in the set. */
   public Picks.Test within(ValueSet wanted) {
     ValueSet present = wanted.within(bounds);
@@ -215,8 +230,7 @@ public final class NarrowVector {
       marks.set((int) ends[i], (int) ends[i + 1]);
     }
     long[] bits = Arrays.copyOf(marks.toLongArray(), (int) lastNumber / Long.SIZE + 1);
-    return picks ->
-        picks.keepFirst(Filters.keepMarked((char[]) numbers, bits, picks.rows(), picks.count()));
+    return picks -> picks.keepMarked((char[]) numbers, 0, bits);
   }
 
   /**
