@@ -45,6 +45,9 @@ final class Aggregation {
   /** Arrays that one range has made larger than this would only slow down the next. */
   private static final long MOST_REUSED_BYTES = 8 << 20;
 
+  /** Most places of a larger array stay empty, and a hash table takes less room. */
+  private static final int MOST_DENSE_VALUES = 1 << 19;
+
   private static final int BITS_OF_A_SPLIT = 2;
   private static final int MOST_PARTITION_BITS = 8;
 
@@ -133,6 +136,10 @@ final class Aggregation {
     return keys.leader().isPresent();
   }
 
+  boolean hasOnePart() {
+    return keys.parts().size() == 1;
+  }
+
   long mostGroups() {
     return Math.max(1, pages.mostRows());
   }
@@ -152,15 +159,15 @@ final class Aggregation {
     boolean isDense = keyFields.size() == 1 && keys.mayVisit(end());
     return endOfRange(
         from,
-        isDense ? CODES_IN_RANGE : end(),
+        keys.mayVisit(end()) ? CODES_IN_RANGE : end(),
         growsWithRows || !isDense ? ROWS_IN_RANGE : Integer.MAX_VALUE);
   }
 
   /**
-   * The groups whose first part is from one code to just before another. Each run is sorted by that
-   * part, and is the room that is given, filled anew.
+   * The groups whose first part is from one code to just before another. Each run can be sorted by
+   * that part, and is the room that is given, filled anew.
    */
-  Iterator<Rows> read(int fromCode, int toCode, Rows room) {
+  Iterator<Rows> read(int fromCode, int toCode, boolean sorted, Rows room) {
     return new AbstractIterator<>() {
       private final Deque<Partition> partitions = new ArrayDeque<>();
       private final int end = roundUp(toCode);
@@ -176,7 +183,7 @@ final class Aggregation {
             partitions.push(new Partition(0, 0));
           }
           Partition next = partitions.pop();
-          if (!group(from, to, next, room)) {
+          if (!group(from, to, next, sorted, room)) {
             for (int part = 0; part < 1 << BITS_OF_A_SPLIT; part++) {
               partitions.push(
                   new Partition(next.bits + BITS_OF_A_SPLIT, next.number | part << next.bits));
@@ -208,7 +215,7 @@ final class Aggregation {
   }
 
   /** Says whether the groups were few enough. However it ends, nothing is left of its rows. */
-  private boolean group(int from, int to, Partition partition, Rows result) {
+  private boolean group(int from, int to, Partition partition, boolean sorted, Rows result) {
     boolean isReusable = false;
     try {
       keys.turnTo(from, to);
@@ -227,7 +234,7 @@ final class Aggregation {
       keys.texts()
           .keySet()
           .forEach(part -> keyVectors.set(fieldOf(part), new Vector(Field.INTEGER)));
-      numbers.drain(totals, keyVectors, fields.subList(keyFields.size(), fields.size()));
+      numbers.drain(sorted, totals, keyVectors, fields.subList(keyFields.size(), fields.size()));
       keys.texts()
           .forEach(
               (part, texts) ->
@@ -250,7 +257,13 @@ final class Aggregation {
       bounds.set(0, new Bounds(from, to - 1L, false));
     }
     return bounds.size() == keys.parts().size()
-            && GroupNumbers.Dense.countOf(bounds).filter(keys::mayVisit).isPresent()
+            && GroupNumbers.Dense.countOf(bounds)
+                .filter(
+                    count ->
+                        keys.mayVisit(count)
+                            && (count <= CODES_IN_RANGE
+                                || (long) count * types.size() <= MOST_DENSE_VALUES))
+                .isPresent()
         ? dense.within(bounds)
         : hashed;
   }
