@@ -1,11 +1,10 @@
 package org.muster.ingest.netflow;
 
-import org.muster.ingest.SequenceLoss;
 import com.google.common.hash.Hashing;
 import java.util.function.Consumer;
+import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.packets.SequenceGaps;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.Gap;
 
 /** The messages that one run of one device has numbered in a row, from whichever ports. */
 final class MessageStream {
@@ -67,7 +66,8 @@ final class MessageStream {
             ? 1
             : 0;
     numbers =
-        new SequenceGaps(first.exporter().sender(), 
+        new SequenceGaps(
+            first.exporter().sender(),
             numbersOf(first, count, inclusiveVotes),
             first.exporter().version() != Exporter.NETFLOW_V9,
             gaps);

@@ -105,7 +105,8 @@ public final class NetflowDecoder {
     replies = new Replies(collector != null);
     Consumer<Gap> gaps = collector == null ? _ -> {} : sink::remark;
     numbering =
-        new Numbering(collector == null ? _ -> {} : sink::lost,
+        new Numbering(
+            collector == null ? _ -> {} : sink::lost,
             sender ->
                 settled.addAll(
                     List.of(

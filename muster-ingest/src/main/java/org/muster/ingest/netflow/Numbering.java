@@ -1,13 +1,12 @@
 package org.muster.ingest.netflow;
 
-import org.muster.ingest.SequenceLoss;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.netflow.MessageStream.Count;
-import org.muster.store.Gap;
 
 /**
  * Sorts messages into streams by their sequence numbers. That shows where messages were lost, where

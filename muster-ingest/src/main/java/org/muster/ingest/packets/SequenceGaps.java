@@ -1,6 +1,5 @@
 package org.muster.ingest.packets;
 
-import org.muster.ingest.SequenceLoss;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -8,6 +7,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.muster.core.plan.Table;
+import org.muster.ingest.SequenceLoss;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
 
@@ -40,7 +40,7 @@ public final class SequenceGaps {
 
   private final boolean numbersRecords;
   private final Consumer<SequenceLoss> gaps;
-private final String sender;
+  private final String sender;
 
   /** By numbers that do not wrap. */
   private final RangeMap<Long, Hole> holes = TreeRangeMap.create();
@@ -52,8 +52,9 @@ private final String sender;
   /**
    * @param numbersRecords the numbers count records, and not messages
    */
-  public SequenceGaps(String sender, Message first, boolean numbersRecords, Consumer<SequenceLoss> gaps) {
-this.sender = sender;
+  public SequenceGaps(
+      String sender, Message first, boolean numbersRecords, Consumer<SequenceLoss> gaps) {
+    this.sender = sender;
     this.numbersRecords = numbersRecords;
     this.gaps = gaps;
     last = first;
@@ -129,13 +130,14 @@ this.sender = sender;
       Hole hole = missing.getValue();
       if (hole.noticedAt() < millis) {
         long count = missing.getKey().upperEndpoint() - missing.getKey().lowerEndpoint();
-        Gap gap = new Gap(
+        Gap gap =
+            new Gap(
                 Table.FLOWS,
                 hole.fromMillis(),
                 hole.toMillis(),
                 GapCause.SEQUENCE_GAP,
                 numbersRecords ? count : null);
-gaps.accept(new SequenceLoss(sender, count, gap));
+        gaps.accept(new SequenceLoss(sender, count, gap));
         each.remove();
       }
     }

@@ -1,6 +1,5 @@
 package org.muster.ingest.sflow;
 
-import org.muster.ingest.SequenceLoss;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -14,11 +13,11 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.TcpFlags;
 import org.muster.ingest.packets.CheckedReads;
 import org.muster.ingest.packets.IpPacket;
 import org.muster.ingest.packets.SequenceGaps;
-import org.muster.store.Gap;
 
 /**
  * Decodes sFlow version 5, as specified at sflow.org. Each flow sample describes one packet, and

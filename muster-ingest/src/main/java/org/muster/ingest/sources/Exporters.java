@@ -1,15 +1,15 @@
 package org.muster.ingest.sources;
 
 import com.google.common.base.Ticker;
-import java.util.List;
-import java.util.LinkedHashMap;
-import org.muster.ingest.RecordSink;
-import java.util.Map;
-import java.util.Collections;
 import java.time.Duration;
-import org.muster.ingest.SequenceLoss;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.SequenceLoss;
 
 /** Watches each address that sends records to one listener, so that none falls silent unnoticed. */
 public final class Exporters {
@@ -32,8 +32,16 @@ public final class Exporters {
    * @param lostDatagrams by the sequence numbers of NetFlow v9 and sFlow
    * @param lostRecords by those of NetFlow v5 and IPFIX, which number records instead
    */
-  public record Report(String address, int number, long records, long recordsInLastMinute, Duration sinceLastRecord,
-      Duration usualPause, boolean silent, long lostDatagrams, long lostRecords) {}
+  public record Report(
+      String address,
+      int number,
+      long records,
+      long recordsInLastMinute,
+      Duration sinceLastRecord,
+      Duration usualPause,
+      boolean silent,
+      long lostDatagrams,
+      long lostRecords) {}
 
   private final Ticker ticker;
   private final Map<String, Watch> watched = new LinkedHashMap<>();
@@ -78,10 +86,18 @@ public final class Exporters {
 
   Optional<String> trouble() {
     List<Report> silent = reports().stream().filter(Report::silent).toList();
-    return silent.stream().findFirst().map(first ->
-        "its exporter %s has sent no record for %d s, though it usually pauses for %d s at most%s".formatted(
-            first.address(), first.sinceLastRecord().toSeconds(), first.usualPause().toSeconds(),
-            silent.size() > 1 ? ", and /v1/sources names " + (silent.size() - 1) + " more" : ""));
+    return silent.stream()
+        .findFirst()
+        .map(
+            first ->
+                "its exporter %s has sent no record for %d s, though it usually pauses for %d s at most%s"
+                    .formatted(
+                        first.address(),
+                        first.sinceLastRecord().toSeconds(),
+                        first.usualPause().toSeconds(),
+                        silent.size() > 1
+                            ? ", and /v1/sources names " + (silent.size() - 1) + " more"
+                            : ""));
   }
 
   /** Its times are the ticker's nanoseconds. */
@@ -147,8 +163,16 @@ public final class Exporters {
       // The second longest, so that a quiet night is usual and a single outage is not.
       long usual = pauses.isEmpty() ? 0 : Collections.min(pauses.values());
       long silence = now - lastRecord;
-      return new Report(address, number, records, inLastMinute, Duration.ofNanos(silence), Duration.ofNanos(usual),
-          isRegular() && silence > Math.max(MINUTE, PAUSES_TO_SILENCE * usual), lostDatagrams, lostRecords);
+      return new Report(
+          address,
+          number,
+          records,
+          inLastMinute,
+          Duration.ofNanos(silence),
+          Duration.ofNanos(usual),
+          isRegular() && silence > Math.max(MINUTE, PAUSES_TO_SILENCE * usual),
+          lostDatagrams,
+          lostRecords);
     }
   }
 }

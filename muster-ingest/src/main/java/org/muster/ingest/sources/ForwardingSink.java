@@ -1,13 +1,13 @@
 package org.muster.ingest.sources;
 
-import org.muster.store.Remark;
-import org.muster.ingest.SequenceLoss;
-import org.muster.store.HeldRecord;
-import org.muster.ingest.RecordSink;
-import org.muster.ingest.MalformedException;
-import org.muster.core.schema.Row;
 import java.util.function.Supplier;
+import org.muster.core.schema.Row;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
+import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.totals.RunningTotal;
+import org.muster.store.HeldRecord;
+import org.muster.store.Remark;
 
 /**
  * Passes on what a listener's decoder finds.

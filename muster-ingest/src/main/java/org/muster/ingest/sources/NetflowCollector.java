@@ -20,12 +20,10 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.netflow.SavedTemplates;
 import org.muster.ingest.packets.SequenceGaps;
-import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.HeldSelection;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
-import org.muster.store.Remark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +62,9 @@ final class NetflowCollector {
     this.disk = disk;
     this.fileName = fileName;
     decoder =
-        new NetflowDecoder(new ForwardingSink(() -> sink, () -> {}), subject -> settled.forEach(each -> each.add(subject)));
+        new NetflowDecoder(
+            new ForwardingSink(() -> sink, () -> {}),
+            subject -> settled.forEach(each -> each.add(subject)));
     boolean stale = false;
     try {
       Optional<ByteString> saved = disk.read(fileName);
@@ -196,6 +196,4 @@ final class NetflowCollector {
   private static long nowMillis() {
     return System.nanoTime() / 1_000_000;
   }
-
-  
 }

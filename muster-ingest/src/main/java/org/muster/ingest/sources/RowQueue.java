@@ -1,11 +1,10 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.SequenceLoss;
-import java.net.InetAddress;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -24,6 +23,7 @@ import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.Gap;

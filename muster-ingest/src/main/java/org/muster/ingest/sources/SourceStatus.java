@@ -32,7 +32,7 @@ public final class SourceStatus {
   private final Ticker ticker;
   private final RecordTally tally = new RecordTally();
   private final Exporters exporters;
-private volatile @Nullable String trouble;
+  private volatile @Nullable String trouble;
   private @Nullable String missing;
   private long missingUntilNanos;
   private long storedAtNanos;
@@ -52,7 +52,7 @@ private volatile @Nullable String trouble;
     this.name = name;
     this.continuous = continuous;
     this.ticker = ticker;
-exporters = new Exporters(ticker);
+    exporters = new Exporters(ticker);
     storedAtNanos = ticker.read();
     periodStartNanos = storedAtNanos;
   }
@@ -76,7 +76,7 @@ exporters = new Exporters(ticker);
     return Optional.ofNullable(trouble)
         .or(this::missingRecords)
         .or(() -> continuous ? lackOfRows() : Optional.empty())
-.or(exporters::trouble);
+        .or(exporters::trouble);
   }
 
   private synchronized Optional<String> missingRecords() {

@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.RecordSink;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.Entry.comparingByValue;
@@ -23,6 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
 
@@ -141,7 +141,7 @@ final class SyslogServer implements Closeable {
     String sender = socket.getInetAddress().getHostAddress();
     LineParser parser = parsers.forConnection();
     RecordSink sink = queue.from(socket.getInetAddress());
-LineReader lines = null;
+    LineReader lines = null;
     try (socket) {
       // A quiet sender is not hung up on, since its next message would be lost. A dead one is
       // found.

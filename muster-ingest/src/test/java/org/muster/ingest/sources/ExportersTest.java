@@ -1,19 +1,24 @@
 package org.muster.ingest.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Ticker;
-import org.muster.core.schema.FirewallEvent;
 import org.junit.jupiter.api.Test;
+import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpAddress;
 
 class ExportersTest {
   private long seconds;
-  private final SourceStatus status = new SourceStatus("netflow", true, new Ticker() {
-        @Override
-        public long read() {
-          return seconds * 1_000_000_000;
-        }
-      });
+  private final SourceStatus status =
+      new SourceStatus(
+          "netflow",
+          true,
+          new Ticker() {
+            @Override
+            public long read() {
+              return seconds * 1_000_000_000;
+            }
+          });
 
   @Test
   void oneOfTwoThatStopsIsNamedAfterThreeOfItsPausesEvenAfterAnEarlierOutage() {
@@ -25,7 +30,9 @@ class ExportersTest {
       assertThat(status.trouble().orElseThrow()).contains("192.0.2.1 has sent no record for 120 s");
       sendEveryHalfMinute(100, "192.0.2.2");
     }
-    assertThat(status.exporters().reports()).extracting(Exporters.Report::recordsInLastMinute).containsExactly(0L, 2L);
+    assertThat(status.exporters().reports())
+        .extracting(Exporters.Report::recordsInLastMinute)
+        .containsExactly(0L, 2L);
   }
 
   @Test
@@ -42,7 +49,10 @@ class ExportersTest {
       seconds += 30;
       for (String sender : senders) {
         IpAddress host = IpAddress.parse(sender);
-        status.exporters().from(sender, new RowList(null)).row(new FirewallEvent(1_799_064_000_000L, host, host, 1, 2, 6, "drop", null, null));
+        status
+            .exporters()
+            .from(sender, new RowList(null))
+            .row(new FirewallEvent(1_799_064_000_000L, host, host, 1, 2, 6, "drop", null, null));
         status.stored(1);
       }
     }

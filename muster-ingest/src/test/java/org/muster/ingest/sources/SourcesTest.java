@@ -1,6 +1,5 @@
 package org.muster.ingest.sources;
 
-import com.google.common.net.InetAddresses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import static org.muster.ingest.Findings.SAMPLES;
 import static org.muster.store.SampleRows.count;
 
 import com.google.common.io.Closer;
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -153,16 +153,23 @@ class SourcesTest {
   void lossesAreCountedForTheExporterThatHadThem() throws Exception {
     sources.collectFlows(new ListeningAddress(address, List.of()), templates);
     for (int step = 1; step <= 2; step++) {
-      try (DatagramSocket exporter = new DatagramSocket(0, InetAddresses.forString("127.0.0." + step))) {
+      try (DatagramSocket exporter =
+          new DatagramSocket(0, InetAddresses.forString("127.0.0." + step))) {
         for (int message = 0; message < 4; message++) {
-          byte[] bytes = Exports.ipfix(EXPORT_SECONDS, 100 + step * message, 0, Exports.flowSets(Map.of(150, EXPORT_SECONDS, 1, 40)));
+          byte[] bytes =
+              Exports.ipfix(
+                  EXPORT_SECONDS,
+                  100 + step * message,
+                  0,
+                  Exports.flowSets(Map.of(150, EXPORT_SECONDS, 1, 40)));
           exporter.send(new DatagramPacket(bytes, bytes.length, address));
         }
       }
     }
     Exporters exporters = sources.statuses().getFirst().exporters();
     await(() -> exporters.reports().stream().anyMatch(each -> each.lostRecords() == 3));
-    assertThat(exporters.reports()).map(each -> each.address() + " " + each.records() + " " + each.lostRecords())
+    assertThat(exporters.reports())
+        .map(each -> each.address() + " " + each.records() + " " + each.lostRecords())
         .containsExactly("127.0.0.1 4 0", "127.0.0.2 4 3");
   }
 

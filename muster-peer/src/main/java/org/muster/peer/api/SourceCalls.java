@@ -1,12 +1,12 @@
 package org.muster.peer.api;
 
-import org.muster.ingest.sources.Exporters;
 import static org.muster.peer.api.Replies.JSON;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.muster.ingest.RecordTally;
+import org.muster.ingest.sources.Exporters;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.peer.api.Caller.Right;
 
@@ -40,10 +40,15 @@ public final class SourceCalls {
   }
 
   private static void describe(Exporters.Report exporter, ObjectNode entry) {
-    entry.put("address", exporter.address()).put("number", exporter.number()).put("records", exporter.records())
+    entry
+        .put("address", exporter.address())
+        .put("number", exporter.number())
+        .put("records", exporter.records())
         .put("records_in_last_minute", exporter.recordsInLastMinute())
         .put("seconds_since_last_record", exporter.sinceLastRecord().toSeconds())
-        .put("usual_pause_seconds", exporter.usualPause().toSeconds()).put("silent", exporter.silent())
-        .put("lost_datagrams", exporter.lostDatagrams()).put("lost_records", exporter.lostRecords());
+        .put("usual_pause_seconds", exporter.usualPause().toSeconds())
+        .put("silent", exporter.silent())
+        .put("lost_datagrams", exporter.lostDatagrams())
+        .put("lost_records", exporter.lostRecords());
   }
 }

@@ -95,16 +95,16 @@ final class MeteredIntake implements TableCalls.Intake {
     return "failed";
   }
 
-  
   private void report(CounterWithCallback.Callback samples) {
     samples.call(stored.doubleValue(), "http", "stored");
     samples.call(skipped.doubleValue(), "http", "skipped");
     samples.call(malformed.doubleValue(), "http", "malformed");
-    sources.forEachSource((label, source) -> {
-      RecordTally tally = source.tally();
-      samples.call((double) tally.stored(), label, "stored");
-      samples.call((double) tally.skipped(), label, "skipped");
-      samples.call((double) tally.malformedInAll(), label, "malformed");
-    });
+    sources.forEachSource(
+        (label, source) -> {
+          RecordTally tally = source.tally();
+          samples.call((double) tally.stored(), label, "stored");
+          samples.call((double) tally.skipped(), label, "skipped");
+          samples.call((double) tally.malformedInAll(), label, "malformed");
+        });
   }
 }
