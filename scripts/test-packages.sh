@@ -17,6 +17,7 @@ test_packages=(
   prometheus:promtool  # scrapes a peer, and checks the alert rules
   python3:python3  # for checks/
   'python3-psycopg:/usr/lib/python3/dist-packages/psycopg/__init__.py'  # a real PostgreSQL client
+  'rsyslog-gnutls:/usr/lib/*/rsyslog/lmnsd_gtls.so'  # a real sender of syslog over TLS
   shellcheck:shellcheck
   softflowd:softflowd  # a real NetFlow exporter
   tmux:tmux            # a real terminal for the shell

@@ -186,18 +186,11 @@ final class SiteInitCommand implements Callable<Integer> {
     try {
       for (List<String> file : pairs(followed)) {
         sources.add(
-            new LogSource(
-                file.getFirst(),
-                Path.of(file.getLast()).toAbsolutePath(),
-                null,
-                null,
-                null,
-                null,
-                null));
+            LogSource.plain(file.getFirst(), Path.of(file.getLast()).toAbsolutePath(), null));
       }
       for (List<String> port : pairs(collected)) {
         sources.add(
-            new LogSource(port.getFirst(), null, parse(port.getLast()), null, null, null, null));
+            LogSource.plain(port.getFirst(), null, parse(port.getLast())));
       }
     } catch (IllegalArgumentException mistake) {
       throw new ParameterException(spec.commandLine(), mistake.getMessage());

@@ -73,6 +73,11 @@ public enum LogFormat {
     };
   }
 
+  /** Whether each line stands by itself, so that the log can be followed or shipped in pieces. */
+  public boolean hasARecordToALine() {
+    return isLineLog() || this == JSONL;
+  }
+
   /**
    * Names the logs that a file of this format can be the same as. The lines of several devices may
    * share a file, and are different logs. A table is one log, whichever format reads it.
@@ -82,7 +87,7 @@ public enum LogFormat {
   }
 
   /** Names the fields that give a record its time; empty if no other reading could take others. */
-  String timeFields(LineOptions options) {
+  public String timeFields(LineOptions options) {
     if (this == NFDUMP || this == AWS_VPC) {
       return this + " " + options.columns().timeFields();
     }

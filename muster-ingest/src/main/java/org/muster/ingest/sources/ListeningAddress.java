@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -13,8 +15,20 @@ import org.muster.ingest.RecordSink;
  * Where a source listens, and to whom.
  *
  * @param allowed the networks that may send; none means anyone
+ * @param tls null for plain UDP and TCP
  */
-public record ListeningAddress(InetSocketAddress address, List<IpNetwork> allowed) {
+public record ListeningAddress(InetSocketAddress address, List<IpNetwork> allowed, @Nullable Tls tls) {
+  /**
+   * TLS for syslog, as in RFC 5425.
+   *
+   * @param checksSenders a sender must show a certificate that the context trusts
+   */
+  public record Tls(SSLContext context, boolean checksSenders) {}
+
+  public ListeningAddress(InetSocketAddress address, List<IpNetwork> allowed) {
+    this(address, allowed, null);
+  }
+
   /** Returns whether the sender is allowed, and reports it to the sink if not. */
   boolean admits(InetAddress sender, RecordSink sink) {
     IpAddress from = IpAddress.of(sender.getAddress());

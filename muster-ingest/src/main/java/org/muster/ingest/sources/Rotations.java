@@ -332,7 +332,7 @@ final class Rotations {
   }
 
   /** Between the stem and the extension, only a date, an hour or a small count is a rotation's. */
-  private static Pattern rotatedNames(Path log) {
+  static Pattern rotatedNames(Path log) {
     String stem = stemOf(log);
     String extension = Pattern.quote(nameOf(log).substring(stem.length()));
     return Pattern.compile(

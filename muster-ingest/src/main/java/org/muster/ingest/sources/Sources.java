@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import java.util.Collections;
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
@@ -20,46 +22,47 @@ import org.muster.store.SiteStore;
 /** The running sources of one site. Close them before the store: they commit what they hold. */
 public final class Sources implements Closeable {
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
-  private static final Duration QUIET_TIME = Duration.ofSeconds(2);
+  private static final Duration FEEDS_TRIED_EVERY = Duration.ofMinutes(1);
 
   private interface Binding {
     Closeable open(RowQueue queue, String name) throws IOException;
   }
 
   private final SiteStore store;
-  private final List<Path> followed;
+  private final Followers followers;
+private final Map<LogFormat, SourceStatus> shippers = new ConcurrentHashMap<>();
   private final Downtime downtime;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
   private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
 
   public Sources(SiteStore store) {
-    this(store, List.of());
-  }
-
-  /**
-   * @param followed all the files that will be followed, so that no source takes another's file for
-   *     a rotation of its own
-   */
-  public Sources(SiteStore store, List<Path> followed) {
     this.store = store;
-    this.followed = followed;
     downtime = closer.register(new Downtime(store));
+followers = closer.register(new Followers(store, statuses));
+  }
+
+  /** Gives a file's status its place among the others, before it is followed. */
+  public void announce(FollowedPath file) {
+    var _ = followers.statusOf(file, !FollowedPath.isPattern(file.path()));
   }
 
   /**
-   * Follows a file from its first line, or from the saved position if this site has followed it
-   * before.
-   *
-   * @param device records of different devices are never taken for copies. It may be empty
+   * Follows just these files, each from its first line or from where this site left it. Blocklists
+   * among them are not followed, and are only kept from being taken for rotations.
    */
-  public void follow(Path file, LogFormat format, LineOptions options, String device) {
-    SourceStatus status = add(format + " " + file, true);
-    FileFollower follower =
-        closer.register(
-            new FileFollower(file, followed, format, options, store, status, QUIET_TIME));
-    follower.nameDevice(device);
-    closer.register(new Poller(status, LOOK_EVERY, follower::step));
+  public void follow(List<FollowedPath> files) throws IOException {
+    followers.follow(files);
+  }
+
+  /** Keeps the feed's copy fresh. */
+  public void fetch(BlocklistFeed feed) {
+    closer.register(new Poller(add(feed.name(), false), FEEDS_TRIED_EVERY, feed::step));
+  }
+
+  /** Returns the status that all shippers of a format share. Thread-safe. */
+  public SourceStatus statusOfShippers(LogFormat format) {
+    return shippers.computeIfAbsent(format, _ -> add(format + " over HTTP", false));
   }
 
   /**
@@ -104,9 +107,9 @@ public final class Sources implements Closeable {
     downtime.settleIfNoneListens();
   }
 
-  /** Returns the status of each source. Thread-safe. */
+  /** Returns the status of each source, in a thread-safe list that follows later changes. */
   public List<SourceStatus> statuses() {
-    return List.copyOf(statuses);
+    return Collections.unmodifiableList(statuses);
   }
 
   @Override

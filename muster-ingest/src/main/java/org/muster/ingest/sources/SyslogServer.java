@@ -1,5 +1,7 @@
 package org.muster.ingest.sources;
 
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.Entry.comparingByValue;
@@ -26,7 +28,7 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
 
-/** Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. */
+/** Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. With TLS, it takes nothing else. */
 final class SyslogServer implements Closeable {
   private static final int MOST_CONNECTIONS = 512;
 
@@ -38,6 +40,8 @@ final class SyslogServer implements Closeable {
 
   /** So connections that never speak make room before those of real senders do. */
   private static final Duration SILENCE_OF_A_NEW_CONNECTION = Duration.ofHours(1);
+
+  private static final String TLS_HELLO = "\26\3";
 
   private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -61,7 +65,9 @@ final class SyslogServer implements Closeable {
     this.parsers = new SyslogParsers(parsers);
     this.queue = queue;
     try {
-      closer.register(new DatagramReceiver(listener, name, queue, this::read));
+      if (listener.tls() == null) {
+closer.register(new DatagramReceiver(listener, name, queue, this::read));
+}
       ServerSocket server = closer.register(new ServerSocket());
       server.bind(listener.address(), MOST_CONNECTIONS);
       Thread.ofVirtual().name(name).start(() -> acceptAll(server));
@@ -146,7 +152,7 @@ final class SyslogServer implements Closeable {
       // A quiet sender is not hung up on, since its next message would be lost. A dead one is
       // found.
       socket.setKeepAlive(true);
-      BufferedInputStream in = new BufferedInputStream(socket.getInputStream());
+      BufferedInputStream in = new BufferedInputStream(input(socket));
       lines = startsWithCount(in) ? null : LineReader.ofSyslog(in, LONGEST_MESSAGE_BYTES);
       for (String message = next(in, lines); message != null; message = next(in, lines)) {
         connections.replace(socket, System.nanoTime());
@@ -170,6 +176,21 @@ final class SyslogServer implements Closeable {
     }
   }
 
+  private InputStream input(Socket socket) throws IOException {
+    ListeningAddress.Tls tls = listener.tls();
+    if (tls == null) {
+      return socket.getInputStream();
+    }
+    SSLSocket secure = (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, true);
+    secure.setNeedClientAuth(tls.checksSenders());
+    try {
+      secure.startHandshake();
+    } catch (SSLException refused) {
+      throw new MalformedException(DropReason.TLS, "the TLS handshake failed: " + refused.getMessage());
+    }
+    return secure.getInputStream();
+  }
+
   private boolean fits(String message, String sender) {
     if (message.length() > LONGEST_MESSAGE_BYTES) {
       queue.malformed(
@@ -187,6 +208,9 @@ final class SyslogServer implements Closeable {
     in.mark(COUNTED_FRAME_START);
     String start = new String(in.readNBytes(COUNTED_FRAME_START), UTF_8);
     in.reset();
+    if (start.startsWith(TLS_HELLO)) {
+      throw new MalformedException(DropReason.TLS, "the sender speaks TLS; give this source tls_certificate and tls_key");
+    }
     return start.matches("(?s)[1-9][0-9]* <.*");
   }
 

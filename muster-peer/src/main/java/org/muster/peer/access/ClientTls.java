@@ -1,5 +1,6 @@
 package org.muster.peer.access;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -27,18 +28,8 @@ public final class ClientTls {
     Path certificate = api.tlsCertificate();
     Path key = api.tlsKey();
     if (certificate != null && key != null) {
-      try {
-        return Optional.of(
-            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                .sslProvider(SslProvider.JDK)
-                .build());
-      } catch (IllegalArgumentException | SSLException e) {
-        throw new IOException(
-            "%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s)."
-                .formatted(certificate, key, e.getMessage()),
-            e);
-      }
-    }
+      return Optional.of(context(certificate, key, null));
+}
     if (!Boolean.TRUE.equals(api.allowPlainText())
         && !InetAddress.getByName(listen.getHost()).isLoopbackAddress()) {
       throw new IOException(
@@ -46,6 +37,24 @@ public final class ClientTls {
               .formatted(listen));
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns the context for a server of plain sockets that has a certificate of its own.
+   *
+   * @param clientAuthority the certificates that sign those of clients, if clients have any
+   */
+  public static SSLContext withCertificate(Path certificate, Path key, @Nullable Path clientAuthority) throws IOException {
+    return ((JdkSslContext) context(certificate, key, clientAuthority)).context();
+  }
+
+  private static SslContext context(Path certificate, Path key, @Nullable Path clientAuthority) throws IOException {
+    try {
+      SslContextBuilder builder = SslContextBuilder.forServer(certificate.toFile(), key.toFile()).sslProvider(SslProvider.JDK);
+      return (clientAuthority == null ? builder : builder.trustManager(clientAuthority.toFile())).build();
+    } catch (IllegalArgumentException | SSLException e) {
+      throw new IOException("%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s).".formatted(certificate, key, e.getMessage()), e);
+    }
   }
 
   /** Works like {@link #forServer}, for a server that is not built on Netty. */

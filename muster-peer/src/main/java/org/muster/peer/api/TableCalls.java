@@ -1,5 +1,6 @@
 package org.muster.peer.api;
 
+import java.util.concurrent.Executor;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
@@ -50,30 +51,45 @@ public final class TableCalls {
 
   private TableCalls() {}
 
-  public static void addTo(Routes routes, Intake intake) {
+  public static void addTo(Routes routes, Intake intake, Executor threads) {
     routes.add("GET /v1/tables", call -> call.exchange().reply(describeTables()));
-    add(routes, "POST", Table.FLOWS, intake);
-    add(routes, "POST", Table.FIREWALL, intake);
-    add(routes, "PUT", Table.BLOCKLIST, intake);
+    add(routes, "POST", Table.FLOWS, intake, threads);
+    add(routes, "POST", Table.FIREWALL, intake, threads);
+    add(routes, "PUT", Table.BLOCKLIST, intake, threads);
   }
 
-  private static void add(Routes routes, String method, Table table, Intake intake) {
+  private static void add(Routes routes, String method, Table table, Intake intake, Executor threads) {
     routes.add(
         method + " /v1/tables/" + Schema.name(table),
         Right.INGEST,
         MAX_BATCH_BYTES,
-        call -> append(call, table, intake));
+        call -> {
+          UnpackedBody body = new UnpackedBody(call.exchange());
+          if (body.isPacked()) {
+            threads.execute(() -> appendIfItFits(call, table, intake, body));
+          } else {
+            append(call, table, intake, body);
+          }
+        });
   }
 
-  private static void append(Call call, Table table, Intake intake)
-      throws HttpException, IOException {
+  private static void appendIfItFits(Call call, Table table, Intake intake, UnpackedBody body) {
+    try {
+      body.check(MAX_BATCH_BYTES);
+      append(call, table, intake, body);
+    } catch (HttpException | RuntimeException refusal) {
+      Replies.report(call.exchange(), refusal);
+    }
+  }
+
+  private static void append(Call call, Table table, Intake intake, ByteSource body) throws HttpException {
     Exchange exchange = call.exchange();
     Optional<String> key = exchange.header("Idempotency-Key").filter(text -> !text.isEmpty());
     if (key.orElse("").length() > MAX_KEY_LENGTH) {
       throw HttpException.badRequest(
           "An Idempotency-Key may have " + MAX_KEY_LENGTH + " characters at most.");
     }
-    ByteSource body = bodyOf(exchange);
+    
     LogBatch batch =
         ImportCalls.withNotes(LogBatch.ofCsv(table, body), exchange)
             .withRequestKey(key.isEmpty() ? null : RequestKey.of(key.get(), table, body));
@@ -97,7 +113,7 @@ public final class TableCalls {
    * Acknowledges a batch. A replay gets the same body as the first reply, so only a header tells
    * them apart.
    */
-  private static void acknowledge(Exchange exchange, Outcome outcome) {
+  static void acknowledge(Exchange exchange, Outcome outcome) {
     exchange.reply(
         Replies.receipt(outcome.receipt()),
         Map.of("Idempotent-Replayed", Boolean.toString(outcome.replayed())));

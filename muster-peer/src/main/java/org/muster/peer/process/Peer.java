@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import org.muster.peer.api.ShipperCalls;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -364,7 +365,8 @@ final class Peer implements Closeable {
     RosterCalls.addTo(routes, stack, transport, startCensus(stack, transport));
     PeerIntake intake = new PeerIntake(store, loop, stack.recovery(), resources);
     TableCalls.Intake metered = metrics.measure(intake, logs.statuses());
-    TableCalls.addTo(routes, metered);
+    TableCalls.addTo(routes, metered, resources.ingestThreads);
+ShipperCalls.addTo(routes, intake, logs::statusOfShippers);
     BatchCalls.addTo(routes, intake);
     ImportCalls.addTo(routes, metered, store::positions, resources.ingestThreads);
     SourceCalls.addTo(routes, logs.statuses());

@@ -73,12 +73,9 @@ final class PeerLogs implements Closeable {
     clock = new RetentionClock(store, maxAge(settings), Ticker.systemTicker());
     compaction = new Compaction(store);
     logKeeping = resources.logKeeping;
-    List<LogSource> configured = requireNonNullElse(configuration.sources(), List.of());
-    List<Path> files = configured.stream().flatMap(each -> Stream.ofNullable(each.path())).toList();
-    sources = closer.register(new Sources(store, files));
+    sources = closer.register(new Sources(store));
     try {
-      startSources(configured, configuration.stateDir());
-      sources.started();
+      new ConfiguredSources(sources, configuration.stateDir()).apply(requireNonNullElse(configuration.sources(), List.of()));
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -120,40 +117,13 @@ final class PeerLogs implements Closeable {
     return sources.statuses();
   }
 
+  SourceStatus statusOfShippers(LogFormat format) {
+    return sources.statusOfShippers(format);
+  }
+
   @Override
   public void close() throws IOException {
     closer.close();
-  }
-
-  private void startSources(List<LogSource> configured, Path stateFolder) throws IOException {
-    List<Path> blocklists = new ArrayList<>();
-    for (LogSource source : configured) {
-      LogFormat format = LogFormat.named(source.format());
-      LineOptions options = options(source.timeZone(), source.defaultAction());
-      if (source.listen() != null) {
-        ListeningAddress listener =
-            new ListeningAddress(SiteConfiguration.socket(source.listen()), source.allowed());
-        if (format == LogFormat.NETFLOW) {
-          sources.collectFlows(listener, new FileDisk(stateFolder.resolve("templates")));
-        } else if (format == LogFormat.SFLOW) {
-          sources.collectSamples(listener, options.clock());
-        } else {
-          sources.serveSyslog(listener, format, options);
-        }
-      } else if (source.path() != null && format == LogFormat.BLOCKLIST) {
-        blocklists.add(source.path());
-      } else if (source.path() != null) {
-        sources.follow(source.path(), format, options, Strings.nullToEmpty(source.device()));
-      }
-    }
-    if (!blocklists.isEmpty()) {
-      sources.loadBlocklists(blocklists, options(null, null));
-    }
-  }
-
-  private static LineOptions options(@Nullable String zone, @Nullable String defaultAction) {
-    return new LineOptions(
-        Clock.system(zone == null ? ZoneId.systemDefault() : ZoneId.of(zone)), defaultAction);
   }
 
   private static Duration maxAge(LogRetention settings) {

@@ -455,6 +455,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/logs/{format}:
+    post:
+      summary: Store a log shipper's batch, in the format that the devices wrote.
+      description: A batch with the token, format, Idempotency-Key and content of an earlier one is not stored again. If some records are malformed, the others are stored, and the reply is a 400 with the code bad_record.
+      parameters:
+        - {name: format, in: path, required: true, schema: {type: string}, description: "jsonl, zeek, suricata, netfilter, pf, asa, fortigate, mikrotik or proxmox."}
+        - {name: field, in: query, schema: {type: string}, description: The member of each JSON object that holds the log's line.}
+        - {name: map, in: query, schema: {type: string}, description: "For jsonl, as in ts=time,src_ip=source.ip."}
+        - {name: time_zone, in: query, schema: {type: string}, description: For times that have none.}
+        - {name: default_action, in: query, schema: {type: string}, description: For firewall lines that name no verdict.}
+        - {name: Content-Encoding, in: header, schema: {enum: [gzip, identity]}}
+      requestBody:
+        required: true
+        description: Lines, or a JSON array of objects. Up to 16 MB once unpacked, and 250,000 rows.
+        content:
+          "*/*":
+            schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/imports/records:
     post:
       summary: For `muster import`. Stores those of a file's records that this site lacks.
