@@ -51,12 +51,13 @@ public final class HeldBatch {
     return rows;
   }
 
-  /** Writes one field of every row. A text is its place among the {@link #texts}. */
-  public void copy(int field, long[] target, int first) {
+  /** Writes every row to an array for each field. A text is its place among the {@link #texts}. */
+  public void copy(long[][] fields, int first) {
     long[] all = values;
-    int width = rows == 0 ? 0 : count / rows;
-    for (int row = 0, size = rows; row < size; row++) {
-      target[first + row] = all[row * width + field];
+    for (int row = 0, next = 0, size = rows; row < size; row++) {
+      for (long[] field : fields) {
+        field[first + row] = all[next++];
+      }
     }
   }
 

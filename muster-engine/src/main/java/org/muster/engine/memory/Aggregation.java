@@ -101,7 +101,7 @@ final class Aggregation {
     List<Expression> read =
         input.outputs().stream()
             .skip(keyColumns.size())
-            .map(each -> input.source() instanceof CodedSource coded ? coded.coded(each) : each)
+            .map(each -> input.source() instanceof CodedSource coded ? coded.identity(each) : each)
             .toList();
     arguments = interpreter.compile(read);
     List<Type> readTypes = new ArrayList<>(Expressions.typesOf(keyColumns, sourceTypes));

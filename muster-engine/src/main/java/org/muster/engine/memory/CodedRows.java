@@ -74,6 +74,8 @@ final class CodedRows {
     }
     fields.addAll(codes);
     source.codedTexts().forEach(column -> fields.add(new Origin(vectors[column], null, 0, null)));
+    boolean hasSerials = source instanceof Pipeline.Stored;
+    codes.forEach(each -> fields.add(hasSerials ? new Origin(~each.vector, null, 0, null) : each));
     interpreter = new Interpreter(source.types(), resources);
   }
 
@@ -173,7 +175,7 @@ final class CodedRows {
                 nullable ->
                     Expressions.call(
                         CodedSource.CODE, Call.Operator.COALESCE, List.of(nullable, ofNull)))
-            .orElseGet(() -> source.coded(subject));
+            .orElseGet(() -> source.identity(subject));
     return new OncePerCode(
         condition, interpreter.compile(codes), count + 1, new Page(source.types()));
   }

@@ -86,7 +86,7 @@ final class GroupSketch {
     sketch.fill(
         coded
             .interpreter()
-            .compile(varying(input, keys).stream().map(coded.source()::coded).toList()),
+            .compile(varying(input, keys).stream().map(coded.source()::identity).toList()),
         weight.map(each -> coded.interpreter().compile(input.project(List.of(each)).outputs())));
     return Optional.of(sketch);
   }
@@ -120,8 +120,7 @@ final class GroupSketch {
     Iterator<int[]> buckets = bucketsOfRows.iterator();
     Pipeline.Stored all = (Pipeline.Stored) input.source();
     return new Pipeline(
-        all.only(pages.keeping((_, places) -> keep(isHeavy, buckets.next(), places))),
-        input.conditions(),
+        all.only(pages.keeping((_, places) -> keep(isHeavy, buckets.next(), places))), List.of(),
         input.outputs());
   }
 

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.Filters;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -145,9 +146,7 @@ final class RunPages implements Pages {
       protected @Nullable Page computeNext() {
         while (next < run.end) {
           int count = Math.min(rows.length, run.end - next);
-          for (int i = 0; i < count; i++) {
-            rows[i] = next + i;
-          }
+          Filters.selectAll(next, count, rows, 0);
           next += count;
           for (int i = 0; i < conditions.size() && count > 0; i++) {
             count = conditions.get(i).select(page.turnTo(block, rows, count), rows, rows);

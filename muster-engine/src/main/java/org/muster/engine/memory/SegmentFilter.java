@@ -78,7 +78,8 @@ final class SegmentFilter {
           yield tests.isEmpty() ? Picks.Test.NONE : tests.getFirst();
         }
         Alternatives room = alternatives.computeIfAbsent(any, _ -> new Alternatives());
-        yield picks -> room.keepAny(tests, picks);
+        boolean mayFail = !any.parts().stream().allMatch(part -> part instanceof HasValue || part instanceof HasAddress);
+yield picks -> room.keepAny(tests, picks, mayFail);
       }
     };
   }
@@ -166,32 +167,33 @@ final class SegmentFilter {
   }
 
   /**
-   * The room in which an OR is tested. Each alternative sees only the rows that none has passed.
+   * The room in which an OR is tested. Once a fair part of the rows has passed, later alternatives see only the others.
    */
   private static final class Alternatives {
     private final Picks undecided = new Picks(Page.MOST_ROWS);
     private byte[] passed = {};
 
-    void keepAny(List<Picks.Test> tests, Picks picks) {
-      int[] all = picks.rows();
+    void keepAny(List<Picks.Test> tests, Picks picks, boolean mayFail) {
       int count = picks.count();
-      int base = all[0];
-      int span = all[count - 1] - base + 1;
+      int base = picks.first();
+      int span = picks.last() - base + 1;
       passed = passed.length < span ? new byte[Math.max(span, Page.MOST_ROWS)] : passed;
       Arrays.fill(passed, 0, span, (byte) 0);
       int passing = 0;
-      for (int i = 0; i < tests.size() && passing < count; i++) {
+      for (Picks.Test test : tests) {
         undecided.clear();
-        if (passing == 0 && span == count) {
+        if (span == count && passing <= (mayFail ? 0 : count / 2)) {
           undecided.add(base, count);
         } else {
-          undecided.keepFirst(Filters.keepFlagged(passed, base, 0, all, count, undecided.rows()));
+          undecided.keepFirst(Filters.keepFlagged(passed, base, 0, picks.rows(), count, undecided.rows()));
         }
-        tests.get(i).narrow(undecided);
+        if (undecided.count() > 0) {
+          test.narrow(undecided);
+        }
         Filters.flag(undecided.rows(), undecided.count(), passed, base, (byte) 1);
         passing += undecided.count();
       }
-      picks.keepFirst(passing == 0 ? 0 : Filters.keepFlagged(passed, base, 1, all, count, all));
+      picks.keepFirst(passing == 0 ? 0 : Filters.keepFlagged(passed, base, 1, picks.rows(), count, picks.rows()));
     }
   }
 }

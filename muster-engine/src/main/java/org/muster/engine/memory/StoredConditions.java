@@ -48,6 +48,14 @@ record StoredConditions(CodedRows rows) {
           joined(
               operands.stream().map(each -> where(each, truth)).toList(),
               truth == (operator == Call.Operator.AND));
+      case IS_NOT_DISTINCT_FROM -> {
+        Literal constant = operands.getLast().getLiteral();
+        if (!constant.hasBoolean() || operands.getFirst().hasColumn()) {
+          yield leaf(expression, truth);
+        }
+        StoredCondition same = where(operands.getFirst(), constant.getBoolean());
+        yield truth ? same : opposite(same);
+      }
       case COALESCE -> whereFirstKnown(operands, truth);
       default -> leaf(expression, truth);
     };
@@ -61,6 +69,17 @@ record StoredConditions(CodedRows rows) {
             () ->
                 new IsTrue(
                     truth ? expression : Expressions.condition(Call.Operator.NOT, expression)));
+  }
+
+  /** Passes just the rows that the other does not. */
+  private static StoredCondition opposite(StoredCondition condition) {
+    return switch (condition) {
+      case All all -> new Any(all.parts().stream().map(StoredConditions::opposite).toList());
+      case Any any -> new All(any.parts().stream().map(StoredConditions::opposite).toList());
+      case HasValue test -> new HasValue(test.column(), test.values().complement());
+      case HasAddress test -> new HasAddress(test.column(), test.codes().complement());
+      case IsTrue test -> new IsTrue(Expressions.condition(Call.Operator.NOT, Expressions.condition(Call.Operator.IS_NOT_DISTINCT_FROM, test.expression(), Expressions.truth())));
+    };
   }
 
   private StoredCondition whereFirstKnown(List<Expression> operands, boolean truth) {

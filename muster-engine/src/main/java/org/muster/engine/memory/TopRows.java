@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Expression;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -81,10 +82,25 @@ final class TopRows {
   /** The rows that are within the sort's limit, in its order, and any that tie with the last. */
   Pipeline.Held run() {
     Pages pages = Pages.of(input, resources);
-    pages.read(keys.getFirst().getDescending()).forEachRemaining(this::offer);
+    pages.read(keys.getFirst().getDescending()).forEachRemaining(
+            page -> {
+              offer(page);
+              if (bar != null && pages instanceof StoredPages stored) {
+                raise(stored, bar.vector(fieldsOfKeys[0][0]));
+              }
+            });
     trim();
     resources.releaseHeap(reservedBytes - held.bytes());
     return new Pipeline.Held(types, HeldRows.of(held));
+  }
+
+  /** Has the scan itself drop what comes after the bar, and so pass over whole segments. */
+  private void raise(StoredPages pages, Vector first) {
+    Expression key = input.outputs().get(keys.getFirst().getColumn());
+    if (key.hasColumn() && first.isPlain() && SIGNED.contains(first.field())) {
+      boolean descends = keys.getFirst().getDescending();
+      pages.raise(key.getColumn(), descends ? first.value(0) : Long.MIN_VALUE, descends ? Long.MAX_VALUE : first.value(0));
+    }
   }
 
   private void offer(Page page) {

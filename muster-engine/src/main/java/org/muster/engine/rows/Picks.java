@@ -40,6 +40,15 @@ public final class Picks {
     return rows.length - count;
   }
 
+  /** The first of them. There must be one. */
+  public int first() {
+    return isRun ? first : rows[0];
+  }
+
+  public int last() {
+    return isRun ? first + count - 1 : rows[count - 1];
+  }
+
   /** The caller may move some of them to the start, and then {@link #keepFirst}. */
   public int[] rows() {
     if (isRun) {

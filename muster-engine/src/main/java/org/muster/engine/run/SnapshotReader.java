@@ -61,9 +61,7 @@ record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCop
     Rows rows = Rows.empty(Field.of(types()));
     for (HeldBatch batch : held.get()) {
 
-      for (int field = 0; field < rows.vectors().size(); field++) {
-        copy(batch, field, rows.vector(field));
-      }
+      append(batch, rows);
     }
     long[] times = rows.vector(timeField).values();
     long earliest = Math.max(fromMicros, LongMath.saturatedMultiply(retainedFromMillis, 1000));
@@ -88,12 +86,16 @@ record SnapshotReader(SiteData site, Table table, Plan plan) implements TableCop
     return reaches[0];
   }
 
-  private static void copy(HeldBatch batch, int field, Vector target) {
-    int first = target.grow(batch.rows());
-    batch.copy(field, target.values(), first);
-    batch.forEachNull(field, row -> target.setNull(first + row));
-    if (target.field() == Field.VARCHAR) {
-      target.translateTexts(batch.texts(), first);
+  private static void append(HeldBatch batch, Rows rows) {
+    int first = rows.size();
+    rows.vectors().forEach(vector -> vector.grow(batch.rows()));
+    batch.copy(rows.vectors().stream().map(Vector::values).toArray(long[][]::new), first);
+    for (int field = 0; field < rows.vectors().size(); field++) {
+      Vector target = rows.vector(field);
+      batch.forEachNull(field, row -> target.setNull(first + row));
+      if (target.field() == Field.VARCHAR) {
+        target.translateTexts(batch.texts(), first);
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package org.muster.engine.memory.expressions;
 
+import org.jspecify.annotations.Nullable;
+import org.muster.engine.kernels.Truths;
+import org.muster.engine.kernels.ValueCopies;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -21,36 +24,29 @@ final class Logic {
       for (List<Vector> argument : arguments) {
         long[] values = argument.getFirst().values();
         boolean[] nulls = argument.getFirst().nulls();
-        boolean[] unknown = nulls == null ? null : target.allNulls();
-        for (int row = 0; nulls == null && row < size; row++) {
-          decided[row] |= values[row] ^ deciding ^ 1;
-        }
-        for (int row = 0; nulls != null && unknown != null && row < size; row++) {
-          decided[row] |= (values[row] ^ deciding ^ 1) & (nulls[row] ? 0 : 1);
-          unknown[row] |= nulls[row];
+        Truths.decide(values, nulls, deciding, decided, size);
+        if (nulls != null) {
+          Truths.addMarks(nulls, target.allNulls(), size);
         }
       }
-      boolean[] unknown = target.nulls();
-      for (int row = 0; row < size; row++) {
-        boolean isNull = unknown != null && (unknown[row] &= decided[row] == 0);
-        decided[row] = (decided[row] ^ deciding ^ 1) & (isNull ? 0 : 1);
-      }
+      Truths.conclude(decided, target.nulls(), deciding, size);
     };
   }
 
   static void not(List<List<Vector>> arguments, List<Vector> result, int size) {
-    long[] values = Kernel.numbers(arguments.getFirst());
-    long[] target = result.getFirst().values();
-    for (int row = 0; row < size; row++) {
-      target[row] = values[row] ^ 1;
-    }
+Truths.not(Kernel.numbers(arguments.getFirst()), result.getFirst().values(), size);
   }
 
   static void isNull(List<List<Vector>> arguments, List<Vector> result, int size) {
     boolean[] nulls = arguments.getFirst().getFirst().nulls();
-    long[] target = result.getFirst().values();
-    for (int row = 0; row < size; row++) {
-      target[row] = nulls != null && nulls[row] ? 1 : 0;
+    toTruths(nulls, result.getFirst().values(), size);
+  }
+
+  private static void toTruths(boolean @Nullable [] marks, long[] truths, int size) {
+    if (marks == null) {
+      ValueCopies.fill(truths, 0, size, 0);
+    } else {
+      ValueCopies.toNumbers(marks, size, truths);
     }
   }
 
@@ -98,8 +94,11 @@ final class Logic {
     compare(arguments.getFirst(), arguments.getLast(), orders, size);
     Vector left = arguments.getFirst().getFirst();
     Vector right = arguments.getLast().getFirst();
-    for (int row = 0; row < size; row++) {
-      boolean same = left.isNull(row) ? right.isNull(row) : !right.isNull(row) && orders[row] == 0;
+    if (left.nulls() == null && right.nulls() == null) {
+Calculations.toTruths(orders, 0b010, size);
+return;
+}
+for (int row = 0; row < size; row++) { boolean same = left.isNull(row) ? right.isNull(row) : !right.isNull(row) && orders[row] == 0;
       orders[row] = same ? 1 : 0;
     }
   }
@@ -135,12 +134,7 @@ final class Logic {
     return (arguments, result, size) -> {
       long[] values = Kernel.numbers(arguments.getFirst());
       long[] target = result.getFirst().values();
-      long beyond = listed.length - 1 + Long.MIN_VALUE;
-      long offset = Long.MIN_VALUE - least;
-      for (int row = 0; row < size; row++) {
-        long place = values[row] + offset;
-        target[row] = listed[(int) (place < beyond ? place : beyond)];
-      }
+      Truths.listed(values, least, listed, target, size);
     };
   }
 
@@ -174,9 +168,8 @@ final class Logic {
       for (int position = arguments.size() - 2; position >= 0; position--) {
         List<Vector> argument = arguments.get(position);
         boolean[] nulls = argument.getFirst().nulls();
-        for (int row = 0; row < size; row++) {
-          taken[row] = nulls != null && nulls[row] ? 0 : 1;
-        }
+        toTruths(nulls, taken, size);
+Truths.not(taken, taken, size);
         overwrite(result, argument, taken, size);
       }
       result.forEach(Vector::dropUnusedMarks);
