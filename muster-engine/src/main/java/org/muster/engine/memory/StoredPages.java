@@ -3,14 +3,13 @@ package org.muster.engine.memory;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Page;
@@ -24,12 +23,6 @@ import org.muster.engine.rows.ValueSet;
  * most segments whole. A page has rows of one segment, so the codes of its sources ascend.
  */
 final class StoredPages implements Pages {
-  /** Chooses some of a page's rows. */
-  interface PageFilter {
-    /** Writes their places in the page, in ascending order, and says how many they are. */
-    int choose(Page page, int[] places);
-  }
-
   private record Bar(int place, ValueSet values) {}
 
   private final CodedRows stored;
@@ -105,9 +98,6 @@ final class StoredPages implements Pages {
     return sought;
   }
 
-  /**
-   * Where a range of sources may end, so as to have at most so many codes and rows, or one code.
-   */
   @Override
   public int endOfRange(int fromCode, int mostCodes, long mostRows) {
     AddressDictionary sources = stored.dictionaryOf(sortedBy.orElseThrow());
@@ -168,23 +158,17 @@ final class StoredPages implements Pages {
     return ofRanges.pages(fromCode, toCode);
   }
 
-  /** The rows that a filter chooses, from each of the pages that {@link #read()} gives. */
-  Pipeline.Selection keeping(PageFilter filter) {
-    Map<Segment, IntArrayList> chosen = new HashMap<>();
-    int[] places = new int[Page.MOST_ROWS];
+  /** Gives the pages of {@link #read()}, each with its segment. */
+  void forEach(BiConsumer<Segment, Page> reader) {
     Reading reading = new Reading(scans);
-    for (Iterator<Page> pages = reading.pages(0, Integer.MAX_VALUE); pages.hasNext(); ) {
-      Page page = pages.next();
-      int kept = filter.choose(page, places);
-      if (kept > 0) {
-        IntArrayList rows =
-            chosen.computeIfAbsent(
-                reading.own.get(reading.current).segment(), _ -> new IntArrayList());
-        rows.addElements(rows.size(), page.narrowTo(places, kept).rows(), 0, kept);
-      }
-    }
-    return new Pipeline.Selection(
-        recent, Map.copyOf(Maps.transformValues(chosen, IntArrayList::toIntArray)));
+    reading
+        .pages(0, Integer.MAX_VALUE)
+        .forEachRemaining(page -> reader.accept(reading.own.get(reading.current).segment(), page));
+  }
+
+  /** Of some rows of each segment, which ascend. */
+  Pipeline.Selection selectionOf(Map<Segment, int[]> rows) {
+    return new Pipeline.Selection(recent, Map.copyOf(rows));
   }
 
   /** The room and the places of one reader. */

@@ -2,9 +2,9 @@ package org.muster.ingest.netflow;
 
 import com.google.common.hash.Hashing;
 import java.util.function.Consumer;
+import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.packets.SequenceGaps;
 import org.muster.ingest.totals.RunningTotal;
-import org.muster.store.Gap;
 
 /** The messages that one run of one device has numbered in a row, from whichever ports. */
 final class MessageStream {
@@ -57,7 +57,7 @@ final class MessageStream {
    */
   private int inclusiveVotes;
 
-  MessageStream(Header first, Count count, Consumer<Gap> gaps) {
+  MessageStream(Header first, Count count, Consumer<SequenceLoss> gaps) {
     beginning = Stretch.from(first);
     stretch = beginning;
     lastSequence = first.sequence();
@@ -67,6 +67,7 @@ final class MessageStream {
             : 0;
     numbers =
         new SequenceGaps(
+            first.exporter().sender(),
             numbersOf(first, count, inclusiveVotes),
             first.exporter().version() != Exporter.NETFLOW_V9,
             gaps);
@@ -131,7 +132,7 @@ final class MessageStream {
         .setInclusiveVotes(inclusiveVotes);
   }
 
-  static MessageStream restore(SavedTemplates.Position saved, Consumer<Gap> gaps) {
+  static MessageStream restore(SavedTemplates.Position saved, Consumer<SequenceLoss> gaps) {
     Header last =
         new Header(
             Sender.of(saved.getPorts(0)), saved.getExportMillis(), 0, 0, saved.getSequence());

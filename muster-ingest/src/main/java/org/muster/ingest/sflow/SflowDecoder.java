@@ -13,11 +13,11 @@ import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.Protocols;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.TcpFlags;
 import org.muster.ingest.packets.CheckedReads;
 import org.muster.ingest.packets.IpPacket;
 import org.muster.ingest.packets.SequenceGaps;
-import org.muster.store.Gap;
 
 /**
  * Decodes sFlow version 5, as specified at sflow.org. Each flow sample describes one packet, and
@@ -48,7 +48,7 @@ public final class SflowDecoder {
   private record Agent(String sender, ByteString id) {}
 
   private final RecordSink sink;
-  private final Consumer<Gap> gaps;
+  private final Consumer<SequenceLoss> gaps;
   private final Map<Agent, SequenceGaps> agents =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -61,7 +61,7 @@ public final class SflowDecoder {
     this(sink, _ -> {});
   }
 
-  public SflowDecoder(RecordSink sink, Consumer<Gap> gaps) {
+  public SflowDecoder(RecordSink sink, Consumer<SequenceLoss> gaps) {
     this.sink = sink;
     this.gaps = gaps;
   }
@@ -120,7 +120,7 @@ public final class SflowDecoder {
     if (numbers != null) {
       numbers.giveUpBefore(Long.MAX_VALUE);
     }
-    agents.put(agent, new SequenceGaps(datagram, false, gaps));
+    agents.put(agent, new SequenceGaps(agent.sender(), datagram, false, gaps));
   }
 
   /** Decodes one sample. It has its own length, so a bad one does not spoil the next. */

@@ -20,12 +20,10 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.netflow.NetflowDecoder;
 import org.muster.ingest.netflow.SavedTemplates;
 import org.muster.ingest.packets.SequenceGaps;
-import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.HeldSelection;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
-import org.muster.store.Remark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +62,9 @@ final class NetflowCollector {
     this.disk = disk;
     this.fileName = fileName;
     decoder =
-        new NetflowDecoder(new ToSource(), subject -> settled.forEach(each -> each.add(subject)));
+        new NetflowDecoder(
+            new ForwardingSink(() -> sink, () -> {}),
+            subject -> settled.forEach(each -> each.add(subject)));
     boolean stale = false;
     try {
       Optional<ByteString> saved = disk.read(fileName);
@@ -93,7 +93,7 @@ final class NetflowCollector {
     return new DatagramReceiver.Handler() {
       @Override
       public void received(InetSocketAddress sender, ByteBuffer datagram) {
-        decode(source, sender, datagram);
+        decode(source.from(sender.getAddress()), sender, datagram);
       }
 
       @Override
@@ -195,32 +195,5 @@ final class NetflowCollector {
 
   private static long nowMillis() {
     return System.nanoTime() / 1_000_000;
-  }
-
-  private final class ToSource implements RecordSink {
-    @Override
-    public void row(Row row) {
-      sink.row(row);
-    }
-
-    @Override
-    public void remark(Remark remark) {
-      sink.remark(remark);
-    }
-
-    @Override
-    public void runningTotal(RunningTotal total) {
-      sink.runningTotal(total);
-    }
-
-    @Override
-    public void skipped() {
-      sink.skipped();
-    }
-
-    @Override
-    public void malformed(String place, MalformedException problem) {
-      sink.malformed(place, problem);
-    }
   }
 }

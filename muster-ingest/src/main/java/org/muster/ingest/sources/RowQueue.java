@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ import org.muster.core.schema.Row;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.SequenceLoss;
 import org.muster.ingest.totals.RunningTotal;
 import org.muster.ingest.totals.TotalsBatch;
 import org.muster.store.Gap;
@@ -109,6 +111,17 @@ final class RowQueue implements RecordSink, Closeable {
     if (remark instanceof HeldRecord held) {
       account(held.asGap(causeIf(taken), System.currentTimeMillis()));
     }
+  }
+
+  @Override
+  public void lost(SequenceLoss loss) {
+    status.exporters().noteLoss(loss);
+    remark(loss.gap());
+  }
+
+  /** Returns the sink for one sender's records. */
+  RecordSink from(InetAddress sender) {
+    return status.exporters().from(sender.getHostAddress(), this);
   }
 
   @Override
