@@ -1,12 +1,14 @@
 package org.muster.engine.kernels;
 
 import org.jspecify.annotations.Nullable;
+
 /** Logic on the first so many rows of arrays. True is 1, and false and NULL are 0. */
 public final class Truths {
   private Truths() {}
 
   /** Notes the rows in which an argument of AND or OR has the truth that decides. */
-  public static void decide(long[] truths, boolean @Nullable [] nulls, long deciding, long[] decided, int size) {
+  public static void decide(
+      long[] truths, boolean @Nullable [] nulls, long deciding, long[] decided, int size) {
     for (int row = 0; row < size; row++) {
       decided[row] |= (truths[row] ^ deciding ^ 1) & (nulls != null && nulls[row] ? 0 : 1);
     }
@@ -19,7 +21,8 @@ public final class Truths {
   }
 
   /** Turns those notes into the result. A row that is decided is not NULL. */
-  public static void conclude(long[] decided, boolean @Nullable [] unknown, long deciding, int size) {
+  public static void conclude(
+      long[] decided, boolean @Nullable [] unknown, long deciding, int size) {
     for (int row = 0; row < size; row++) {
       boolean isNull = unknown != null && (unknown[row] &= decided[row] == 0);
       decided[row] = (decided[row] ^ deciding ^ 1) & (isNull ? 0 : 1);

@@ -16,7 +16,9 @@ import org.muster.engine.rows.operators.NetworkSet;
  * Rows whose addresses are held as codes in an {@link AddressDictionary}, and are decoded only for
  * the rows and columns that are read (late materialisation).
  *
- * <p>After its {@link #columns} come others that no plan can name: the code of each address, that of each text that has one, the {@link #identity} of each address, and then the result of each search.
+ * <p>After its {@link #columns} come others that no plan can name: the code of each address, that
+ * of each text that has one, the {@link #identity} of each address, and then the result of each
+ * search.
  */
 sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pipeline.Encoded {
   Type CODE = Type.newBuilder().setKind(Type.Kind.INTEGER).build();
@@ -47,7 +49,8 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
   @Override
   default List<Type> types() {
     List<Type> types = new ArrayList<>(columns());
-    types.addAll(Collections.nCopies(2 * addressesBefore(types.size()) + codedTexts().size(), CODE));
+    types.addAll(
+        Collections.nCopies(2 * addressesBefore(types.size()) + codedTexts().size(), CODE));
     types.addAll(Collections.nCopies(searches().size(), Expressions.truth().getType()));
     return types;
   }
@@ -69,7 +72,10 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
   /** The same, but of numbers that only tell the addresses apart. They are quicker to read. */
   default Expression identity(Expression expression) {
     Expression codes = coded(expression);
-    return expression.hasColumn() && isAddress(expression.getColumn()) ? Expressions.column(codes.getColumn() + addressesBefore(columns().size()) + codedTexts().size()) : expression;
+    return expression.hasColumn() && isAddress(expression.getColumn())
+        ? Expressions.column(
+            codes.getColumn() + addressesBefore(columns().size()) + codedTexts().size())
+        : expression;
   }
 
   /** The search whose result the expression is, if it is one. */
@@ -77,7 +83,8 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
     int search =
         expression.getColumn()
             - columns().size()
-            - 2 * addressesBefore(columns().size()) - codedTexts().size();
+            - 2 * addressesBefore(columns().size())
+            - codedTexts().size();
     return expression.hasColumn() && search >= 0
         ? Optional.of(searches().get(search))
         : Optional.empty();

@@ -181,20 +181,26 @@ final class Segment implements Page.Block {
   @Override
   public @Nullable Combinations combinationsOf(int[] places) {
     for (int place : places) {
-      if (place < 0 || combined[place] == null) { return null;
+      if (place < 0 || combined[place] == null) {
+        return null;
       }
     }
     return combinations;
   }
 
-  /** The rows, with these dictionaries' codes for their addresses. At the inverse of such a vector's place are its serial numbers. */
+  /**
+   * The rows, with these dictionaries' codes for their addresses. At the inverse of such a vector's
+   * place are its serial numbers.
+   */
   Page.Block coded(SegmentFormat format) {
     int[] @Nullable [] codes = new int[vectors.length][];
     format.addresses().forEach((place, dictionary) -> codes[place] = dictionary.codesOfSerials());
     return new Page.Block() {
       @Override
       public void appendTo(int place, Vector target, int[] rows, int count) {
-        int[] table = place < 0 ? null : codes[place]; if (table == null) { Segment.this.appendTo(place < 0 ? ~place : place, target, rows, count);
+        int[] table = place < 0 ? null : codes[place];
+        if (table == null) {
+          Segment.this.appendTo(place < 0 ? ~place : place, target, rows, count);
         } else {
           vectors[place].appendEntries(table, target, rows, count);
         }

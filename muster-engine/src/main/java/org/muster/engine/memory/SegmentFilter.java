@@ -78,8 +78,10 @@ final class SegmentFilter {
           yield tests.isEmpty() ? Picks.Test.NONE : tests.getFirst();
         }
         Alternatives room = alternatives.computeIfAbsent(any, _ -> new Alternatives());
-        boolean mayFail = !any.parts().stream().allMatch(part -> part instanceof HasValue || part instanceof HasAddress);
-yield picks -> room.keepAny(tests, picks, mayFail);
+        boolean mayFail =
+            !any.parts().stream()
+                .allMatch(part -> part instanceof HasValue || part instanceof HasAddress);
+        yield picks -> room.keepAny(tests, picks, mayFail);
       }
     };
   }
@@ -167,7 +169,8 @@ yield picks -> room.keepAny(tests, picks, mayFail);
   }
 
   /**
-   * The room in which an OR is tested. Once a fair part of the rows has passed, later alternatives see only the others.
+   * The room in which an OR is tested. Once a fair part of the rows has passed, later alternatives
+   * see only the others.
    */
   private static final class Alternatives {
     private final Picks undecided = new Picks(Page.MOST_ROWS);
@@ -185,7 +188,8 @@ yield picks -> room.keepAny(tests, picks, mayFail);
         if (span == count && passing <= (mayFail ? 0 : count / 2)) {
           undecided.add(base, count);
         } else {
-          undecided.keepFirst(Filters.keepFlagged(passed, base, 0, picks.rows(), count, undecided.rows()));
+          undecided.keepFirst(
+              Filters.keepFlagged(passed, base, 0, picks.rows(), count, undecided.rows()));
         }
         if (undecided.count() > 0) {
           test.narrow(undecided);
@@ -193,7 +197,10 @@ yield picks -> room.keepAny(tests, picks, mayFail);
         Filters.flag(undecided.rows(), undecided.count(), passed, base, (byte) 1);
         passing += undecided.count();
       }
-      picks.keepFirst(passing == 0 ? 0 : Filters.keepFlagged(passed, base, 1, picks.rows(), count, picks.rows()));
+      picks.keepFirst(
+          passing == 0
+              ? 0
+              : Filters.keepFlagged(passed, base, 1, picks.rows(), count, picks.rows()));
     }
   }
 }

@@ -78,7 +78,12 @@ record StoredConditions(CodedRows rows) {
       case Any any -> new All(any.parts().stream().map(StoredConditions::opposite).toList());
       case HasValue test -> new HasValue(test.column(), test.values().complement());
       case HasAddress test -> new HasAddress(test.column(), test.codes().complement());
-      case IsTrue test -> new IsTrue(Expressions.condition(Call.Operator.NOT, Expressions.condition(Call.Operator.IS_NOT_DISTINCT_FROM, test.expression(), Expressions.truth())));
+      case IsTrue test ->
+          new IsTrue(
+              Expressions.condition(
+                  Call.Operator.NOT,
+                  Expressions.condition(
+                      Call.Operator.IS_NOT_DISTINCT_FROM, test.expression(), Expressions.truth())));
     };
   }
 

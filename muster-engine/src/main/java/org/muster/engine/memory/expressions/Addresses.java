@@ -1,7 +1,7 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.kernels.Netmasks;
 import java.util.List;
+import org.muster.engine.kernels.Netmasks;
 import org.muster.engine.rows.Vector;
 
 /** Kernels for addresses and networks. */
@@ -9,12 +9,17 @@ final class Addresses {
   private Addresses() {}
 
   static Kernel subnet(int v4Bits, int v6Bits) {
-    return (arguments, result, size) -> Netmasks.subnet(numbers(arguments.getFirst()), v4Bits, v6Bits, numbers(result), size);
+    return (arguments, result, size) ->
+        Netmasks.subnet(numbers(arguments.getFirst()), v4Bits, v6Bits, numbers(result), size);
   }
 
   /** Whether the second argument holds the whole of the first. */
   static void isIn(List<List<Vector>> arguments, List<Vector> result, int size) {
-    Netmasks.holds(numbers(arguments.getLast()), numbers(arguments.getFirst()), result.getFirst().values(), size);
+    Netmasks.holds(
+        numbers(arguments.getLast()),
+        numbers(arguments.getFirst()),
+        result.getFirst().values(),
+        size);
   }
 
   static void maskLength(List<List<Vector>> arguments, List<Vector> result, int size) {
@@ -32,11 +37,7 @@ final class Addresses {
     }
   }
 
-  
-
   private static long[][] numbers(List<Vector> fields) {
     return fields.stream().map(Vector::values).toArray(long[][]::new);
   }
-
-  
 }

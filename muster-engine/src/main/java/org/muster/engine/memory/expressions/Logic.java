@@ -1,12 +1,12 @@
 package org.muster.engine.memory.expressions;
 
-import org.jspecify.annotations.Nullable;
-import org.muster.engine.kernels.Truths;
-import org.muster.engine.kernels.ValueCopies;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.muster.engine.kernels.Calculations;
+import org.muster.engine.kernels.Truths;
+import org.muster.engine.kernels.ValueCopies;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
@@ -34,7 +34,7 @@ final class Logic {
   }
 
   static void not(List<List<Vector>> arguments, List<Vector> result, int size) {
-Truths.not(Kernel.numbers(arguments.getFirst()), result.getFirst().values(), size);
+    Truths.not(Kernel.numbers(arguments.getFirst()), result.getFirst().values(), size);
   }
 
   static void isNull(List<List<Vector>> arguments, List<Vector> result, int size) {
@@ -95,10 +95,11 @@ Truths.not(Kernel.numbers(arguments.getFirst()), result.getFirst().values(), siz
     Vector left = arguments.getFirst().getFirst();
     Vector right = arguments.getLast().getFirst();
     if (left.nulls() == null && right.nulls() == null) {
-Calculations.toTruths(orders, 0b010, size);
-return;
-}
-for (int row = 0; row < size; row++) { boolean same = left.isNull(row) ? right.isNull(row) : !right.isNull(row) && orders[row] == 0;
+      Calculations.toTruths(orders, 0b010, size);
+      return;
+    }
+    for (int row = 0; row < size; row++) {
+      boolean same = left.isNull(row) ? right.isNull(row) : !right.isNull(row) && orders[row] == 0;
       orders[row] = same ? 1 : 0;
     }
   }
@@ -169,7 +170,7 @@ for (int row = 0; row < size; row++) { boolean same = left.isNull(row) ? right.i
         List<Vector> argument = arguments.get(position);
         boolean[] nulls = argument.getFirst().nulls();
         toTruths(nulls, taken, size);
-Truths.not(taken, taken, size);
+        Truths.not(taken, taken, size);
         overwrite(result, argument, taken, size);
       }
       result.forEach(Vector::dropUnusedMarks);
