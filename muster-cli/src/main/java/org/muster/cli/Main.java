@@ -1,5 +1,7 @@
 package org.muster.cli;
 
+import org.muster.cli.operating.GrantCommand;
+import org.muster.cli.asking.BudgetCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -85,7 +87,7 @@ public final class Main {
           EraseCommand.class,
           ReplayCommand.class,
           AuditCommand.class,
-          TokenCommand.class,
+          TokenCommand.class, GrantCommand.class, BudgetCommand.class,
           ProfileCommand.class,
           PeerCommand.class,
           PrepareCommand.class,

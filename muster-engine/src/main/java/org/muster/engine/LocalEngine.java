@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import org.muster.engine.rows.QueryException;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -114,7 +115,7 @@ public final class LocalEngine implements Engine {
   public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
     List<Bundle> copy = List.copyOf(blocks);
     return submit(
-        query, computation -> computation.finish(copy, query.getTerms().getAnnouncedRows()), done);
+        query, computation -> QueryException.requireAtMost(query.getTerms().getAnnouncedBytes(), computation.finish(copy, query.getTerms().getAnnouncedRows())), done);
   }
 
   /**

@@ -69,7 +69,7 @@ public final class DeclineText {
   private static String advice(String rule) {
     return switch (rule) {
       case "disclosed_rows", "disclosed_bytes", "statistics_bytes" ->
-          "Add or lower a LIMIT, or select fewer columns.";
+          "Filter more, or add or lower a LIMIT: EXPLAIN says which fits. That site's operator can allow more, with `muster grant`.";
       case "transit_bytes", "work_millis" -> "Shorten the window, or filter more.";
       case "columns" -> "The question uses a column more finely than is allowed there.";
       case "questions", "audit_bytes" -> "Your site has asked too many questions. Retry later.";

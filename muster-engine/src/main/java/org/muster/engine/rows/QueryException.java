@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import com.google.protobuf.ByteString;
 import org.muster.core.query.FailureCause;
 import org.muster.core.query.Problem;
 
@@ -32,7 +33,15 @@ public final class QueryException extends RuntimeException {
         FailureCause.newBuilder().setUnproved(true).build());
   }
 
-  static QueryException longerThanAnnounced(int rows) {
+  /** Sites were charged for so many bytes, so a larger answer is withheld. Zero is no limit. */
+public static ByteString requireAtMost(int announcedBytes, ByteString rows) {
+if (announcedBytes > 0 && rows.size() > announcedBytes) {
+throw new QueryException("the answer has " + rows.size() + " bytes, which is more than was announced", FailureCause.newBuilder().setAnswerBytes(rows.size()).build());
+}
+return rows;
+}
+
+static QueryException longerThanAnnounced(int rows) {
     return new QueryException(
         "the answer has " + rows + " rows, which is more than was announced",
         FailureCause.newBuilder().setAnswerRows(rows).build());

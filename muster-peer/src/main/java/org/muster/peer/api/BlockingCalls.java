@@ -8,7 +8,7 @@ import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.HttpException;
 
-/** Adds analysts' calls that wait for a disk, and so must not run on the server's thread. */
+/** Adds calls that wait for a disk, and so must not run on the server's thread. */
 public final class BlockingCalls {
   /** The handler of one call. It may block, and returns the reply. */
   public interface Endpoint {
@@ -31,7 +31,9 @@ public final class BlockingCalls {
     routes.add(name, Right.ASK, maxBodyBytes, call -> submit(call, endpoint));
   }
 
-  private void submit(Call call, Endpoint endpoint) {
+  public void addForAdministrators(String name, Endpoint endpoint) { routes.add(name, Right.ADMINISTER, call -> submit(call, endpoint)); }
+
+private void submit(Call call, Endpoint endpoint) {
     try {
       threads.execute(() -> serve(call, endpoint));
     } catch (RejectedExecutionException full) {

@@ -119,7 +119,13 @@ public record AuditEntry(
     return packedSql == null ? asked.sql() : PackedSql.unpack(packedSql);
   }
 
-  /** Returns this entry, with the charges and the SQL of the question's start. */
+  /** Leaves out what may be large: the receipts, the plan, and the end of a long SQL text. */
+public AuditEntry withoutAttachments() {
+Release brief = release == null ? null : new Release(release.snapshot(), release.sequence(), release.rows(), release.bytes(), release.rowsDigest(), release.columns(), null);
+return new AuditEntry(at, asked, outcome, reason, charged, brief, recipients, null);
+}
+
+/** Returns this entry, with the charges and the SQL of the question's start. */
   AuditEntry withStart(AuditEntry other) {
     Map<String, Long> both = new LinkedHashMap<>(requireNonNullElse(charged, Map.of()));
     requireNonNullElse(other.charged, Map.<String, Long>of())

@@ -1,5 +1,9 @@
 package org.muster.peer.policy;
 
+import java.util.function.ToIntFunction;
+import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
+import com.google.common.collect.ImmutableSet;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -19,7 +23,10 @@ import org.muster.peer.policy.Policy.Allowance;
 final class Budgets {
   private static final long MINUTE_MILLIS = TimeUnit.MINUTES.toMillis(1);
   private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
-  private static final int RESOURCES = Resource.values().length;
+  /** The budgets that limit what an asker learns. The others protect this site's machine. */
+private static final ImmutableSet<Resource> OF_DISCLOSURE = Sets.immutableEnumSet(Resource.DISCLOSED_ROWS, Resource.DISCLOSED_BYTES, Resource.STATISTICS_BYTES);
+
+private static final int RESOURCES = Resource.values().length;
 
   /** What was taken within a minute. All of it comes back an hour after that minute's end. */
   private static final class Minute {
@@ -37,7 +44,7 @@ final class Budgets {
   }
 
   private final Loop loop;
-  private final Policy policy;
+  private final Policy policy; private volatile ToIntFunction<String> granted = _ -> 1;
   private final Map<String, Account> accounts = new HashMap<>();
 
   Budgets(Loop loop, Policy policy) {
@@ -57,20 +64,23 @@ final class Budgets {
   }
 
   /** The most that the asker's next question may take. */
-  long allowed(String asker, Resource resource) {
-    return Math.min(left(asker, resource), policy.allowance(resource).perQuery());
+  long allowed(String asker, Resource resource) { return allowed(asker, resource, false); }
+
+long allowed(String asker, Resource resource, boolean isBlocklist) { return Math.min(left(asker, resource), allowance(asker, resource).forOne(isBlocklist));
   }
 
   /** The share of the hour's allowance that the asker has not taken. */
   double shareLeft(String asker, Resource resource) {
-    return (double) left(asker, resource) / Math.max(1, policy.allowance(resource).perHour());
+    return (double) left(asker, resource) / Math.max(1, allowance(asker, resource).perHour());
   }
 
   /** Declines unless the asker may take all of these amounts. Nothing is charged. */
-  void require(String asker, Map<Resource, Long> amounts) throws Declined {
+  void require(String asker, Map<Resource, Long> amounts) throws Declined { require(asker, amounts, false); }
+
+void require(String asker, Map<Resource, Long> amounts, boolean isBlocklist) throws Declined {
     for (Map.Entry<Resource, Long> amount : amounts.entrySet()) {
-      if (amount.getValue() > allowed(asker, amount.getKey())) {
-        throw shortOf(asker, amount.getKey(), amount.getValue());
+      if (amount.getValue() > allowed(asker, amount.getKey(), isBlocklist)) {
+        throw shortOf(asker, amount.getKey(), amount.getValue(), isBlocklist);
       }
     }
   }
@@ -79,14 +89,16 @@ final class Budgets {
    * Explains that the asker may not take this much. The amounts depend on this site's logs, so the
    * asker is told only their first two digits.
    */
-  Declined shortOf(String asker, Resource resource, long needed) {
-    Allowance allowance = policy.allowance(resource);
+  Declined shortOf(String asker, Resource resource, long needed) { return shortOf(asker, resource, needed, false); }
+
+private Declined shortOf(String asker, Resource resource, long needed, boolean isBlocklist) {
+    Allowance allowance = allowance(asker, resource);
     Decline.Builder decline =
         Decline.newBuilder()
             .setRule(resource.rule())
             .setNeeded(rounded(needed, RoundingMode.UP))
             .setLeft(rounded(left(asker, resource), RoundingMode.DOWN));
-    long ceiling = Math.min(allowance.perQuery(), allowance.perHour());
+    long ceiling = Math.min(allowance.forOne(isBlocklist), allowance.perHour());
     if (needed > ceiling) {
       decline.setPerQuery(ceiling);
     } else {
@@ -96,23 +108,44 @@ final class Budgets {
     return new Declined(
         decline.build(),
         "it would take %d %s, and may have %d"
-            .formatted(needed, resource.key(), allowed(asker, resource)));
+            .formatted(needed, resource.key(), allowed(asker, resource, isBlocklist)));
   }
 
-  /** Drops the accounts of sites that have taken nothing for an hour. */
+  /** Sets the source of the factor by which each asker's limits on disclosure are raised. */
+void raiseBy(ToIntFunction<String> grants) { granted = grants; }
+
+/** What the asker may know of its budgets, which is no more than a decline would tell it. */
+BudgetReport reportTo(String asker) {
+BudgetReport.Builder report = BudgetReport.newBuilder();
+for (Resource resource : OF_DISCLOSURE) {
+if (policy.limits(resource)) {
+Allowance allowance = allowance(asker, resource);
+report.addBudgetsBuilder().setRule(resource.key()).setLeft(rounded(left(asker, resource), RoundingMode.DOWN)).setPerQuery(allowance.perQuery()).setPerHour(allowance.perHour());
+}
+}
+return report.build();
+}
+
+/** Drops the accounts of sites that have taken nothing for an hour. */
   void forgetIdle() {
     accounts.values().forEach(this::giveBack);
     accounts.values().removeIf(account -> account.minutes.isEmpty());
   }
 
-  private long left(String asker, Resource resource) {
+  private Allowance allowance(String asker, Resource resource) {
+Allowance usual = policy.allowance(resource);
+int times = OF_DISCLOSURE.contains(resource) ? granted.applyAsInt(asker) : 1;
+return times == 1 ? usual : usual.times(times);
+}
+
+private long left(String asker, Resource resource) {
     return Math.max(
-        0, policy.allowance(resource).perHour() - account(asker).taken[resource.ordinal()]);
+        0, allowance(asker, resource).perHour() - account(asker).taken[resource.ordinal()]);
   }
 
   private long secondsUntilLeft(String asker, Resource resource, long needed) {
     Account account = account(asker);
-    long left = policy.allowance(resource).perHour() - account.taken[resource.ordinal()];
+    long left = allowance(asker, resource).perHour() - account.taken[resource.ordinal()];
     long at = loop.now();
     for (Minute minute : account.minutes) {
       if (left < needed) {

@@ -1,5 +1,6 @@
 package org.muster.peer.policy;
 
+import org.muster.core.plan.Type;
 import java.util.EnumMap;
 import java.util.Map;
 import org.muster.core.plan.Plan;
@@ -54,7 +55,9 @@ final class Disclosure {
     double rows = Math.min(bounds.result().rows(), MOST_RESULT_ROWS);
     int announced = query.getTerms().getAnnouncedRows();
     rows = announced > 0 ? Math.min(rows, announced) : rows;
-    result = inOrder(rowOf(bounds.result()), rows, sortedValues(query.getPlan())).times(rows);
+    Size byRows = inOrder(rowOf(bounds.result()), rows, sortedValues(query.getPlan())).times(rows);
+Size byBytes = ofPacked(query.getTerms().getAnnouncedBytes());
+result = query.getTerms().getAnnouncedBytes() > 0 && byBytes.burden() < byRows.burden() ? byBytes : byRows;
     // An asker that picks the sites can subtract two answers, and so has one site's own totals.
     showsNoRecords =
         bounds.isStatistics()
@@ -63,7 +66,10 @@ final class Disclosure {
     outcome = OUTCOME.times(analysed ? 1 + query.getPlan().getStagesCount() : 1);
   }
 
-  /** What a question costs that has run, whether or not any rows leave. */
+  /** Whether the result is nothing but a column of addresses. */
+static boolean isBlocklist(Plan plan) { return plan.getColumnsCount() == 1 && plan.getColumns(0).getType().getKind() == Type.Kind.INET; }
+
+/** What a question costs that has run, whether or not any rows leave. */
   Map<Resource, Long> ofRunning() {
     // A question about widespread addresses can still be made to fail on a rare one.
     return charge(outcome, bounds.isStatistics());
@@ -101,8 +107,7 @@ final class Disclosure {
     for (Batch batch : contribution.getBatchesList()) {
       Size rows = rowOf(bounds.sentOn(batch.getExchange())).times((double) batch.getRows());
       if (Double.isInfinite(rows.bits())) {
-        Weight encoded = Weight.packed(8.0 * batch.getData().size(), Weight.Detail.IDENTITY);
-        rows = new Size(encoded.bits(), encoded.identifying());
+        rows = ofPacked(batch.getData().size());
       }
       // The number of rows tells something too, even if they have no columns.
       sent = sent.plus(rows).plus(new Size(Weight.COUNT_BITS, Weight.COUNT_BITS));
@@ -136,7 +141,10 @@ final class Disclosure {
         : row;
   }
 
-  private Size rowOf(RowBound relation) {
+  /** Bytes that a plan can have filled as it likes. */
+private static Size ofPacked(int bytes) { Weight encoded = Weight.packed(8.0 * bytes, Weight.Detail.IDENTITY); return new Size(encoded.bits(), encoded.identifying()); }
+
+private Size rowOf(RowBound relation) {
     Size row = new Size(0, 0);
     for (Weight value : relation.columns()) {
       row =

@@ -1,5 +1,6 @@
 package org.muster.peer.policy;
 
+import com.google.common.math.LongMath;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -26,14 +27,21 @@ public record Policy(
    * How much of a resource may be taken.
    *
    * @param perHour for each asking site, over the last sixty minutes
+ * @param perBlocklist in place of perQuery, for a result that is only a column of addresses, such as a flood's sources
    */
   @Immutable
-  public record Allowance(long perQuery, long perHour) {
+  public record Allowance(long perQuery, long perHour, long perBlocklist) {
     static final Allowance UNLIMITED = new Allowance(Long.MAX_VALUE, Long.MAX_VALUE);
 
     public Allowance {
       checkArgument(perQuery >= 0 && perHour >= 0, "a limit cannot be negative");
     }
+
+public Allowance(long perQuery, long perHour) { this(perQuery, perHour, perQuery); }
+
+Allowance times(int factor) { return new Allowance(LongMath.saturatedMultiply(perQuery, factor), LongMath.saturatedMultiply(perHour, factor), LongMath.saturatedMultiply(perBlocklist, factor)); }
+
+long forOne(boolean isBlocklist) { return isBlocklist ? perBlocklist : perQuery; }
   }
 
   /** The default. docs/security.md gives the bound on what one asker can collect under it. */

@@ -155,7 +155,9 @@ public final class PolicyLedger implements AutoCloseable {
     return recent.latestOf(asker);
   }
 
-  public Policy policy() {
+  public void honour(Grants grants) { budgets.raiseBy(grants::timesFor); }
+
+public Policy policy() {
     return policy;
   }
 
@@ -293,7 +295,7 @@ public final class PolicyLedger implements AutoCloseable {
             copy == Copy.SHOWN_TO_ASKER ? disclosure.ofShowing(rows) : disclosure.ofCopying(rows));
         cost.put(Resource.TRANSIT_BYTES, (long) rows.getSerializedSize());
       }
-      budgets().require(asker, cost);
+      budgets().require(asker, cost, Disclosure.isBlocklist(query.getPlan()));
     } catch (Declined no) {
       done.accept(false);
       return;

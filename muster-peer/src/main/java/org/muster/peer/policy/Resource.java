@@ -10,10 +10,10 @@ public enum Resource {
    * Addresses and exact times that can reach the asker, two to a row. The hourly limit is 1% of the
    * 1.2 million records that a median site logs in an hour.
    */
-  DISCLOSED_ROWS(Rule.DISCLOSED_ROWS, 3_000, 12_000),
+  DISCLOSED_ROWS(Rule.DISCLOSED_ROWS, 3_000, 12_000, 10_500),
 
   /** All that can reach the asker from questions that depend on addresses or exact times. */
-  DISCLOSED_BYTES(Rule.DISCLOSED_BYTES, 48_000, 192_000),
+  DISCLOSED_BYTES(Rule.DISCLOSED_BYTES, 48_000, 192_000, 84_000),
 
   /**
    * What can reach the asker from questions that do not, such as traffic by port or by minute, and
@@ -34,10 +34,12 @@ public enum Resource {
   private final String key;
   private final Policy.Allowance standard;
 
-  Resource(Rule rule, long perQuery, long perHour) {
+  Resource(Rule rule, long perQuery, long perHour) { this(rule, perQuery, perHour, perQuery); }
+
+Resource(Rule rule, long perQuery, long perHour, long perBlocklist) {
     this.rule = rule;
     this.key = MissingSites.nameOf(rule);
-    this.standard = new Policy.Allowance(perQuery, perHour);
+    this.standard = new Policy.Allowance(perQuery, perHour, perBlocklist);
   }
 
   /** Throws {@link IllegalArgumentException}. */

@@ -1,5 +1,14 @@
 package org.muster.peer.process;
 
+import org.muster.core.query.Query;
+import java.util.Optional;
+import org.muster.sql.rewrite.Optimizer;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import org.muster.sql.distribute.Distributor;
+import org.muster.peer.api.Questions;
+import org.muster.sql.syntax.Request;
+import org.muster.core.query.Warning;
 import java.util.List;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Cautions;
@@ -13,7 +22,10 @@ import org.muster.store.Period;
 final class Cautioner {
   private volatile Cautions ofText = Cautions.getDefaultInstance();
 
-  void read(QueryTree question, List<Member> asked) {
+  /** The query that an EXPLAIN is about, as it would be put in one pass. */
+private volatile @Nullable Query explained;
+
+void read(QueryTree question, List<Member> asked) {
     ofText = DoubtfulTests.in(question, asked);
   }
 
@@ -27,4 +39,16 @@ final class Cautioner {
             .setUntilMillis(Math.min(asOfMillis, read.untilMicros() / 1000))
             .build();
   }
+
+void planIfExplained(Questions.Question question, QueryTree tree) {
+if (Request.of(question.sql()).kind() == Request.Kind.EXPLAIN) {
+Plan plan = Distributor.distribute(Optimizer.optimize(Optimizer.prepare(tree)));
+
+explained = Query.newBuilder().setPlan(plan).setTerms(question.terms()).build();
+}
+}
+
+Cautions foreseeing(Function<Query, Optional<Warning>> declines, Cautions others) {
+return Optional.ofNullable(explained).flatMap(declines).map(warning -> others.toBuilder().addWarnings(warning).build()).orElse(others);
+}
 }

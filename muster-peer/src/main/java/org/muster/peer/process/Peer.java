@@ -1,5 +1,9 @@
 package org.muster.peer.process;
 
+import org.muster.peer.policy.Grants;
+import org.muster.peer.policy.DeclineForecast;
+import org.muster.peer.policy.BudgetCalls;
+import org.muster.peer.api.AuditCalls;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -182,7 +186,7 @@ final class Peer implements Closeable {
 
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       Routes routes = new Routes(callers);
-      PseudonymCalls.addTo(routes, identity.pseudonyms());
+      PseudonymCalls.addTo(routes, identity.pseudonyms()); showPolicy(routes, stack, questions);
       AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
       history.addTo(routes);
       Questions routed = new RoutedQuestions(ownLogs(stack, statistics), questions);
@@ -225,7 +229,17 @@ final class Peer implements Closeable {
         ledger::recordLocal);
   }
 
-  private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
+  private void showPolicy(Routes routes, ProtocolStack stack, PeerQuestions questions) throws IOException {
+// Beside the key, so that a restored state folder does not revive one that was revoked.
+Grants grants = new Grants(loop, stack.overlay()::roster, new FileDisk(marks.resolve("grants")));
+ledger.honour(grants);
+grants.addTo(routes, resources.recordsThread);
+BudgetCalls.addTo(routes, stack.overlay(), ledger);
+AuditCalls.addTo(routes, audit, resources.replayThreads);
+questions.foreseeDeclinesBy(new DeclineForecast(configuration.site(), ledger)::of);
+}
+
+private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
     transport.afterDisplacement(stack.recovery()::wasDisplaced);
     transport.yieldToTwin(
         stack.overlay()::neighbours,

@@ -42,8 +42,7 @@ final class SiteRules {
       }
       for (var limit : requireNonNullElse(rules.perHour(), Map.<String, Long>of()).entrySet()) {
         Resource resource = Resource.parse(limit.getKey());
-        long perQuery = policy.allowance(resource).perQuery();
-        policy = policy.with(resource, new Allowance(perQuery, limit.getValue()));
+        Allowance usual = policy.allowance(resource); policy = policy.with(resource, new Allowance(usual.perQuery(), limit.getValue(), usual.perBlocklist()));
       }
       return policy;
     } catch (IllegalArgumentException mistake) {

@@ -556,6 +556,84 @@ paths:
       responses:
         "200": {description: "The file, as for a stored answer."}
         default: {$ref: "#/components/responses/Error"}
+  /v1/budgets:
+    get:
+      summary: What other sites will still release to this one in this hour.
+      parameters:
+        - {name: sites, in: query, schema: {type: string}, description: "Up to 64 names, with commas between. By default all, or 64 of a larger pact."}
+      responses:
+        "200":
+          description: By site, and then by rule. A site that did not reply has no `budgets`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sites]
+                properties:
+                  sites:
+                    type: array
+                    items:
+                      type: object
+                      required: [site]
+                      properties:
+                        site: {type: string}
+                        budgets:
+                          type: object
+                          additionalProperties: {type: object, properties: {left: {type: integer}, per_query: {type: integer}, per_hour: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      summary: The newest 500 entries of the last week's audit log, newest first. For administrators.
+      parameters:
+        - {name: site, in: query, schema: {type: string}, description: Only this site's questions.}
+      responses:
+        "200":
+          description: The entries, as `muster audit --json` gives them, but without receipts and plans.
+          content:
+            application/json:
+              schema: {type: object, required: [since, entries], properties: {since: {type: string}, entries: {type: array, items: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/grants:
+    get:
+      summary: The grants that are in force. For administrators.
+      responses:
+        "200":
+          description: The grants.
+          content:
+            application/json:
+              schema: {type: object, required: [grants], properties: {grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Multiply the limits on disclosure of the sites that match every list given, for a time. For administrators.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Sites"
+              required: [times, expires_in_ms]
+              properties:
+                times: {type: integer, minimum: 2, maximum: 1000}
+                expires_in_ms: {type: integer, minimum: 1, maximum: 2592000000}
+      responses:
+        "200":
+          description: The grant, once it is on the disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Grant"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/grants/{id}:
+    delete:
+      summary: End a grant. For administrators.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The grants that remain.
+          content:
+            application/json:
+              schema: {type: object, required: [grants], properties: {grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/lists:
     post:
       summary: Read a file of indicators, plain or CSV, as a table for a question. Nothing is stored.
@@ -921,6 +999,17 @@ components:
           description: How many of the rows are older than the site's retention by age allows, and so in no answer. Absent if none is.
         held_records: {type: integer, minimum: 1, description: How many of its records are held in doubt.}
         withdrawn_rows: {type: integer, minimum: 1, description: How many earlier rows it took away.}
+    Grant:
+      type: object
+      required: [id, names, kinds, regions, times, until, granted_by]
+      properties:
+        id: {type: string}
+        names: {type: array, items: {type: string}}
+        kinds: {type: array, items: {type: string}}
+        regions: {type: array, items: {type: string}}
+        times: {type: integer}
+        until: {type: string, format: date-time}
+        granted_by: {type: string}
     Sites:
       type: object
       description: Only the members that match every list are asked. The manifest and the coverage are of those.
@@ -981,7 +1070,7 @@ components:
             type: object
             required: [code, message]
             properties:
-              code: {type: string, description: "`masked` or `gaps`."}
+              code: {type: string, description: "Such as `never_matches`, `withheld`, `partial_window`, `gaps` or `masked`."}
               message: {type: string}
         manifest:
           type: object

@@ -2,9 +2,10 @@
 
 import { get } from "./api.js";
 import { table } from "./answer/table.js";
-import { byId, element } from "./dom.js";
+import { byId, element, paragraph } from "./dom.js";
 import { count } from "./format.js";
-import { showDialog } from "./widgets.js";
+import { audit, budgets, grants } from "./site.js";
+import { showDialog, tabs } from "./widgets.js";
 
 const EVERY_MILLIS = 15_000;
 
@@ -35,9 +36,18 @@ async function refresh() {
 async function showDetails() {
   const [{ summary, problems }, counters] = await Promise.all([examine(), get("/v1/counters").catch(() => ({}))]);
   const findings = problems.length ? problems : ["Nothing is wrong that the peer can see."];
-  showDialog(
-    summary,
+  const health = async () => [
     element("ul", {}, ...findings.map((finding) => element("li", {}, finding))),
     table(["counter", "value"], Object.entries(counters)),
-  );
+  ];
+  const views = { Health: health, Budgets: budgets, Audit: audit, Grants: grants };
+  const list = element("div", { role: "tablist" });
+  const panel = element("div", { role: "tabpanel" });
+  showDialog(summary, list, panel);
+  tabs(list, Object.keys(views), async (name) => {
+    // Each choice fills a node of its own, so that a slow view cannot replace a later one.
+    const view = element("div", {}, "Loading …");
+    panel.replaceChildren(view);
+    view.replaceChildren(...(await views[name]().catch((error) => [paragraph("problem", error.message)])));
+  })("Health");
 }

@@ -74,7 +74,9 @@ public final class DoubtfulTests {
   }
 
   /**
-   * @param query as it was bound, since a rewrite may drop a test or add one
+   * Reads one question.
+ *
+ * @param query as it was bound, since a rewrite may drop a test or add one
    * @param members those that are asked
    */
   public static Cautions in(QueryTree query, List<Member> members) {
