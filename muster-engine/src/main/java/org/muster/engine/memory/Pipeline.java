@@ -1,6 +1,7 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.Iterators;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -77,6 +78,17 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
     Stored only(Selection rows) {
       return new Stored(table, columns, searches, Optional.of(rows), grain);
+    }
+
+    @Override
+    public List<Integer> codedTexts() {
+      List<Integer> texts = new ArrayList<>();
+      for (int column = 0; column < columns.size(); column++) {
+        if (columns.get(column).getKind() == Type.Kind.TEXT) {
+          texts.add(column);
+        }
+      }
+      return texts;
     }
 
     /** With the two further columns of a {@link RollUp}. */
