@@ -22,7 +22,8 @@ public record LocalAnswer(Query query, OwnRows rows) {
   /** One page, in the form of an answer without an ID. It may wait for the disk. */
   public ByteString read(int page) {
     byte[] json = SpilledBytes.toArray(rows.pages().get(page).json());
-    return AnswerJson.writeUnsigned(query, rows.snapshot(), UnsafeByteOperations.unsafeWrap(json));
+    String head = "{\"local\":true,\"total_rows\":" + rowsBefore(pageCount()) + ",";
+return ByteString.copyFromUtf8(head).concat(AnswerJson.writeUnsigned(query, rows.snapshot(), UnsafeByteOperations.unsafeWrap(json)).substring(1));
   }
 
   long bytes() {

@@ -34,7 +34,7 @@ export async function audit() {
   const row = (/** @type {AuditEntry} */ { at, asked, outcome, reason, release, recipients = [] }) => [
     at,
     asked.analyst ? `${asked.analyst} at ${asked.site}` : asked.site,
-    outcome.toLowerCase() + (reason ? `: ${reason}` : ""),
+    outcome + (reason ? `: ${reason}` : ""),
     release?.rows ?? 0,
     recipients.join(", "),
     release?.columns?.join(", ") ?? "",

@@ -187,8 +187,9 @@ async function explain() {
   showDialog("The plan, its cost, and what leaves each site", plan);
   try {
     const question = currentQuestion();
-    const { rows } = await ask({ ...question, sql: `EXPLAIN ${question.sql}`, min_coverage: 0 });
+    const { rows, warnings } = await ask({ ...question, sql: `EXPLAIN ${question.sql}`, min_coverage: 0 });
     plan.textContent = rows.map((row) => row.join("  ")).join("\n");
+    plan.before(...warnings.map(({ message }) => paragraph("warning", message)));
   } catch (error) {
     plan.textContent = error.message;
   }
