@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -35,5 +36,16 @@ final class SettingNames {
     } catch (IOException brokenJar) {
       throw new UncheckedIOException(brokenJar);
     }
+  }
+
+  /** The values of those unused settings that drivers read. */
+  static Optional<String> valueWhenUnset(String key) {
+    return switch (key) {
+      case "default_table_access_method" -> Optional.of("heap");
+      case "jit" -> Optional.of("off");
+      case "default_transaction_read_only" -> Optional.of("on");
+      case "default_transaction_isolation" -> Optional.of("read committed");
+      default -> Optional.empty();
+    };
   }
 }

@@ -32,6 +32,7 @@ import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dataflow.wire.RoleKeys;
 import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.dht.Holder;
 import org.muster.protocol.dht.Key;
 import org.muster.protocol.dht.Put;
@@ -57,6 +58,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   private @Nullable Holder firstHolder;
   private long appointedAt;
   private int splitBits;
+  private Standing standing = Standing.IN_TIME;
   private boolean isTurnedAway;
 
   GroupTracker(RootContext rootContext, Group group) {
@@ -155,6 +157,14 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return put.isSeeking() || attempts.values().stream().anyMatch(this::mayGiveMore);
   }
 
+  /** How many sites have just fallen silent, if the group awaits only those; otherwise 0. */
+  int newlySilent() {
+    return best()
+        .filter(attempt -> !isAsker(attempt))
+        .map(attempt -> Math.max(0, attempt.report.getNewlySilent()))
+        .orElse(0);
+  }
+
   /** A silent aggregator may be the only one that its group can have. */
   private boolean mayGiveMore(AggregatorAttempt attempt) {
     return switch (attempt.holder.state()) {
@@ -180,11 +190,24 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .orElseGet(() -> job.context().overlay().detector().isLongSilent(site));
   }
 
-  /** Whether an aggregator has reported a site whose queue is too long for this query. */
-  boolean hasOverloadedSite() {
-    return attempts.values().stream()
-        .flatMap(attempt -> attempt.report.getMissingList().stream())
-        .anyMatch(site -> site.getReason() == Reason.OVERLOADED);
+  /** How many running sites the group is waiting for, as far as the root can tell. */
+  long lateSites() {
+    if (!isHeld() || !isAwaited()) {
+      return 0;
+    }
+    if (progress() > 0) {
+      return best().orElseThrow().report.getMissingList().stream()
+          .filter(site -> site.getReason() == Reason.LATE)
+          .count();
+    }
+    // An aggregator says nothing until half of its sites have replied. It may also be slow by
+    // itself.
+    return job.context().admission().wasBusySince(appointedAt)
+        ? Math.ceilDiv(
+            Groups.members(group, job.context().overlay().roster(), Audience.of(job.query()))
+                .size(),
+            2)
+        : 1;
   }
 
   /** Why a member of this group is missing, for as long as no report says so. */
@@ -210,9 +233,12 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     rootContext.dismissLiar(put, holder, reason);
   }
 
-  /** Tells the aggregators to stop, and why. */
-  void turnAway() {
-    isTurnedAway = true;
+  /**
+   * Tells the aggregators that the query has left the pact's queue, and whether they are to stop.
+   */
+  void leaveQueue(Standing how, boolean stop) {
+    standing = how;
+    isTurnedAway = stop;
     put.update();
   }
 
@@ -275,6 +301,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
         .setCountedElsewhere(
             !holder.equals(firstHolder) || !Groups.isFirstOfCell(group, job.query().getCellBits()))
         .setAssignment(assignment)
+        .setStanding(standing)
         .setTurnedAway(isTurnedAway)
         .build();
   }
