@@ -277,7 +277,8 @@ public final class EngineBenchmark {
                     stores.get(site),
                     snapshot,
                     memory,
-                    new ScanThreads(1)));
+                    new ScanThreads(1),
+                    false));
       }
       double millis = (cpuNanos() - start) / 1e6;
       add(Figure.SITE_MS, millis / stores.size());
