@@ -1,7 +1,5 @@
 package org.muster.cli;
 
-import org.muster.cli.operating.GrantCommand;
-import org.muster.cli.asking.BudgetCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.muster.cli.asking.BudgetCommand;
 import org.muster.cli.asking.ExportCommand;
 import org.muster.cli.asking.FetchCommand;
 import org.muster.cli.asking.HistoryCommand;
@@ -32,6 +31,7 @@ import org.muster.cli.operating.AuditCommand;
 import org.muster.cli.operating.BackupCommand;
 import org.muster.cli.operating.BatchesCommand;
 import org.muster.cli.operating.EraseCommand;
+import org.muster.cli.operating.GrantCommand;
 import org.muster.cli.operating.HeldCommand;
 import org.muster.cli.operating.ImportCommand;
 import org.muster.cli.operating.ImportsCommand;
@@ -87,7 +87,9 @@ public final class Main {
           EraseCommand.class,
           ReplayCommand.class,
           AuditCommand.class,
-          TokenCommand.class, GrantCommand.class, BudgetCommand.class,
+          TokenCommand.class,
+          GrantCommand.class,
+          BudgetCommand.class,
           ProfileCommand.class,
           PeerCommand.class,
           PrepareCommand.class,

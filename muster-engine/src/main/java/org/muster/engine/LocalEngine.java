@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.rows.QueryException;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -23,6 +22,7 @@ import org.muster.core.runtime.Loop;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.physical.PlanCounts;
 import org.muster.engine.physical.QueryLists;
+import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.deltas.DeltaDecoder;
 import org.muster.engine.rows.deltas.DeltaEncoder;
 import org.muster.engine.run.Computation;
@@ -115,7 +115,12 @@ public final class LocalEngine implements Engine {
   public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
     List<Bundle> copy = List.copyOf(blocks);
     return submit(
-        query, computation -> QueryException.requireAtMost(query.getTerms().getAnnouncedBytes(), computation.finish(copy, query.getTerms().getAnnouncedRows())), done);
+        query,
+        computation ->
+            QueryException.requireAtMost(
+                query.getTerms().getAnnouncedBytes(),
+                computation.finish(copy, query.getTerms().getAnnouncedRows())),
+        done);
   }
 
   /**

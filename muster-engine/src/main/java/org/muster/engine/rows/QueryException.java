@@ -34,14 +34,16 @@ public final class QueryException extends RuntimeException {
   }
 
   /** Sites were charged for so many bytes, so a larger answer is withheld. Zero is no limit. */
-public static ByteString requireAtMost(int announcedBytes, ByteString rows) {
-if (announcedBytes > 0 && rows.size() > announcedBytes) {
-throw new QueryException("the answer has " + rows.size() + " bytes, which is more than was announced", FailureCause.newBuilder().setAnswerBytes(rows.size()).build());
-}
-return rows;
-}
+  public static ByteString requireAtMost(int announcedBytes, ByteString rows) {
+    if (announcedBytes > 0 && rows.size() > announcedBytes) {
+      throw new QueryException(
+          "the answer has " + rows.size() + " bytes, which is more than was announced",
+          FailureCause.newBuilder().setAnswerBytes(rows.size()).build());
+    }
+    return rows;
+  }
 
-static QueryException longerThanAnnounced(int rows) {
+  static QueryException longerThanAnnounced(int rows) {
     return new QueryException(
         "the answer has " + rows + " rows, which is more than was announced",
         FailureCause.newBuilder().setAnswerRows(rows).build());

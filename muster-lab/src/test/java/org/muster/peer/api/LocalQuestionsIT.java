@@ -111,7 +111,8 @@ class LocalQuestionsIT {
       while (rows.next() && rows.getInt(1) == inOrder) {
         inOrder++;
       }
-      assertThat(inOrder).isEqualTo(FLOWS); assertThat(statement.getWarnings().getMessage()).startsWith("local: the logs of site-0000");
+      assertThat(inOrder).isEqualTo(FLOWS);
+      assertThat(statement.getWarnings().getMessage()).startsWith("local: the logs of site-0000");
     }
   }
 

@@ -1,6 +1,5 @@
 package org.muster.peer.console;
 
-import org.muster.client.Question;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.client.Question;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
 
@@ -111,22 +111,22 @@ class SightingsIT {
   }
 
   @Test
-void theAdministratorSeesWhoAskedAndGrantsMore() throws IOException {
-pact.site(1).client().ask(Question.of("SELECT count(*) AS \"<b>curious\" FROM flows"));
-browser.click("#health-button");
-browser.click("#tab-audit");
-browser.see("#dialog tbody", "<b>curious");
-browser.screenshot("audit");
-browser.click("#tab-grants");
-browser.fill("#grant-names", "site-0000");
-browser.click("#grant");
-browser.see("#grants", "10 times the limits for site-0000");
-browser.screenshot("grants");
-browser.click("#tab-budgets");
-browser.see("#dialog tbody", "of 120,000");
-}
+  void theAdministratorSeesWhoAskedAndGrantsMore() throws IOException {
+    pact.site(1).client().ask(Question.of("SELECT count(*) AS \"<b>curious\" FROM flows"));
+    browser.click("#health-button");
+    browser.click("#tab-audit");
+    browser.see("#dialog tbody", "<b>curious");
+    browser.screenshot("audit");
+    browser.click("#tab-grants");
+    browser.fill("#grant-names", "site-0000");
+    browser.click("#grant");
+    browser.see("#grants", "10 times the limits for site-0000");
+    browser.screenshot("grants");
+    browser.click("#tab-budgets");
+    browser.see("#dialog tbody", "of 120,000");
+  }
 
-@Test
+  @Test
   void anAnswerThatReachesItsLimitSaysSo() {
     browser.ask("SELECT DISTINCT src_ip FROM flows ORDER BY 1 LIMIT 100");
     browser.see("#verdict", "LIMIT of 100 was reached");

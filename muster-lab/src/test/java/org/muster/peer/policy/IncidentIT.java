@@ -1,38 +1,46 @@
 package org.muster.peer.policy;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.muster.lab.testpact.RunningPact;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.muster.lab.testpact.PactDesign;
-import org.muster.client.MusterClient;
-import java.util.Map;
-import org.muster.lab.testpact.Launcher;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Instant;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
-import org.junit.jupiter.api.BeforeAll;
+import java.time.Instant;
+import java.util.Map;
 import org.awaitility.Awaitility;
-import org.muster.client.Question;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.muster.client.Answer;
+import org.muster.client.MusterClient;
+import org.muster.client.Question;
+import org.muster.lab.testpact.Launcher;
+import org.muster.lab.testpact.PactDesign;
+import org.muster.lab.testpact.RunningPact;
 
-/** The default policy during a flood of site-0000. Budgets are for each asking site, so each test has its own. */
+/**
+ * The default policy during a flood of site-0000. Budgets are for each asking site, so each test
+ * has its own.
+ */
 class IncidentIT {
   private static final int SOURCES = 20_000;
   private static final String LIST = "SELECT DISTINCT src_ip FROM flows WHERE src_port = 11211";
 
   @RegisterExtension
-  static final RunningPact pact = new RunningPact(PactDesign.of(4).withSitesPerProcess(4).withDefaultPolicy(true));
+  static final RunningPact pact =
+      new RunningPact(PactDesign.of(4).withSitesPerProcess(4).withDefaultPolicy(true));
 
   /** Each source sends to one port, and the first twenty also to 50 others. */
   @BeforeAll
   static void flood() throws IOException {
     String flow = Instant.now() + ",198.18.%d.%d,192.0.2.1,11211,%d,17,1,1400\n";
-    StringBuilder flows = new StringBuilder("ts,src_ip,dst_ip,src_port,dst_port,proto,packets,bytes\n");
+    StringBuilder flows =
+        new StringBuilder("ts,src_ip,dst_ip,src_port,dst_port,proto,packets,bytes\n");
     for (int source = 0; source < SOURCES; source++) {
-      for (int port = 0; port <= (source < 20 ? 50 : 0); port++) { flows.append(flow.formatted(source / 256, source % 256, 1000 + port)); }
+      for (int port = 0; port <= (source < 20 ? 50 : 0); port++) {
+        flows.append(flow.formatted(source / 256, source % 256, 1000 + port));
+      }
     }
     pact.site(0).client().ingest("flows", BodyPublishers.ofString(flows.toString()), "flood");
   }
@@ -64,9 +72,22 @@ class IncidentIT {
 
   @Test
   void aRankingWithListsIsChargedForItsOwnLength() throws IOException {
-    Answer answer = pact.site(2).client().ask(Question.of("SELECT src_ip, array_agg(DISTINCT dst_port), count(*) n FROM flows GROUP BY 1 ORDER BY n DESC LIMIT 20"));
+    Answer answer =
+        pact.site(2)
+            .client()
+            .ask(
+                Question.of(
+                    "SELECT src_ip, array_agg(DISTINCT dst_port), count(*) n FROM flows GROUP BY 1 ORDER BY n DESC LIMIT 20"));
     assertThat(answer.rows()).hasSize(20).allMatch(row -> row.get(1).size() == 51);
-    JsonNode newest = pact.site(0).client().get("/v1/audit?site=site-0002").path("entries").valueStream().filter(entry -> entry.has("release")).findFirst().orElseThrow();
+    JsonNode newest =
+        pact.site(0)
+            .client()
+            .get("/v1/audit?site=site-0002")
+            .path("entries")
+            .valueStream()
+            .filter(entry -> entry.has("release"))
+            .findFirst()
+            .orElseThrow();
     assertThat(newest.at("/charged/disclosed_rows").asInt()).isBetween(400, 1_700);
   }
 
@@ -83,15 +104,32 @@ class IncidentIT {
   }
 
   private static void grant(String names) throws IOException {
-    pact.site(0).client().call("POST", "/v1/grants", BodyPublishers.ofString("{\"names\": " + names + ", \"times\": 2, \"expires_in_ms\": 3000}"));
+    pact.site(0)
+        .client()
+        .call(
+            "POST",
+            "/v1/grants",
+            BodyPublishers.ofString(
+                "{\"names\": " + names + ", \"times\": 2, \"expires_in_ms\": 3000}"));
   }
 
   private static long rowsPerHourOf(int asker) throws IOException {
-    return pact.site(asker).client().get("/v1/budgets").at("/sites/0/budgets/disclosed_rows/per_hour").asLong();
+    return pact.site(asker)
+        .client()
+        .get("/v1/budgets")
+        .at("/sites/0/budgets/disclosed_rows/per_hour")
+        .asLong();
   }
 
   private static String muster(int site, Object... arguments) throws Exception {
-    Launcher.Result result = Launcher.muster(Map.of("MUSTER_URL", pact.site(site).url().toString(), "MUSTER_TOKEN", pact.site(site).token()), arguments);
+    Launcher.Result result =
+        Launcher.muster(
+            Map.of(
+                "MUSTER_URL",
+                pact.site(site).url().toString(),
+                "MUSTER_TOKEN",
+                pact.site(site).token()),
+            arguments);
     assertThat(result.exit()).as(result.err()).isZero();
     return result.out();
   }

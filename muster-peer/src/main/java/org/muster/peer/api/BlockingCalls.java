@@ -31,9 +31,11 @@ public final class BlockingCalls {
     routes.add(name, Right.ASK, maxBodyBytes, call -> submit(call, endpoint));
   }
 
-  public void addForAdministrators(String name, Endpoint endpoint) { routes.add(name, Right.ADMINISTER, call -> submit(call, endpoint)); }
+  public void addForAdministrators(String name, Endpoint endpoint) {
+    routes.add(name, Right.ADMINISTER, call -> submit(call, endpoint));
+  }
 
-private void submit(Call call, Endpoint endpoint) {
+  private void submit(Call call, Endpoint endpoint) {
     try {
       threads.execute(() -> serve(call, endpoint));
     } catch (RejectedExecutionException full) {

@@ -23,7 +23,10 @@ public record LocalAnswer(Query query, OwnRows rows) {
   public ByteString read(int page) {
     byte[] json = SpilledBytes.toArray(rows.pages().get(page).json());
     String head = "{\"local\":true,\"total_rows\":" + rowsBefore(pageCount()) + ",";
-return ByteString.copyFromUtf8(head).concat(AnswerJson.writeUnsigned(query, rows.snapshot(), UnsafeByteOperations.unsafeWrap(json)).substring(1));
+    return ByteString.copyFromUtf8(head)
+        .concat(
+            AnswerJson.writeUnsigned(query, rows.snapshot(), UnsafeByteOperations.unsafeWrap(json))
+                .substring(1));
   }
 
   long bytes() {

@@ -66,6 +66,10 @@ final class LocalPages {
   }
 
   private static ByteString text(String handle, LocalAnswer answer, int page) {
-    String head = page + 1 < answer.pageCount() ? "{\"next_page\":\"" + handle + "." + (page + 1) + "\"," : "{"; return ByteString.copyFromUtf8(head).concat(answer.read(page).substring(1));
+    String head =
+        page + 1 < answer.pageCount()
+            ? "{\"next_page\":\"" + handle + "." + (page + 1) + "\","
+            : "{";
+    return ByteString.copyFromUtf8(head).concat(answer.read(page).substring(1));
   }
 }

@@ -120,12 +120,22 @@ public record AuditEntry(
   }
 
   /** Leaves out what may be large: the receipts, the plan, and the end of a long SQL text. */
-public AuditEntry withoutAttachments() {
-Release brief = release == null ? null : new Release(release.snapshot(), release.sequence(), release.rows(), release.bytes(), release.rowsDigest(), release.columns(), null);
-return new AuditEntry(at, asked, outcome, reason, charged, brief, recipients, null);
-}
+  public AuditEntry withoutAttachments() {
+    Release brief =
+        release == null
+            ? null
+            : new Release(
+                release.snapshot(),
+                release.sequence(),
+                release.rows(),
+                release.bytes(),
+                release.rowsDigest(),
+                release.columns(),
+                null);
+    return new AuditEntry(at, asked, outcome, reason, charged, brief, recipients, null);
+  }
 
-/** Returns this entry, with the charges and the SQL of the question's start. */
+  /** Returns this entry, with the charges and the SQL of the question's start. */
   AuditEntry withStart(AuditEntry other) {
     Map<String, Long> both = new LinkedHashMap<>(requireNonNullElse(charged, Map.of()));
     requireNonNullElse(other.charged, Map.<String, Long>of())

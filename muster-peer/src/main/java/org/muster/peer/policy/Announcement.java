@@ -1,20 +1,21 @@
 package org.muster.peer.policy;
 
-import org.muster.core.plan.RelationTrees;
-import org.muster.core.plan.Relation;
-import org.muster.core.plan.Plan;
-import java.util.OptionalInt;
-import java.util.Optional;
 import java.time.Instant;
-import org.muster.protocol.dataflow.engine.Engine;
-import org.muster.sql.cost.CostEstimator;
+import java.util.Optional;
+import java.util.OptionalInt;
 import org.muster.core.plan.Measure;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Relation;
+import org.muster.core.plan.RelationTrees;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
+import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.sql.cost.CostEstimator;
 
 /**
- * The size of answer that an asker expects, and is charged for. Zero announces nothing. A number of rows does not bound an answer whose
- * values are lists, so that has a length in bytes too. Both are corrected as {@link AnnouncedRows} describes.
+ * The size of answer that an asker expects, and is charged for. Zero announces nothing. A number of
+ * rows does not bound an answer whose values are lists, so that has a length in bytes too. Both are
+ * corrected as {@link AnnouncedRows} describes.
  */
 public record Announcement(int rows, int bytes) {
   public static final Announcement NONE = new Announcement(0, 0);
@@ -23,8 +24,9 @@ public record Announcement(int rows, int bytes) {
   private static final int FIRST_GUESS_BYTES = 1_600;
 
   public static Announcement guess(Plan plan, CostEstimator estimator, Instant asOf) {
-    
-    return new Announcement(AnnouncedRows.guess(plan, estimator, asOf), makesLists(plan) ? FIRST_GUESS_BYTES : 0);
+
+    return new Announcement(
+        AnnouncedRows.guess(plan, estimator, asOf), makesLists(plan) ? FIRST_GUESS_BYTES : 0);
   }
 
   /** What to announce instead, if this outcome says that too little was. */
@@ -34,17 +36,22 @@ public record Announcement(int rows, int bytes) {
       return Optional.of(new Announcement(moreRows.getAsInt(), bytes));
     }
     int length = Math.min(outcome.getCause().getAnswerBytes(), Engine.MAX_ANSWER_BYTES);
-    return outcome.hasFailure() && length > 0 ? Optional.of(new Announcement(rows, length + length / 8)) : Optional.empty();
+    return outcome.hasFailure() && length > 0
+        ? Optional.of(new Announcement(rows, length + length / 8))
+        : Optional.empty();
   }
 
   public Terms addTo(Terms terms) {
     return terms.toBuilder().setAnnouncedRows(rows).setAnnouncedBytes(bytes).build();
   }
 
-  static boolean makesLists(Plan plan) { return RelationTrees.roots(plan).anyMatch(Announcement::makesLists); }
+  static boolean makesLists(Plan plan) {
+    return RelationTrees.roots(plan).anyMatch(Announcement::makesLists);
+  }
 
-private static boolean makesLists(Relation relation) {
-    return relation.getAggregate().getMeasuresList().stream().anyMatch(measure -> measure.getFunction() == Measure.Function.STRING_AGG)
+  private static boolean makesLists(Relation relation) {
+    return relation.getAggregate().getMeasuresList().stream()
+            .anyMatch(measure -> measure.getFunction() == Measure.Function.STRING_AGG)
         || RelationTrees.inputs(relation).stream().anyMatch(Announcement::makesLists);
   }
 }

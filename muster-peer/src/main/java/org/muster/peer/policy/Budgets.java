@@ -1,9 +1,7 @@
 package org.muster.peer.policy;
 
-import java.util.function.ToIntFunction;
-import com.google.common.collect.Sets;
-import com.google.common.math.LongMath;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -12,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 import org.muster.core.query.Decline;
 import org.muster.core.runtime.Loop;
 import org.muster.peer.policy.Policy.Allowance;
@@ -23,10 +22,13 @@ import org.muster.peer.policy.Policy.Allowance;
 final class Budgets {
   private static final long MINUTE_MILLIS = TimeUnit.MINUTES.toMillis(1);
   private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
-  /** The budgets that limit what an asker learns. The others protect this site's machine. */
-private static final ImmutableSet<Resource> OF_DISCLOSURE = Sets.immutableEnumSet(Resource.DISCLOSED_ROWS, Resource.DISCLOSED_BYTES, Resource.STATISTICS_BYTES);
 
-private static final int RESOURCES = Resource.values().length;
+  /** The budgets that limit what an asker learns. The others protect this site's machine. */
+  private static final ImmutableSet<Resource> OF_DISCLOSURE =
+      Sets.immutableEnumSet(
+          Resource.DISCLOSED_ROWS, Resource.DISCLOSED_BYTES, Resource.STATISTICS_BYTES);
+
+  private static final int RESOURCES = Resource.values().length;
 
   /** What was taken within a minute. All of it comes back an hour after that minute's end. */
   private static final class Minute {
@@ -44,7 +46,8 @@ private static final int RESOURCES = Resource.values().length;
   }
 
   private final Loop loop;
-  private final Policy policy; private volatile ToIntFunction<String> granted = _ -> 1;
+  private final Policy policy;
+  private volatile ToIntFunction<String> granted = _ -> 1;
   private final Map<String, Account> accounts = new HashMap<>();
 
   Budgets(Loop loop, Policy policy) {
@@ -64,9 +67,12 @@ private static final int RESOURCES = Resource.values().length;
   }
 
   /** The most that the asker's next question may take. */
-  long allowed(String asker, Resource resource) { return allowed(asker, resource, false); }
+  long allowed(String asker, Resource resource) {
+    return allowed(asker, resource, false);
+  }
 
-long allowed(String asker, Resource resource, boolean isBlocklist) { return Math.min(left(asker, resource), allowance(asker, resource).forOne(isBlocklist));
+  long allowed(String asker, Resource resource, boolean isBlocklist) {
+    return Math.min(left(asker, resource), allowance(asker, resource).forOne(isBlocklist));
   }
 
   /** The share of the hour's allowance that the asker has not taken. */
@@ -75,9 +81,11 @@ long allowed(String asker, Resource resource, boolean isBlocklist) { return Math
   }
 
   /** Declines unless the asker may take all of these amounts. Nothing is charged. */
-  void require(String asker, Map<Resource, Long> amounts) throws Declined { require(asker, amounts, false); }
+  void require(String asker, Map<Resource, Long> amounts) throws Declined {
+    require(asker, amounts, false);
+  }
 
-void require(String asker, Map<Resource, Long> amounts, boolean isBlocklist) throws Declined {
+  void require(String asker, Map<Resource, Long> amounts, boolean isBlocklist) throws Declined {
     for (Map.Entry<Resource, Long> amount : amounts.entrySet()) {
       if (amount.getValue() > allowed(asker, amount.getKey(), isBlocklist)) {
         throw shortOf(asker, amount.getKey(), amount.getValue(), isBlocklist);
@@ -89,9 +97,11 @@ void require(String asker, Map<Resource, Long> amounts, boolean isBlocklist) thr
    * Explains that the asker may not take this much. The amounts depend on this site's logs, so the
    * asker is told only their first two digits.
    */
-  Declined shortOf(String asker, Resource resource, long needed) { return shortOf(asker, resource, needed, false); }
+  Declined shortOf(String asker, Resource resource, long needed) {
+    return shortOf(asker, resource, needed, false);
+  }
 
-private Declined shortOf(String asker, Resource resource, long needed, boolean isBlocklist) {
+  private Declined shortOf(String asker, Resource resource, long needed, boolean isBlocklist) {
     Allowance allowance = allowance(asker, resource);
     Decline.Builder decline =
         Decline.newBuilder()
@@ -112,33 +122,40 @@ private Declined shortOf(String asker, Resource resource, long needed, boolean i
   }
 
   /** Sets the source of the factor by which each asker's limits on disclosure are raised. */
-void raiseBy(ToIntFunction<String> grants) { granted = grants; }
+  void raiseBy(ToIntFunction<String> grants) {
+    granted = grants;
+  }
 
-/** What the asker may know of its budgets, which is no more than a decline would tell it. */
-BudgetReport reportTo(String asker) {
-BudgetReport.Builder report = BudgetReport.newBuilder();
-for (Resource resource : OF_DISCLOSURE) {
-if (policy.limits(resource)) {
-Allowance allowance = allowance(asker, resource);
-report.addBudgetsBuilder().setRule(resource.key()).setLeft(rounded(left(asker, resource), RoundingMode.DOWN)).setPerQuery(allowance.perQuery()).setPerHour(allowance.perHour());
-}
-}
-return report.build();
-}
+  /** What the asker may know of its budgets, which is no more than a decline would tell it. */
+  BudgetReport reportTo(String asker) {
+    BudgetReport.Builder report = BudgetReport.newBuilder();
+    for (Resource resource : OF_DISCLOSURE) {
+      if (policy.limits(resource)) {
+        Allowance allowance = allowance(asker, resource);
+        report
+            .addBudgetsBuilder()
+            .setRule(resource.key())
+            .setLeft(rounded(left(asker, resource), RoundingMode.DOWN))
+            .setPerQuery(allowance.perQuery())
+            .setPerHour(allowance.perHour());
+      }
+    }
+    return report.build();
+  }
 
-/** Drops the accounts of sites that have taken nothing for an hour. */
+  /** Drops the accounts of sites that have taken nothing for an hour. */
   void forgetIdle() {
     accounts.values().forEach(this::giveBack);
     accounts.values().removeIf(account -> account.minutes.isEmpty());
   }
 
   private Allowance allowance(String asker, Resource resource) {
-Allowance usual = policy.allowance(resource);
-int times = OF_DISCLOSURE.contains(resource) ? granted.applyAsInt(asker) : 1;
-return times == 1 ? usual : usual.times(times);
-}
+    Allowance usual = policy.allowance(resource);
+    int times = OF_DISCLOSURE.contains(resource) ? granted.applyAsInt(asker) : 1;
+    return times == 1 ? usual : usual.times(times);
+  }
 
-private long left(String asker, Resource resource) {
+  private long left(String asker, Resource resource) {
     return Math.max(
         0, allowance(asker, resource).perHour() - account(asker).taken[resource.ordinal()]);
   }

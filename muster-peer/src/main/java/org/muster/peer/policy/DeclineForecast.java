@@ -1,16 +1,19 @@
 package org.muster.peer.policy;
 
-import org.muster.core.query.Warnings;
-import org.muster.core.query.Query;
-import org.muster.core.plan.Plan;
-import java.util.Optional;
-import java.util.Map;
 import java.util.Locale;
-import org.muster.protocol.dataflow.engine.Engine;
+import java.util.Map;
+import java.util.Optional;
+import org.muster.core.plan.Plan;
 import org.muster.core.query.Bundle;
+import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
+import org.muster.core.query.Warnings;
+import org.muster.protocol.dataflow.engine.Engine;
 
-/** Tells an analyst which sites would decline a question, if they had this site's policy and had charged as much as it has. */
+/**
+ * Tells an analyst which sites would decline a question, if they had this site's policy and had
+ * charged as much as it has.
+ */
 public record DeclineForecast(String site, PolicyLedger ledger) {
   private static final long MOST_ROWS = 1L << 32;
 
@@ -23,7 +26,8 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
         return Optional.empty();
       }
       long rows = mostRowsSent(query.getPlan(), disclosure);
-      String who = rows == MOST_ROWS ? "much" : String.format(Locale.ROOT, "more than about %,d rows", rows);
+      String who =
+          rows == MOST_ROWS ? "much" : String.format(Locale.ROOT, "more than about %,d rows", rows);
       return warning("a site with " + who + " to send would decline" + advice(query));
     } catch (Declined no) {
       return warning("a site would decline: " + no.getMessage() + ".");
@@ -31,26 +35,41 @@ public record DeclineForecast(String site, PolicyLedger ledger) {
   }
 
   private long mostRowsSent(Plan plan, Disclosure disclosure) throws Declined {
-    return largest(plan, MOST_ROWS, rows -> {
-      Bundle.Builder sent = Bundle.newBuilder();
-      for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
-        if (plan.getExchanges(exchange).getStage() == 0) { sent.addBatchesBuilder().setExchange(exchange).setRows(rows); }
-      }
-      return disclosure.ofReleasing(sent.build());
-    });
+    return largest(
+        plan,
+        MOST_ROWS,
+        rows -> {
+          Bundle.Builder sent = Bundle.newBuilder();
+          for (int exchange = 0; exchange < plan.getExchangesCount(); exchange++) {
+            if (plan.getExchanges(exchange).getStage() == 0) {
+              sent.addBatchesBuilder().setExchange(exchange).setRows(rows);
+            }
+          }
+          return disclosure.ofReleasing(sent.build());
+        });
   }
 
   private String advice(Query query) throws Declined {
     if (Announcement.makesLists(query.getPlan())) {
-long bytes = largest(query.getPlan(), Engine.MAX_ANSWER_BYTES, length -> priceOf(query, new Announcement(0, (int) length)));
-return String.format(Locale.ROOT, ", if the answer's rows take more than about %,d bytes as JSON.", bytes);
-}
-long limit = largest(query.getPlan(), (long) Disclosure.MOST_RESULT_ROWS, rows -> priceOf(query, new Announcement((int) rows, 0)));
-return limit == 0 ? "." : ", if the answer is long. With LIMIT " + limit + ", none would.";
-}
+      long bytes =
+          largest(
+              query.getPlan(),
+              Engine.MAX_ANSWER_BYTES,
+              length -> priceOf(query, new Announcement(0, (int) length)));
+      return String.format(
+          Locale.ROOT, ", if the answer's rows take more than about %,d bytes as JSON.", bytes);
+    }
+    long limit =
+        largest(
+            query.getPlan(),
+            (long) Disclosure.MOST_RESULT_ROWS,
+            rows -> priceOf(query, new Announcement((int) rows, 0)));
+    return limit == 0 ? "." : ", if the answer is long. With LIMIT " + limit + ", none would.";
+  }
 
-private static Map<Resource, Long> priceOf(Query query, Announcement size) throws Declined {
-return new Disclosure(query.toBuilder().setTerms(size.addTo(query.getTerms())).build()).atMost();
+  private static Map<Resource, Long> priceOf(Query query, Announcement size) throws Declined {
+    return new Disclosure(query.toBuilder().setTerms(size.addTo(query.getTerms())).build())
+        .atMost();
   }
 
   private interface Price {
@@ -63,16 +82,29 @@ return new Disclosure(query.toBuilder().setTerms(size.addTo(query.getTerms())).b
     long high = most;
     while (low < high) {
       long middle = (low + high + 1) / 2;
-      if (fits(plan, price.of(middle))) { low = middle; } else { high = middle - 1; }
+      if (fits(plan, price.of(middle))) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
     }
     return low;
   }
 
   private boolean fits(Plan plan, Map<Resource, Long> amounts) {
-    return amounts.entrySet().stream().allMatch(amount -> amount.getValue() <= ledger.budgets().allowed(site, amount.getKey(), Disclosure.isBlocklist(plan)));
+    return amounts.entrySet().stream()
+        .allMatch(
+            amount ->
+                amount.getValue()
+                    <= ledger
+                        .budgets()
+                        .allowed(site, amount.getKey(), Disclosure.isBlocklist(plan)));
   }
 
   private static Optional<Warning> warning(String finding) {
-    return Optional.of(Warnings.of("may_be_declined", "By this site's policy and what is left of our budget here, " + finding));
+    return Optional.of(
+        Warnings.of(
+            "may_be_declined",
+            "By this site's policy and what is left of our budget here, " + finding));
   }
 }

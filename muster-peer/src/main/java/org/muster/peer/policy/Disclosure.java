@@ -1,11 +1,11 @@
 package org.muster.peer.policy;
 
-import org.muster.core.plan.Type;
 import java.util.EnumMap;
 import java.util.Map;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Project;
 import org.muster.core.plan.Sort;
+import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
@@ -56,8 +56,11 @@ final class Disclosure {
     int announced = query.getTerms().getAnnouncedRows();
     rows = announced > 0 ? Math.min(rows, announced) : rows;
     Size byRows = inOrder(rowOf(bounds.result()), rows, sortedValues(query.getPlan())).times(rows);
-Size byBytes = ofPacked(query.getTerms().getAnnouncedBytes());
-result = query.getTerms().getAnnouncedBytes() > 0 && byBytes.burden() < byRows.burden() ? byBytes : byRows;
+    Size byBytes = ofPacked(query.getTerms().getAnnouncedBytes());
+    result =
+        query.getTerms().getAnnouncedBytes() > 0 && byBytes.burden() < byRows.burden()
+            ? byBytes
+            : byRows;
     // An asker that picks the sites can subtract two answers, and so has one site's own totals.
     showsNoRecords =
         bounds.isStatistics()
@@ -67,9 +70,11 @@ result = query.getTerms().getAnnouncedBytes() > 0 && byBytes.burden() < byRows.b
   }
 
   /** Whether the result is nothing but a column of addresses. */
-static boolean isBlocklist(Plan plan) { return plan.getColumnsCount() == 1 && plan.getColumns(0).getType().getKind() == Type.Kind.INET; }
+  static boolean isBlocklist(Plan plan) {
+    return plan.getColumnsCount() == 1 && plan.getColumns(0).getType().getKind() == Type.Kind.INET;
+  }
 
-/** What a question costs that has run, whether or not any rows leave. */
+  /** What a question costs that has run, whether or not any rows leave. */
   Map<Resource, Long> ofRunning() {
     // A question about widespread addresses can still be made to fail on a rare one.
     return charge(outcome, bounds.isStatistics());
@@ -142,9 +147,12 @@ static boolean isBlocklist(Plan plan) { return plan.getColumnsCount() == 1 && pl
   }
 
   /** Bytes that a plan can have filled as it likes. */
-private static Size ofPacked(int bytes) { Weight encoded = Weight.packed(8.0 * bytes, Weight.Detail.IDENTITY); return new Size(encoded.bits(), encoded.identifying()); }
+  private static Size ofPacked(int bytes) {
+    Weight encoded = Weight.packed(8.0 * bytes, Weight.Detail.IDENTITY);
+    return new Size(encoded.bits(), encoded.identifying());
+  }
 
-private Size rowOf(RowBound relation) {
+  private Size rowOf(RowBound relation) {
     Size row = new Size(0, 0);
     for (Weight value : relation.columns()) {
       row =

@@ -1,7 +1,7 @@
 package org.muster.peer.policy;
 
-import java.util.List;
 import java.time.Instant;
+import java.util.List;
 import org.muster.core.query.Audience;
 
 /**
@@ -10,8 +10,19 @@ import org.muster.core.query.Audience;
  * @param times by which their limits on disclosure are multiplied
  * @param until in ISO 8601
  */
-record Grant(String id, List<String> names, List<String> kinds, List<String> regions, int times, String until, String grantedBy) {
-  Audience audience() { return Audience.of(names, kinds, regions); }
+record Grant(
+    String id,
+    List<String> names,
+    List<String> kinds,
+    List<String> regions,
+    int times,
+    String until,
+    String grantedBy) {
+  Audience audience() {
+    return Audience.of(names, kinds, regions);
+  }
 
-  long untilMillis() { return Instant.parse(until).toEpochMilli(); }
+  long untilMillis() {
+    return Instant.parse(until).toEpochMilli();
+  }
 }

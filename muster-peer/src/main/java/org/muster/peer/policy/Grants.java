@@ -1,29 +1,29 @@
 package org.muster.peer.policy;
 
-import org.muster.core.schema.Timestamps;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
-import org.muster.peer.api.Routes;
-import org.muster.core.roster.Roster;
-import java.util.function.Predicate;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import org.muster.core.runtime.Loop;
-import org.slf4j.LoggerFactory;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
-import org.muster.peer.saved.JsonFiles;
 import java.io.IOException;
-import org.muster.peer.http.HttpException;
-import java.util.HexFormat;
-import java.util.concurrent.Executor;
 import java.time.Duration;
-import org.muster.core.runtime.Disk;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.muster.peer.api.BlockingCalls;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
+import org.muster.core.roster.Roster;
+import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.Loop;
+import org.muster.core.schema.Timestamps;
+import org.muster.peer.api.BlockingCalls;
+import org.muster.peer.api.Routes;
+import org.muster.peer.http.HttpException;
+import org.muster.peer.saved.JsonFiles;
+import org.slf4j.LoggerFactory;
 
 /** The grants that are in force, and the HTTP calls that make and end them. Thread-safe. */
 public final class Grants {
@@ -31,9 +31,17 @@ public final class Grants {
   private static final int MOST_TIMES = 1_000;
   private static final Duration LONGEST = Duration.ofDays(30);
 
-  private record Request(@Nullable List<String> names, @Nullable List<String> kinds, @Nullable List<String> regions, int times, long expiresInMs) {}
+  private record Request(
+      @Nullable List<String> names,
+      @Nullable List<String> kinds,
+      @Nullable List<String> regions,
+      int times,
+      long expiresInMs) {}
 
-  /** A grant ends by whichever clock gets there first, so that setting the time back does not prolong it. */
+  /**
+   * A grant ends by whichever clock gets there first, so that setting the time back does not
+   * prolong it.
+   */
   private record InForce(Grant grant, Audience audience, long untilMillis, long untilOnLoop) {}
 
   private final Loop loop;
@@ -61,53 +69,91 @@ public final class Grants {
   int timesFor(String asker) {
     int times = 1;
     for (InForce each : grants) {
-      if (!hasExpired(each) && each.audience().includes(asker, roster.get())) { times = Math.max(times, each.grant().times()); }
+      if (!hasExpired(each) && each.audience().includes(asker, roster.get())) {
+        times = Math.max(times, each.grant().times());
+      }
     }
     return times;
   }
 
   private JsonNode list() throws IOException {
     remove(this::hasExpired);
-    return JsonFiles.JSON.valueToTree(Map.of("grants", grants.stream().map(InForce::grant).toList()));
+    return JsonFiles.JSON.valueToTree(
+        Map.of("grants", grants.stream().map(InForce::grant).toList()));
   }
 
   private JsonNode add(Routes.Call call) throws HttpException, IOException {
     Request request = JsonFiles.readRequest(call.exchange(), Request.class);
-    if (request.times() < 2 || request.times() > MOST_TIMES || request.expiresInMs() <= 0 || request.expiresInMs() > LONGEST.toMillis()) {
-      throw HttpException.badRequest("A grant is of 2 to 1,000 times the limits, for up to 30 days.");
+    if (request.times() < 2
+        || request.times() > MOST_TIMES
+        || request.expiresInMs() <= 0
+        || request.expiresInMs() > LONGEST.toMillis()) {
+      throw HttpException.badRequest(
+          "A grant is of 2 to 1,000 times the limits, for up to 30 days.");
     }
-    Grant grant = new Grant(HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()), words(request.names()), words(request.kinds()), words(request.regions()),
-        request.times(), Timestamps.format(loop.wallClock() + request.expiresInMs()), call.caller().name());
-    Optional<String> objection = grant.audience().isAll() ? Optional.of("Name the sites, kinds or regions that the grant is for.")
-        : Audience.objection(grant.audience().address(Terms.getDefaultInstance()), roster.get());
+    Grant grant =
+        new Grant(
+            HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()),
+            words(request.names()),
+            words(request.kinds()),
+            words(request.regions()),
+            request.times(),
+            Timestamps.format(loop.wallClock() + request.expiresInMs()),
+            call.caller().name());
+    Optional<String> objection =
+        grant.audience().isAll()
+            ? Optional.of("Name the sites, kinds or regions that the grant is for.")
+            : Audience.objection(
+                grant.audience().address(Terms.getDefaultInstance()), roster.get());
     remove(this::hasExpired);
     if (objection.isPresent() || grants.size() >= MOST_GRANTS) {
       throw HttpException.badRequest(objection.orElse("There are 100 grants already. Revoke one."));
     }
     files.write(grant.id(), grant);
     enforce(grant);
-    LoggerFactory.getLogger(Grants.class).info("event=grant by={} times={} until={} to=\"{}\"", grant.grantedBy(), grant.times(), grant.until(), grant.audience());
+    LoggerFactory.getLogger(Grants.class)
+        .info(
+            "event=grant by={} times={} until={} to=\"{}\"",
+            grant.grantedBy(),
+            grant.times(),
+            grant.until(),
+            grant.audience());
     return JsonFiles.JSON.valueToTree(grant);
   }
 
   private JsonNode revoke(String id) throws HttpException, IOException {
     Predicate<InForce> isMeant = each -> each.grant().id().equals(id);
-    if (grants.stream().noneMatch(isMeant)) { throw new HttpException(404, "not_found", "There is no such grant. `muster grant list` shows them."); }
+    if (grants.stream().noneMatch(isMeant)) {
+      throw new HttpException(
+          404, "not_found", "There is no such grant. `muster grant list` shows them.");
+    }
     remove(isMeant);
     return list();
   }
 
   private void remove(Predicate<InForce> test) throws IOException {
     for (InForce each : grants) {
-      if (test.test(each)) { files.delete(each.grant().id()); grants.remove(each); }
+      if (test.test(each)) {
+        files.delete(each.grant().id());
+        grants.remove(each);
+      }
     }
   }
 
   private void enforce(Grant grant) {
-    grants.add(new InForce(grant, grant.audience(), grant.untilMillis(), loop.now() + grant.untilMillis() - loop.wallClock()));
+    grants.add(
+        new InForce(
+            grant,
+            grant.audience(),
+            grant.untilMillis(),
+            loop.now() + grant.untilMillis() - loop.wallClock()));
   }
 
-  private boolean hasExpired(InForce grant) { return loop.wallClock() >= grant.untilMillis() || loop.now() >= grant.untilOnLoop(); }
+  private boolean hasExpired(InForce grant) {
+    return loop.wallClock() >= grant.untilMillis() || loop.now() >= grant.untilOnLoop();
+  }
 
-private static List<String> words(@Nullable List<String> given) { return given == null ? List.of() : given.stream().map(String::valueOf).toList(); }
+  private static List<String> words(@Nullable List<String> given) {
+    return given == null ? List.of() : given.stream().map(String::valueOf).toList();
+  }
 }

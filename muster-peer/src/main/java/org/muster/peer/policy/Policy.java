@@ -1,11 +1,11 @@
 package org.muster.peer.policy;
 
-import com.google.common.math.LongMath;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.Immutable;
 import java.util.EnumSet;
 import java.util.Map;
@@ -27,7 +27,8 @@ public record Policy(
    * How much of a resource may be taken.
    *
    * @param perHour for each asking site, over the last sixty minutes
- * @param perBlocklist in place of perQuery, for a result that is only a column of addresses, such as a flood's sources
+   * @param perBlocklist in place of perQuery, for a result that is only a column of addresses, such
+   *     as a flood's sources
    */
   @Immutable
   public record Allowance(long perQuery, long perHour, long perBlocklist) {
@@ -37,11 +38,20 @@ public record Policy(
       checkArgument(perQuery >= 0 && perHour >= 0, "a limit cannot be negative");
     }
 
-public Allowance(long perQuery, long perHour) { this(perQuery, perHour, perQuery); }
+    public Allowance(long perQuery, long perHour) {
+      this(perQuery, perHour, perQuery);
+    }
 
-Allowance times(int factor) { return new Allowance(LongMath.saturatedMultiply(perQuery, factor), LongMath.saturatedMultiply(perHour, factor), LongMath.saturatedMultiply(perBlocklist, factor)); }
+    Allowance times(int factor) {
+      return new Allowance(
+          LongMath.saturatedMultiply(perQuery, factor),
+          LongMath.saturatedMultiply(perHour, factor),
+          LongMath.saturatedMultiply(perBlocklist, factor));
+    }
 
-long forOne(boolean isBlocklist) { return isBlocklist ? perBlocklist : perQuery; }
+    long forOne(boolean isBlocklist) {
+      return isBlocklist ? perBlocklist : perQuery;
+    }
   }
 
   /** The default. docs/security.md gives the bound on what one asker can collect under it. */

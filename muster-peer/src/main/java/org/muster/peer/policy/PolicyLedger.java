@@ -155,9 +155,11 @@ public final class PolicyLedger implements AutoCloseable {
     return recent.latestOf(asker);
   }
 
-  public void honour(Grants grants) { budgets.raiseBy(grants::timesFor); }
+  public void honour(Grants grants) {
+    budgets.raiseBy(grants::timesFor);
+  }
 
-public Policy policy() {
+  public Policy policy() {
     return policy;
   }
 

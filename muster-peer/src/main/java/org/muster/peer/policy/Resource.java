@@ -34,9 +34,11 @@ public enum Resource {
   private final String key;
   private final Policy.Allowance standard;
 
-  Resource(Rule rule, long perQuery, long perHour) { this(rule, perQuery, perHour, perQuery); }
+  Resource(Rule rule, long perQuery, long perHour) {
+    this(rule, perQuery, perHour, perQuery);
+  }
 
-Resource(Rule rule, long perQuery, long perHour, long perBlocklist) {
+  Resource(Rule rule, long perQuery, long perHour, long perBlocklist) {
     this.rule = rule;
     this.key = MissingSites.nameOf(rule);
     this.standard = new Policy.Allowance(perQuery, perHour, perBlocklist);

@@ -1,20 +1,20 @@
 package org.muster.peer.process;
 
-import org.muster.core.query.Query;
-import java.util.Optional;
-import org.muster.sql.rewrite.Optimizer;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import org.muster.sql.distribute.Distributor;
-import org.muster.peer.api.Questions;
-import org.muster.sql.syntax.Request;
-import org.muster.core.query.Warning;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Cautions;
+import org.muster.core.query.Query;
+import org.muster.core.query.Warning;
 import org.muster.core.roster.Member;
 import org.muster.engine.duckdb.sql.ScanPeriods;
+import org.muster.peer.api.Questions;
+import org.muster.sql.distribute.Distributor;
 import org.muster.sql.explain.DoubtfulTests;
+import org.muster.sql.rewrite.Optimizer;
+import org.muster.sql.syntax.Request;
 import org.muster.sql.tree.QueryTree;
 import org.muster.store.Period;
 
@@ -23,9 +23,9 @@ final class Cautioner {
   private volatile Cautions ofText = Cautions.getDefaultInstance();
 
   /** The query that an EXPLAIN is about, as it would be put in one pass. */
-private volatile @Nullable Query explained;
+  private volatile @Nullable Query explained;
 
-void read(QueryTree question, List<Member> asked) {
+  void read(QueryTree question, List<Member> asked) {
     ofText = DoubtfulTests.in(question, asked);
   }
 
@@ -40,15 +40,18 @@ void read(QueryTree question, List<Member> asked) {
             .build();
   }
 
-void planIfExplained(Questions.Question question, QueryTree tree) {
-if (Request.of(question.sql()).kind() == Request.Kind.EXPLAIN) {
-Plan plan = Distributor.distribute(Optimizer.optimize(Optimizer.prepare(tree)));
+  void planIfExplained(Questions.Question question, QueryTree tree) {
+    if (Request.of(question.sql()).kind() == Request.Kind.EXPLAIN) {
+      Plan plan = Distributor.distribute(Optimizer.optimize(Optimizer.prepare(tree)));
 
-explained = Query.newBuilder().setPlan(plan).setTerms(question.terms()).build();
-}
-}
+      explained = Query.newBuilder().setPlan(plan).setTerms(question.terms()).build();
+    }
+  }
 
-Cautions foreseeing(Function<Query, Optional<Warning>> declines, Cautions others) {
-return Optional.ofNullable(explained).flatMap(declines).map(warning -> others.toBuilder().addWarnings(warning).build()).orElse(others);
-}
+  Cautions foreseeing(Function<Query, Optional<Warning>> declines, Cautions others) {
+    return Optional.ofNullable(explained)
+        .flatMap(declines)
+        .map(warning -> others.toBuilder().addWarnings(warning).build())
+        .orElse(others);
+  }
 }

@@ -1,9 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.peer.policy.Grants;
-import org.muster.peer.policy.DeclineForecast;
-import org.muster.peer.policy.BudgetCalls;
-import org.muster.peer.api.AuditCalls;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -27,6 +23,7 @@ import org.muster.peer.access.Callers;
 import org.muster.peer.access.ClientTls;
 import org.muster.peer.access.TokenFile;
 import org.muster.peer.api.ApiRehearsal;
+import org.muster.peer.api.AuditCalls;
 import org.muster.peer.api.BatchCalls;
 import org.muster.peer.api.ExportCalls;
 import org.muster.peer.api.ImportCalls;
@@ -52,6 +49,9 @@ import org.muster.peer.health.SizeLimits;
 import org.muster.peer.http.HttpServer;
 import org.muster.peer.metrics.PeerMetrics;
 import org.muster.peer.policy.AuditedPolicy;
+import org.muster.peer.policy.BudgetCalls;
+import org.muster.peer.policy.DeclineForecast;
+import org.muster.peer.policy.Grants;
 import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
@@ -186,7 +186,8 @@ final class Peer implements Closeable {
 
       Callers callers = new Callers(configuration.api().tokenSha256(), TokenFile.of(configuration));
       Routes routes = new Routes(callers);
-      PseudonymCalls.addTo(routes, identity.pseudonyms()); showPolicy(routes, stack, questions);
+      PseudonymCalls.addTo(routes, identity.pseudonyms());
+      showPolicy(routes, stack, questions);
       AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
       history.addTo(routes);
       Questions routed = new RoutedQuestions(ownLogs(stack, statistics), questions);
@@ -229,17 +230,19 @@ final class Peer implements Closeable {
         ledger::recordLocal);
   }
 
-  private void showPolicy(Routes routes, ProtocolStack stack, PeerQuestions questions) throws IOException {
-// Beside the key, so that a restored state folder does not revive one that was revoked.
-Grants grants = new Grants(loop, stack.overlay()::roster, new FileDisk(marks.resolve("grants")));
-ledger.honour(grants);
-grants.addTo(routes, resources.recordsThread);
-BudgetCalls.addTo(routes, stack.overlay(), ledger);
-AuditCalls.addTo(routes, audit, resources.replayThreads);
-questions.foreseeDeclinesBy(new DeclineForecast(configuration.site(), ledger)::of);
-}
+  private void showPolicy(Routes routes, ProtocolStack stack, PeerQuestions questions)
+      throws IOException {
+    // Beside the key, so that a restored state folder does not revive one that was revoked.
+    Grants grants =
+        new Grants(loop, stack.overlay()::roster, new FileDisk(marks.resolve("grants")));
+    ledger.honour(grants);
+    grants.addTo(routes, resources.recordsThread);
+    BudgetCalls.addTo(routes, stack.overlay(), ledger);
+    AuditCalls.addTo(routes, audit, resources.replayThreads);
+    questions.foreseeDeclinesBy(new DeclineForecast(configuration.site(), ledger)::of);
+  }
 
-private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
+  private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
     transport.afterDisplacement(stack.recovery()::wasDisplaced);
     transport.yieldToTwin(
         stack.overlay()::neighbours,

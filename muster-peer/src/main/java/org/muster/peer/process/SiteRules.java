@@ -42,7 +42,10 @@ final class SiteRules {
       }
       for (var limit : requireNonNullElse(rules.perHour(), Map.<String, Long>of()).entrySet()) {
         Resource resource = Resource.parse(limit.getKey());
-        Allowance usual = policy.allowance(resource); policy = policy.with(resource, new Allowance(usual.perQuery(), limit.getValue(), usual.perBlocklist()));
+        Allowance usual = policy.allowance(resource);
+        policy =
+            policy.with(
+                resource, new Allowance(usual.perQuery(), limit.getValue(), usual.perBlocklist()));
       }
       return policy;
     } catch (IllegalArgumentException mistake) {

@@ -75,8 +75,8 @@ public final class DoubtfulTests {
 
   /**
    * Reads one question.
- *
- * @param query as it was bound, since a rewrite may drop a test or add one
+   *
+   * @param query as it was bound, since a rewrite may drop a test or add one
    * @param members those that are asked
    */
   public static Cautions in(QueryTree query, List<Member> members) {
