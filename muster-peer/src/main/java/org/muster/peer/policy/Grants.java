@@ -132,8 +132,7 @@ public final class Grants {
   }
 
   private void remove(Predicate<InForce> test) throws IOException {
-    for (InForce each : grants) {
-      if (test.test(each)) {
+    for (InForce each : List.copyOf(grants)) { if (test.test(each)) {
         files.delete(each.grant().id());
         grants.remove(each);
       }
