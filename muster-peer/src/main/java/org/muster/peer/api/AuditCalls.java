@@ -49,7 +49,8 @@ public final class AuditCalls {
         Replies.JSON
             .createObjectNode()
             .put(
-                "since", newest.remainingCapacity() > 0 ? since.toString() : newest.iterator().next().at());
+                "since",
+                newest.remainingCapacity() > 0 ? since.toString() : newest.iterator().next().at());
     ArrayNode entries = reply.putArray("entries");
     List.copyOf(newest)
         .reversed()

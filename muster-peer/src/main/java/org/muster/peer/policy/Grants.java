@@ -132,7 +132,8 @@ public final class Grants {
   }
 
   private void remove(Predicate<InForce> test) throws IOException {
-    for (InForce each : List.copyOf(grants)) { if (test.test(each)) {
+    for (InForce each : List.copyOf(grants)) {
+      if (test.test(each)) {
         files.delete(each.grant().id());
         grants.remove(each);
       }
