@@ -1,5 +1,7 @@
 package org.muster.protocol.answers;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -34,10 +36,16 @@ final class Rivals {
 
   private static final long GATHERING_MILLIS = 5_000;
 
-  private final Overlay overlay;
+  /** Enough for the copies of several gatherings, in the busiest pact. */
+private static final int MOST_REMEMBERED = 1_024;
+
+private final Overlay overlay;
   private final Placement placement;
   private final ReplicaStore replicaStore;
   private final List<Arrival> unannounced = new ArrayList<>();
+
+/** By locator. Nearly every announcement is of one of these copies, and then needs no reading. */
+private final SequencedMap<String, ByteString> writtenDigests = new LinkedHashMap<>();
 
   Rivals(Overlay overlay, Placement placement, ReplicaStore replicaStore) {
     this.overlay = overlay;
@@ -49,17 +57,20 @@ final class Rivals {
             AnswerProcedures.COMPARE,
             (request, responder) ->
                 compare(
-                    request.getArrivalsList().stream().limit(Replica.MOST_CONFIRMED).iterator(),
+                    request.getArrivalsList().stream().limit(Replica.MOST_CONFIRMED).filter(this::mayDiffer).iterator(),
                     () -> responder.reply(Empty.getDefaultInstance())));
   }
 
   void announce(Copy copy) {
+writtenDigests.remove(copy.getLocator());
     if (canHaveRivals(copy)) {
       overlay.loop().offload(() -> Copies.digest(copy), digest -> announce(copy, digest));
     }
   }
 
   void announce(Copy copy, ByteString digest) {
+// This copy may replace a damaged one.
+writtenDigests.computeIfPresent(copy.getLocator(), (_, held) -> held.equals(digest) ? held : null);
     if (!canHaveRivals(copy)) {
       return;
     }
@@ -70,7 +81,13 @@ final class Rivals {
         Arrival.newBuilder().setCopy(copy.toBuilder().clearCiphertext()).setDigest(digest).build());
   }
 
-  private static boolean canHaveRivals(Copy copy) {
+  /** These very bytes are what this peer now holds under the locator. */
+void wrote(String locator, ByteString digest) {
+writtenDigests.put(locator, digest);
+if (writtenDigests.size() > MOST_REMEMBERED) { writtenDigests.pollFirstEntry(); }
+}
+
+private static boolean canHaveRivals(Copy copy) {
     return !Copies.isRival(copy.getLocator()) && !copy.getSignature().isEmpty();
   }
 
@@ -102,7 +119,9 @@ final class Rivals {
     }
   }
 
-  private void compare(Iterator<Arrival> arrivals, Runnable done) {
+  private boolean mayDiffer(Arrival arrival) { return !arrival.getDigest().equals(writtenDigests.get(arrival.getCopy().getLocator())); }
+
+private void compare(Iterator<Arrival> arrivals, Runnable done) {
     if (!arrivals.hasNext()) {
       done.run();
       return;
