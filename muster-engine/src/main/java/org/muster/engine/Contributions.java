@@ -61,7 +61,7 @@ final class Contributions {
       }
       CoveredSite covered =
           query.getFullManifest()
-              ? snapshot.covered(ScanPeriods.of(query.getPlan()))
+              ? snapshot.covered(() -> ScanPeriods.of(query.getPlan()))
               : snapshot.covered();
       Contribution.Rows rows = rows(snapshot, computation, profile.pseudonyms(), memory);
       return Contribution.newBuilder().setRows(rows.toBuilder().mergeSnapshot(covered)).build();

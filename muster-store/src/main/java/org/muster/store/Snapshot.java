@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -68,14 +69,14 @@ public final class Snapshot implements AutoCloseable {
    * The same in full, for a question that reads these times of each log. That takes a statement
    * only if a gap ends after one of them begins.
    */
-  public CoveredSite covered(Map<Table, Period> windows) throws SQLException {
+  public CoveredSite covered(Supplier<Map<Table, Period>> windows) throws SQLException {
     CoveredSite.Builder covered = covered().toBuilder().setHeldRecords(head.heldRecords());
     head.oldestRecord().ifPresent(covered::setOldestRecordMillis);
-    long lastGapMillis =
+    if (unstored.isEmpty() && head.doubts().lastGapMillis() == Head.NEVER) { return covered.build(); }
+long lastGapMillis =
         unstored.stream().mapToLong(Gap::toMillis).reduce(head.doubts().lastGapMillis(), Math::max);
     Map<Table, Period> affected =
-        Maps.filterValues(
-            windows,
+        Maps.filterValues(windows.get(),
             window ->
                 !window.isEmpty() && lastGapMillis >= Math.floorDiv(window.fromMicros(), 1000));
     if (!affected.isEmpty()) {

@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -47,7 +48,9 @@ public final class UnstoredGaps {
   }
 
   List<Gap> shown() {
-    return sources.stream().flatMap(source -> source.get().stream()).toList();
+    List<Gap> gaps = new ArrayList<>();
+for (Supplier<List<Gap>> source : sources) { gaps.addAll(source.get()); }
+return gaps;
   }
 
   /** The times that were last {@linkplain #note noted}, if any were. */

@@ -130,7 +130,7 @@ class RemarksTest {
 
   private List<String> gaps(Table table, Period window) throws Exception {
     try (Snapshot snapshot = store.pin()) {
-      return snapshot.covered(Map.of(table, window)).getGapsList().stream()
+      return snapshot.covered(() -> Map.of(table, window)).getGapsList().stream()
           .map(
               gap ->
                   gap.getFromMillis()

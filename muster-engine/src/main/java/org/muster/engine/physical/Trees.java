@@ -1,5 +1,6 @@
 package org.muster.engine.physical;
 
+import java.util.ArrayList;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.common.collect.Lists;
@@ -29,56 +30,34 @@ public final class Trees {
   /** The types of a relation's columns, given those of its inputs'. Each may hold NULL. */
   static List<Type> typesOf(Relation relation, List<List<Type>> inputs) {
     List<Type> first = inputs.isEmpty() ? List.of() : inputs.getFirst();
-    Stream<Type> types =
-        switch (relation.getKindCase()) {
-          case SCAN -> typesOf(relation.getScan());
-          case LIST ->
-              pick(
-                  relation.getList().getList().getTypesList(), relation.getList().getColumnsList());
-          case VALUES -> relation.getValues().getTypesList().stream();
-          case FILTER, SORT, UNION -> first.stream();
-          case PROJECT ->
-              relation.getProject().getExpressionsList().stream()
-                  .map(each -> each.hasColumn() ? column(first, each.getColumn()) : each.getType());
-          case AGGREGATE ->
-              Stream.concat(
-                  pick(first, relation.getAggregate().getKeysList()),
-                  relation.getAggregate().getMeasuresList().stream().map(Measure::getType));
-          case WINDOW ->
-              Stream.concat(
-                  first.stream(),
-                  relation.getWindow().getCallsList().stream().map(WindowCall::getType));
-          case JOIN ->
-              Stream.concat(
-                  first.stream(),
-                  switch (relation.getJoin().getKind()) {
-                    case SEMI, ANTI, UNRECOGNIZED -> Stream.empty();
-                    case MARK -> Stream.of(Expressions.truth().getType());
-                    case INNER, LEFT, RIGHT, FULL -> inputs.getLast().stream();
-                  });
-          case RECEIVE, SHARED ->
-              throw new IllegalArgumentException("only its stage knows its types");
-          case KIND_NOT_SET ->
-              throw QueryException.invalidPlan("a relation that this peer does not know");
-        };
-    return types
-        .map(type -> type.getNullable() ? type : type.toBuilder().setNullable(true).build())
-        .toList();
-  }
+    List<Type> types = new ArrayList<>();
+switch (relation.getKindCase()) {
+case SCAN -> pick(Lists.transform(tableOf(relation.getScan()).columns(), Column::getType), relation.getScan().getColumnsList(), types);
+case LIST -> pick(relation.getList().getList().getTypesList(), relation.getList().getColumnsList(), types);
+case VALUES -> types.addAll(relation.getValues().getTypesList());
+case FILTER, SORT, UNION -> types.addAll(first);
+case PROJECT -> { for (Expression each : relation.getProject().getExpressionsList()) { types.add(each.hasColumn() ? column(first, each.getColumn()) : each.getType()); } }
+case AGGREGATE -> { pick(first, relation.getAggregate().getKeysList(), types);
+for (Measure measure : relation.getAggregate().getMeasuresList()) { types.add(measure.getType()); } }
+case WINDOW -> { types.addAll(first); types.addAll(Lists.transform(relation.getWindow().getCallsList(), WindowCall::getType)); }
+case JOIN -> { types.addAll(first);
+switch (relation.getJoin().getKind()) {
+case SEMI, ANTI, UNRECOGNIZED -> {}
+case MARK -> types.add(Expressions.truth().getType());
+case INNER, LEFT, RIGHT, FULL -> types.addAll(inputs.getLast());
+} }
+case RECEIVE, SHARED -> throw new IllegalArgumentException("only its stage knows its types");
+case KIND_NOT_SET -> throw QueryException.invalidPlan("a relation that this peer does not know");
+}
+types.replaceAll(type -> type.getNullable() ? type : type.toBuilder().setNullable(true).build());
+return List.copyOf(types); }
 
   public static TableDefinition tableOf(Scan scan) {
     checkPlan(scan.getTable() != Table.UNRECOGNIZED, "no such table");
     return Schema.definition(scan.getTable());
   }
 
-  private static Stream<Type> typesOf(Scan scan) {
-
-    return pick(Lists.transform(tableOf(scan).columns(), Column::getType), scan.getColumnsList());
-  }
-
-  private static Stream<Type> pick(List<Type> types, List<Integer> columns) {
-    return columns.stream().map(column -> column(types, column));
-  }
+  private static void pick(List<Type> types, List<Integer> columns, List<Type> picked) { for (int column : columns) { picked.add(column(types, column)); } }
 
   private static Type column(List<Type> types, int column) {
     checkPlan(column >= 0 && column < types.size(), "no such column");

@@ -196,7 +196,7 @@ class UnstoredRecordsTest {
   private List<String> causesAt(long millis) throws Exception {
     try (Snapshot snapshot = store.pin()) {
       Period moment = new Period(1_000 * millis, 1_000 * (millis + 1));
-      return snapshot.covered(Map.of(Table.FLOWS, moment)).getGapsList().stream()
+      return snapshot.covered(() -> Map.of(Table.FLOWS, moment)).getGapsList().stream()
           .map(CoveredSite.Gap::getCause)
           .toList();
     }

@@ -157,7 +157,8 @@ final class PolicyCheck implements SitePolicy.Check {
     over = true;
     observed(Contribution.newBuilder().setRows(rows).build());
     String snapshot = HexFormat.of().formatHex(rows.getSnapshot().getSnapshot().toByteArray());
-    long count = bundle.getBatchesList().stream().mapToLong(Batch::getRows).sum();
+    long count = 0;
+for (Batch batch : bundle.getBatchesList()) { count += batch.getRows(); }
     Release release =
         new Release(
             snapshot,

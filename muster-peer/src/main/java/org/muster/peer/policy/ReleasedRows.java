@@ -32,8 +32,7 @@ final class ReleasedRows implements SitePolicy.Permit {
   }
 
   void log(Release release, Map<Resource, Long> charged, List<String> aggregators) {
-    named =
-        aggregators.stream().filter(each -> !site.isShownToAsker(query, each)).limit(1).toList();
+    for (String aggregator : aggregators) { if (!site.isShownToAsker(query, aggregator)) { named = List.of(aggregator); break; } }
     site.ledger().recordRelease(query, release, charged, named, this::logged);
   }
 

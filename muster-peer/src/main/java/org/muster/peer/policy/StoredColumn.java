@@ -1,5 +1,7 @@
 package org.muster.peer.policy;
 
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
 import com.google.common.collect.ImmutableListMultimap;
 import java.util.List;
 import java.util.Set;
@@ -20,12 +22,14 @@ record StoredColumn(String name, Type.Kind kind) {
               ImmutableListMultimap.flatteningToImmutableListMultimap(
                   table -> table, StoredColumn::named));
 
-  static List<StoredColumn> of(Table table) {
+  private static final ImmutableList<StoredColumn> ALL = BY_TABLE.values().asList();
+
+static List<StoredColumn> of(Table table) {
     return BY_TABLE.get(table);
   }
 
   static StoredColumn parse(String name) {
-    return BY_TABLE.values().stream()
+    return ALL.stream()
         .filter(column -> column.name.equals(name))
         .findFirst()
         .orElseThrow(
@@ -36,7 +40,9 @@ record StoredColumn(String name, Type.Kind kind) {
 
   /** In the schema's order. */
   static List<String> names(Set<StoredColumn> columns) {
-    return BY_TABLE.values().stream().filter(columns::contains).map(StoredColumn::name).toList();
+    List<String> names = new ArrayList<>();
+for (StoredColumn column : ALL) { if (columns.contains(column)) { names.add(column.name); } }
+return names;
   }
 
   private static Stream<StoredColumn> named(Table table) {

@@ -72,7 +72,9 @@ record ExpressionChecker(List<Kind> input, boolean atSite) {
   }
 
   List<Kind> columns(List<Integer> positions) {
-    return positions.stream().map(this::column).toList();
+    List<Kind> kinds = new ArrayList<>(positions.size());
+for (int position : positions) { kinds.add(column(position)); }
+return kinds;
   }
 
   void checkOrder(List<SortKey> keys) {

@@ -1,5 +1,6 @@
 package org.muster.core.plan.checks;
 
+import com.google.common.collect.Lists;
 import static org.muster.core.plan.checks.InvalidPlanException.unless;
 
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ public final class PlanChecker {
     }
     checkAlike(
         stages.getLast().relation(plan.getResult()),
-        kindsOf(plan.getColumnsList().stream().map(Column::getType).toList()),
+        kindsOf(Lists.transform(plan.getColumnsList(), Column::getType)),
         "a result that does not fit its columns");
     if (plan.hasCounterexamples()) {
       checkAlike(
@@ -157,7 +158,9 @@ public final class PlanChecker {
   }
 
   private static List<Kind> kindsOf(List<Type> types) {
-    return types.stream().map(ExpressionChecker::kindOf).toList();
+    List<Kind> kinds = new ArrayList<>(types.size());
+for (Type type : types) { kinds.add(ExpressionChecker.kindOf(type)); }
+return kinds;
   }
 
   private static void checkAlike(List<Kind> found, List<Kind> wanted, String problem) {
@@ -224,7 +227,7 @@ public final class PlanChecker {
       unless(atSite, "only the first stage runs at a site");
       unless(scan.getTable() != Table.UNRECOGNIZED, "no such table");
       List<Kind> stored =
-          Schema.columns(scan.getTable()).stream().map(each -> each.getType().getKind()).toList();
+          Lists.transform(Schema.columns(scan.getTable()), each -> each.getType().getKind());
       return new ExpressionChecker(stored, atSite).columns(scan.getColumnsList());
     }
 

@@ -106,13 +106,13 @@ public final class Expressions {
     expression.getCall().getArgumentsList().forEach(argument -> addColumns(argument, columns));
   }
 
-  private static Expression mapLeaves(Expression expression, UnaryOperator<Expression> change) {
+  @SuppressWarnings("ReferenceEquality") // A tree in which no leaf is replaced is not built again.
+private static Expression mapLeaves(Expression expression, UnaryOperator<Expression> change) {
     Call call = expression.getCall();
-    return call.getArgumentsCount() == 0
-        ? change.apply(expression)
-        : call(
-            expression.getType(),
-            call.getOperator(),
-            call.getArgumentsList().stream().map(each -> mapLeaves(each, change)).toList());
+    if (call.getArgumentsCount() == 0) { return change.apply(expression); }
+List<Expression> arguments = new ArrayList<>(call.getArgumentsCount());
+boolean isChanged = false;
+for (Expression argument : call.getArgumentsList()) { Expression mapped = mapLeaves(argument, change); isChanged |= mapped != argument; arguments.add(mapped); }
+return isChanged ? call(expression.getType(), call.getOperator(), arguments) : expression;
   }
 }

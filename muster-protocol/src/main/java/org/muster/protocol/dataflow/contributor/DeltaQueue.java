@@ -47,7 +47,8 @@ final class DeltaQueue {
 
   /** Has the delivery reply, now or later, unless it is cancelled first. */
   Cancellable add(Delivery delivery) {
-    long rows = delivery.rows().getBatchesList().stream().mapToLong(Batch::getRows).sum();
+    long rows = 0;
+for (Batch batch : delivery.rows().getBatchesList()) { rows += batch.getRows(); }
     boolean wouldOvertake = isBusy && Precedence.of(delivery.query()) < precedenceOnLink;
     if (rows < LEAST_ROWS || wouldOvertake || delivery.aggregator().equals(context.self())) {
       delivery.replyWithRows();

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.transfer;
 
+import java.util.ArrayList;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -165,16 +166,19 @@ public final class Transfers {
 
   /** Hashes rows. A few are done at once, before this returns, and many off the loop. */
   public void digest(List<Bundle> bundles, Consumer<Computed<List<ByteString>>> done) {
-    Supplier<List<ByteString>> work = () -> bundles.stream().map(Claim::digestOf).toList();
-    if (bundles.stream().allMatch(this::fitsInAMessage)
-        && bundles.stream().mapToLong(Bundle::getSerializedSize).sum() <= limits.chunkBytes()) {
-      done.accept(new Computed.Value<>(work.get()));
-    } else if (bundles.stream().anyMatch(Spills::isSpilled)) {
-      spills.read(work, done);
+    long bytes = 0;
+boolean isSpilled = false;
+for (Bundle rows : bundles) { bytes += rows.getSerializedSize(); isSpilled |= Spills.isSpilled(rows); }
+if (!isSpilled && bytes <= limits.chunkBytes()) { done.accept(new Computed.Value<>(digestsOf(bundles)));
+    } else if (isSpilled) {
+      spills.read(() -> digestsOf(bundles), done);
     } else {
-      loop.<Computed<List<ByteString>>>compute(() -> new Computed.Value<>(work.get()), done);
-    }
-  }
+      loop.<Computed<List<ByteString>>>compute(() -> new Computed.Value<>(digestsOf(bundles)), done); } }
+
+private static List<ByteString> digestsOf(List<Bundle> bundles) {
+List<ByteString> digests = new ArrayList<>(bundles.size());
+for (Bundle rows : bundles) { digests.add(Claim.digestOf(rows)); }
+return digests; }
 
   /** Whether the rows can be sent as they are. Any others must be {@linkplain #push pushed}. */
   public boolean fitsInAMessage(Bundle rows) {

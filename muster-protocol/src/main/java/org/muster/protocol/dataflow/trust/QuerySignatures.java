@@ -1,5 +1,8 @@
 package org.muster.protocol.dataflow.trust;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -35,12 +38,9 @@ public final class QuerySignatures {
    * By signature. Parsing and verifying are pure functions of the bytes and the key, so all roles
    * and all peers of a process share the result. Each still looks the key up in its own roster.
    */
-  private static final Cache<ByteString, Sound> SOUND =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MOST_REMEMBERED_BYTES)
-          .<ByteString, Sound>weigher((_, sound) -> sound.signed().getSerializedSize())
-          .build();
+  private static final SequencedMap<ByteString, Sound> SOUND = new LinkedHashMap<>();
+
+private static long soundBytes;
 
   private final Overlay overlay;
   private final Notary notary;
@@ -86,7 +86,7 @@ public final class QuerySignatures {
 
   private <R> Optional<Sound> authenticate(
       SignedQuery signed, Responder<R> responder, R rejection) {
-    Sound known = SOUND.getIfPresent(signed.getSignature());
+    Sound known = recall(signed);
     if (known != null && known.signed().equals(signed) && isKeyOfAsker(known)) {
       return Optional.of(known);
     }
@@ -116,11 +116,18 @@ public final class QuerySignatures {
             query,
             PlanParts.of(signed.getQuery()),
             isWellFormed(query));
-    SOUND.put(signed.getSignature(), sound);
+    remember(sound);
     return Optional.of(sound);
   }
 
-  private boolean isKeyOfAsker(Sound sound) {
+  private static synchronized @Nullable Sound recall(SignedQuery signed) { return SOUND.get(signed.getSignature()); }
+
+private static synchronized void remember(Sound sound) {
+if (SOUND.putIfAbsent(sound.signed().getSignature(), sound) == null) { soundBytes += sound.signed().getSerializedSize(); }
+while (soundBytes > MOST_REMEMBERED_BYTES) { soundBytes -= SOUND.pollFirstEntry().getValue().signed().getSerializedSize(); }
+}
+
+private boolean isKeyOfAsker(Sound sound) {
     Optional<Member> asker = overlay.roster().find(sound.query().getAskingSite());
     return asker.isPresent() && asker.get().publicKey().equals(sound.publicKey());
   }
