@@ -1,5 +1,11 @@
 package org.muster.runtime.loop;
 
+import java.nio.channels.spi.SelectorProvider;
+import io.netty.channel.IoHandlerFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
@@ -27,7 +33,10 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_EVENT_LOOPS = 4;
   private static final int MAX_OFFLOAD_THREADS = 16;
 
-  private final EventLoopGroup group;
+  private record LoopThread(EventLoopGroup group, Coalescing coalescing) {}
+
+private final List<LoopThread> loopThreads = new ArrayList<>();
+private final AtomicInteger loopsMade = new AtomicInteger();
   private final ThreadPoolExecutor forDisks;
   private final ThreadPoolExecutor forComputing;
 
@@ -38,11 +47,12 @@ public final class EventLoops implements AutoCloseable {
     // The leak detector is off because it takes a stack trace for one buffer in 128.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     int cores = Runtime.getRuntime().availableProcessors();
-    group =
-        new MultiThreadIoEventLoopGroup(
-            Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS)),
-            new DefaultThreadFactory("loop", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    ThreadFactory factory = new DefaultThreadFactory("loop", true);
+while (loopThreads.size() < Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS))) {
+Coalescing coalescing = new Coalescing();
+IoHandlerFactory sockets = Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> coalescing) : NioIoHandler.newFactory(SelectorProvider.provider(), () -> coalescing);
+loopThreads.add(new LoopThread(new MultiThreadIoEventLoopGroup(1, factory, sockets), coalescing));
+}
     int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
     forDisks = newPool("offload", threads);
     forComputing = newPool("compute", threads);
@@ -78,8 +88,8 @@ public final class EventLoops implements AutoCloseable {
   }
 
   NettyLoop newLoop(Clock wallClock) {
-    return new NettyLoop(
-        group.next(),
+    LoopThread thread = loopThreads.get(loopsMade.getAndIncrement() % loopThreads.size());
+return new NettyLoop(thread.group().next(), thread.coalescing(),
         forDisks,
         forComputing,
         wallClock,
@@ -100,7 +110,7 @@ public final class EventLoops implements AutoCloseable {
   public void close() {
     forDisks.shutdown();
     forComputing.shutdown();
-    group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly(3, SECONDS);
+    loopThreads.stream().map(thread -> thread.group().shutdownGracefully(0, 2, SECONDS)).toList().forEach(ending -> ending.awaitUninterruptibly(3, SECONDS));
     try {
       forDisks.awaitTermination(2, SECONDS);
     } catch (InterruptedException e) {

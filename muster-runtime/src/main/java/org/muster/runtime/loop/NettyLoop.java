@@ -27,7 +27,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
 
   private final EventLoop eventLoop;
-  private final Executor forDisks;
+  private final Coalescing coalescing;
+private final Executor forDisks;
   private final Executor forComputing;
   private final Clock wallClock;
   private final Runnable taskLost;
@@ -37,13 +38,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private volatile boolean closed;
 
   NettyLoop(
-      EventLoop eventLoop,
-      Executor forDisks,
+      EventLoop eventLoop, Coalescing coalescing, Executor forDisks,
       Executor forComputing,
       Clock wallClock,
       Runnable taskLost) {
     this.taskLost = taskLost;
     this.eventLoop = eventLoop;
+this.coalescing = coalescing;
     this.forDisks = forDisks;
     this.forComputing = forComputing;
     this.wallClock = wallClock;
@@ -92,7 +93,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
-  public <T> void offload(Supplier<T> work, Consumer<T> done) {
+public void coalesceFor(long millis) { coalescing.allowFor(millis); }
+
+@Override
+public void hurry() { coalescing.suspend(); }
+
+@Override
+public <T> void offload(Supplier<T> work, Consumer<T> done) {
     runOn(forDisks, work, done);
   }
 

@@ -1,5 +1,6 @@
 package org.muster.runtime.transport;
 
+import org.muster.core.transport.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -157,7 +158,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
         return;
       }
       usedAt = loop.now();
-      link.read(this, reassembler.add(kind, chunk));
+      Frame frame = reassembler.add(kind, chunk);
+if (frame == null) { loop.hurry(); }
+link.read(this, frame);
     } catch (IOException e) {
       LOG.warn("Closing the link to {}, which sent {}", link.site(), e.getMessage());
       ended();

@@ -16,7 +16,7 @@ import org.muster.core.runtime.Scope;
  * journal/fixed-cost.md has the measurements.
  */
 final class Trains {
-  static final long LONGEST_GAP_MILLIS = 250;
+  static final long LONGEST_GAP_MILLIS = 200;
   static final int SEATS = 32;
 
   private static final long SLOW_PACT_MILLIS = 2_000;
