@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.muster.core.plan.Plan;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
@@ -51,12 +52,14 @@ public final class SimulatedClients {
     waiting++;
     world.schedule(
         terms.getDeadlineMillis() + GRACE_MILLIS, () -> ending.accept(new Reply.TimedOut()));
-    Optional<Outcome> turnedAway = asker.stack().turnAway(terms.getDeadlineMillis());
+    Plan plan = shape.plan();
+    Optional<Outcome> turnedAway =
+        asker.stack().turnAway(terms.getDeadlineMillis(), LookUps.isLookUp(plan));
     if (turnedAway.isPresent()) {
       world.schedule(0, () -> ending.accept(read(turnedAway.get())));
       return;
     }
-    Plan plan = shape.plan();
+
     asker
         .stack()
         .ask(

@@ -17,10 +17,15 @@ final class Load {
   private int dealt;
 
   Load(Trial trial) {
-    this.trial = trial;
+    this(trial, List.of());
     for (Shape shape : Shape.values()) {
       deck.addAll(Collections.nCopies(shape.percent() / PERCENT_PER_CARD, shape));
     }
+  }
+
+  Load(Trial trial, List<Shape> shapes) {
+    this.trial = trial;
+    deck.addAll(shapes);
   }
 
   /**
