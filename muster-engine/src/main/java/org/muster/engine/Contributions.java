@@ -11,6 +11,7 @@ import org.muster.core.query.CoveredSite;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
+import org.muster.core.runtime.Interruption;
 import org.muster.engine.duckdb.AddedFunctions;
 import org.muster.engine.duckdb.sql.ScanPeriods;
 import org.muster.engine.lanes.ScanThreads;
@@ -18,6 +19,7 @@ import org.muster.engine.memory.Memory;
 import org.muster.engine.rows.JsonPages;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.run.Computation;
+import org.muster.engine.run.Overtaken;
 import org.muster.engine.run.SiteData;
 import org.muster.store.SiteStore;
 import org.muster.store.Snapshot;
@@ -27,6 +29,9 @@ final class Contributions {
   private static final String SNAPSHOT_GONE = "This site no longer holds that snapshot.";
   private static final String NO_LONGER_MASKED =
       "This site masked its hosts in that answer. Restore its networks and policy to replay it.";
+
+  /** While a query loads a long window, others may add this many batches to the copy in memory. */
+  private static final int MOST_SNAPSHOTS = 50;
 
   private final SiteStore store;
   private final SiteProfile profile;
@@ -51,7 +56,19 @@ final class Contributions {
     }
     // The last batch may be the one that keeps the site from being stale.
     long least = query.getTerms().hasMaxLagMillis() ? Long.MAX_VALUE : leastSequence;
-    try (Snapshot snapshot = store.pinAtLeast(least)) {
+    for (int attempt = 1; ; attempt++, least = Long.MAX_VALUE) {
+      try {
+        return ofAtLeast(least, query, computation, attempt < MOST_SNAPSHOTS);
+      } catch (Overtaken byLaterBatches) {
+        Interruption.check();
+      }
+    }
+  }
+
+  private Contribution ofAtLeast(
+      long sequence, Query query, Computation computation, boolean mayMoveOn)
+      throws SQLException, IOException {
+    try (Snapshot snapshot = store.pinAtLeast(sequence)) {
       // Pinning may have opened the store anew.
       if (store.hasLostLogs()) {
         return absent(MissingSite.Reason.RECOVERING);
@@ -63,7 +80,8 @@ final class Contributions {
           query.getFullManifest()
               ? snapshot.covered(() -> ScanPeriods.of(query.getPlan()))
               : snapshot.covered();
-      Contribution.Rows rows = rows(snapshot, computation, profile.pseudonyms(), memory);
+      Contribution.Rows rows =
+          rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);
       return Contribution.newBuilder().setRows(rows.toBuilder().mergeSnapshot(covered)).build();
     }
   }
@@ -75,7 +93,7 @@ final class Contributions {
       Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
       return new OwnRows(
           snapshot.covered(ScanPeriods.of(query.getPlan())),
-          computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept), shelf));
+          computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept, false), shelf));
     }
   }
 
@@ -84,27 +102,27 @@ final class Contributions {
     try (Snapshot snapshot =
         store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
       if (earlier.getMasked() == profile.pseudonyms().masks()) {
-        return rows(snapshot, computation, profile.pseudonyms(), memory);
+        return rows(view(snapshot, profile.pseudonyms(), memory, false), computation);
       }
       if (earlier.getMasked()) {
         throw new QueryException(NO_LONGER_MASKED);
       }
       // The site began to mask after that answer, so the rows in memory are of no use.
-      return rows(snapshot, computation, Pseudonyms.NONE, noMemory());
+      return rows(view(snapshot, Pseudonyms.NONE, noMemory(), false), computation);
     }
   }
 
-  private Contribution.Rows rows(
-      Snapshot snapshot, Computation computation, Pseudonyms pseudonyms, Memory kept)
+  private static Contribution.Rows rows(SiteData site, Computation computation)
       throws SQLException {
-    Bundle bundle = computation.contribute(view(snapshot, pseudonyms, kept));
+    Bundle bundle = computation.contribute(site);
     return Contribution.Rows.newBuilder()
-        .setSnapshot(snapshot.covered().toBuilder().setMasked(pseudonyms.masks()))
+        .setSnapshot(site.snapshot().covered().toBuilder().setMasked(site.pseudonyms().masks()))
         .setBundle(bundle)
         .build();
   }
 
-  private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept) throws SQLException {
+  private SiteData view(Snapshot snapshot, Pseudonyms pseudonyms, Memory kept, boolean mayMoveOn)
+      throws SQLException {
     snapshot.equip(AddedFunctions::register);
     return new SiteData(
         profile.site(),
@@ -114,7 +132,8 @@ final class Contributions {
         store,
         snapshot,
         kept,
-        scanThreads);
+        scanThreads,
+        mayMoveOn);
   }
 
   private static Memory noMemory() {
