@@ -92,7 +92,7 @@ final class Contributions {
       // The rows in memory are masked, so a site that masks reads its store.
       Memory kept = profile.pseudonyms().masks() ? noMemory() : memory;
       return new OwnRows(
-          snapshot.covered(ScanPeriods.of(query.getPlan())),
+          snapshot.covered(() -> ScanPeriods.of(query.getPlan())),
           computation.answerAlone(view(snapshot, Pseudonyms.NONE, kept, false), shelf));
     }
   }
