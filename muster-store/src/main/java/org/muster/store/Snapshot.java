@@ -1,12 +1,12 @@
 package org.muster.store;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 
@@ -72,11 +72,14 @@ public final class Snapshot implements AutoCloseable {
   public CoveredSite covered(Supplier<Map<Table, Period>> windows) throws SQLException {
     CoveredSite.Builder covered = covered().toBuilder().setHeldRecords(head.heldRecords());
     head.oldestRecord().ifPresent(covered::setOldestRecordMillis);
-    if (unstored.isEmpty() && head.doubts().lastGapMillis() == Head.NEVER) { return covered.build(); }
-long lastGapMillis =
+    if (unstored.isEmpty() && head.doubts().lastGapMillis() == Head.NEVER) {
+      return covered.build();
+    }
+    long lastGapMillis =
         unstored.stream().mapToLong(Gap::toMillis).reduce(head.doubts().lastGapMillis(), Math::max);
     Map<Table, Period> affected =
-        Maps.filterValues(windows.get(),
+        Maps.filterValues(
+            windows.get(),
             window ->
                 !window.isEmpty() && lastGapMillis >= Math.floorDiv(window.fromMicros(), 1000));
     if (!affected.isEmpty()) {

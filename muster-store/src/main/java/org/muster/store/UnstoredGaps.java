@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -49,8 +49,10 @@ public final class UnstoredGaps {
 
   List<Gap> shown() {
     List<Gap> gaps = new ArrayList<>();
-for (Supplier<List<Gap>> source : sources) { gaps.addAll(source.get()); }
-return gaps;
+    for (Supplier<List<Gap>> source : sources) {
+      gaps.addAll(source.get());
+    }
+    return gaps;
   }
 
   /** The times that were last {@linkplain #note noted}, if any were. */

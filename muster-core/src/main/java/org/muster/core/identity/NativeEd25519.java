@@ -1,7 +1,5 @@
 package org.muster.core.identity;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -13,6 +11,8 @@ import java.security.Provider;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.function.UnaryOperator;
 
@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
 final class NativeEd25519 implements Ed25519Library {
   private static final String ALGORITHM = "Ed25519";
   private static final int MAX_PARSED_KEYS = 20_000;
-private static final int SHORT_MESSAGE_BYTES = 64 << 10;
+  private static final int SHORT_MESSAGE_BYTES = 64 << 10;
 
   /** The provider throws on a longer message. The portable library gives the same signatures. */
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -28,8 +28,9 @@ private static final int SHORT_MESSAGE_BYTES = 64 << 10;
   private final Ed25519Library forLongMessages = new PortableEd25519();
   private final Provider provider;
 
-/** Looking one up costs half as much as verifying. */
-private final Queue<Signature> idleVerifiers = new ConcurrentLinkedQueue<>();
+  /** Looking one up costs half as much as verifying. */
+  private final Queue<Signature> idleVerifiers = new ConcurrentLinkedQueue<>();
+
   private final LoadingCache<ByteString, PublicKey> parsedKeys =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_PARSED_KEYS)
@@ -86,13 +87,17 @@ private final Queue<Signature> idleVerifiers = new ConcurrentLinkedQueue<>();
   private boolean verify(PublicKey key, byte[] message, byte[] signature)
       throws GeneralSecurityException {
     Signature verifier = idleVerifiers.poll();
-if (verifier == null) { verifier = Signature.getInstance(ALGORITHM, provider); }
-verifier.initVerify(key);
-verifier.update(message);
-boolean isValid = verifier.verify(signature);
-// A verifier may keep a buffer as large as its longest message.
-if (isValid && message.length <= SHORT_MESSAGE_BYTES) { idleVerifiers.add(verifier); }
-return isValid;
+    if (verifier == null) {
+      verifier = Signature.getInstance(ALGORITHM, provider);
+    }
+    verifier.initVerify(key);
+    verifier.update(message);
+    boolean isValid = verifier.verify(signature);
+    // A verifier may keep a buffer as large as its longest message.
+    if (isValid && message.length <= SHORT_MESSAGE_BYTES) {
+      idleVerifiers.add(verifier);
+    }
+    return isValid;
   }
 
   @Override

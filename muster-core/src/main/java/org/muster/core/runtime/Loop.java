@@ -33,11 +33,11 @@ public interface Loop {
 
   Cancellable schedule(long delayMillis, Runnable task);
 
-/** For so long, events may wait some milliseconds for one another, which saves processor time. */
-default void coalesceFor(long millis) {}
+  /** For so long, events may wait some milliseconds for one another, which saves processor time. */
+  default void coalesceFor(long millis) {}
 
-/** Says that events are about to follow one another, and so should not wait. */
-default void hurry() {}
+  /** Says that events are about to follow one another, and so should not wait. */
+  default void hurry() {}
 
   /**
    * Runs work that may wait for a disk off the loop, then {@code done} on it. Work must not throw.

@@ -325,7 +325,9 @@ public final class Lanes implements AutoCloseable {
 
   private void enqueue(Job job, Lane lane) {
     String asker = job.work.asker();
-    if (!stuck.isEmpty() && !asker.isEmpty() && stuck.stream().anyMatch(run -> run.job.work.asker().equals(asker))) {
+    if (!stuck.isEmpty()
+        && !asker.isEmpty()
+        && stuck.stream().anyMatch(run -> run.job.work.asker().equals(asker))) {
       job.work.shed();
       return;
     }

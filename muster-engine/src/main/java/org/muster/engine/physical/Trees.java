@@ -1,12 +1,11 @@
 package org.muster.engine.physical;
 
-import java.util.ArrayList;
 import static org.muster.engine.rows.QueryException.checkPlan;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Filter;
@@ -31,33 +30,61 @@ public final class Trees {
   static List<Type> typesOf(Relation relation, List<List<Type>> inputs) {
     List<Type> first = inputs.isEmpty() ? List.of() : inputs.getFirst();
     List<Type> types = new ArrayList<>();
-switch (relation.getKindCase()) {
-case SCAN -> pick(Lists.transform(tableOf(relation.getScan()).columns(), Column::getType), relation.getScan().getColumnsList(), types);
-case LIST -> pick(relation.getList().getList().getTypesList(), relation.getList().getColumnsList(), types);
-case VALUES -> types.addAll(relation.getValues().getTypesList());
-case FILTER, SORT, UNION -> types.addAll(first);
-case PROJECT -> { for (Expression each : relation.getProject().getExpressionsList()) { types.add(each.hasColumn() ? column(first, each.getColumn()) : each.getType()); } }
-case AGGREGATE -> { pick(first, relation.getAggregate().getKeysList(), types);
-for (Measure measure : relation.getAggregate().getMeasuresList()) { types.add(measure.getType()); } }
-case WINDOW -> { types.addAll(first); types.addAll(Lists.transform(relation.getWindow().getCallsList(), WindowCall::getType)); }
-case JOIN -> { types.addAll(first);
-switch (relation.getJoin().getKind()) {
-case SEMI, ANTI, UNRECOGNIZED -> {}
-case MARK -> types.add(Expressions.truth().getType());
-case INNER, LEFT, RIGHT, FULL -> types.addAll(inputs.getLast());
-} }
-case RECEIVE, SHARED -> throw new IllegalArgumentException("only its stage knows its types");
-case KIND_NOT_SET -> throw QueryException.invalidPlan("a relation that this peer does not know");
-}
-types.replaceAll(type -> type.getNullable() ? type : type.toBuilder().setNullable(true).build());
-return List.copyOf(types); }
+    switch (relation.getKindCase()) {
+      case SCAN ->
+          pick(
+              Lists.transform(tableOf(relation.getScan()).columns(), Column::getType),
+              relation.getScan().getColumnsList(),
+              types);
+      case LIST ->
+          pick(
+              relation.getList().getList().getTypesList(),
+              relation.getList().getColumnsList(),
+              types);
+      case VALUES -> types.addAll(relation.getValues().getTypesList());
+      case FILTER, SORT, UNION -> types.addAll(first);
+      case PROJECT -> {
+        for (Expression each : relation.getProject().getExpressionsList()) {
+          types.add(each.hasColumn() ? column(first, each.getColumn()) : each.getType());
+        }
+      }
+      case AGGREGATE -> {
+        pick(first, relation.getAggregate().getKeysList(), types);
+        for (Measure measure : relation.getAggregate().getMeasuresList()) {
+          types.add(measure.getType());
+        }
+      }
+      case WINDOW -> {
+        types.addAll(first);
+        types.addAll(Lists.transform(relation.getWindow().getCallsList(), WindowCall::getType));
+      }
+      case JOIN -> {
+        types.addAll(first);
+        switch (relation.getJoin().getKind()) {
+          case SEMI, ANTI, UNRECOGNIZED -> {}
+          case MARK -> types.add(Expressions.truth().getType());
+          case INNER, LEFT, RIGHT, FULL -> types.addAll(inputs.getLast());
+        }
+      }
+      case RECEIVE, SHARED -> throw new IllegalArgumentException("only its stage knows its types");
+      case KIND_NOT_SET ->
+          throw QueryException.invalidPlan("a relation that this peer does not know");
+    }
+    types.replaceAll(
+        type -> type.getNullable() ? type : type.toBuilder().setNullable(true).build());
+    return List.copyOf(types);
+  }
 
   public static TableDefinition tableOf(Scan scan) {
     checkPlan(scan.getTable() != Table.UNRECOGNIZED, "no such table");
     return Schema.definition(scan.getTable());
   }
 
-  private static void pick(List<Type> types, List<Integer> columns, List<Type> picked) { for (int column : columns) { picked.add(column(types, column)); } }
+  private static void pick(List<Type> types, List<Integer> columns, List<Type> picked) {
+    for (int column : columns) {
+      picked.add(column(types, column));
+    }
+  }
 
   private static Type column(List<Type> types, int column) {
     checkPlan(column >= 0 && column < types.size(), "no such column");

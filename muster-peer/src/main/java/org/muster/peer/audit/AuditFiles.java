@@ -131,7 +131,8 @@ public final class AuditFiles {
   /** How many bytes this text takes in an entry, at most. */
   public static long bytesOf(String text) {
     long bytes = 0;
-    for (int place = 0; place < text.length(); place++) { char c = text.charAt(place);
+    for (int place = 0; place < text.length(); place++) {
+      char c = text.charAt(place);
       bytes += c == '\n' || c == '"' || c == '\\' ? 2 : c < ' ' || c > '~' ? 6 : 1;
     }
     return bytes;

@@ -19,8 +19,12 @@ record Lineage(@Nullable StoredColumn plain, ImmutableSet<StoredColumn> sources)
 
   /** Of a value that is computed from this one and the other. */
   Lineage and(Lineage other) {
-    if (sources.isEmpty() || other.sources.isEmpty()) { return new Lineage(null, sources.isEmpty() ? other.sources : sources); }
-return new Lineage(null, sources.containsAll(other.sources)
+    if (sources.isEmpty() || other.sources.isEmpty()) {
+      return new Lineage(null, sources.isEmpty() ? other.sources : sources);
+    }
+    return new Lineage(
+        null,
+        sources.containsAll(other.sources)
             ? sources
             : Sets.union(sources, other.sources).immutableCopy());
   }

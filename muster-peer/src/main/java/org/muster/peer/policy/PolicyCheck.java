@@ -158,7 +158,9 @@ final class PolicyCheck implements SitePolicy.Check {
     observed(Contribution.newBuilder().setRows(rows).build());
     String snapshot = HexFormat.of().formatHex(rows.getSnapshot().getSnapshot().toByteArray());
     long count = 0;
-for (Batch batch : bundle.getBatchesList()) { count += batch.getRows(); }
+    for (Batch batch : bundle.getBatchesList()) {
+      count += batch.getRows();
+    }
     Release release =
         new Release(
             snapshot,

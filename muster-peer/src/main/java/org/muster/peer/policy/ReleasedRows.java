@@ -32,7 +32,12 @@ final class ReleasedRows implements SitePolicy.Permit {
   }
 
   void log(Release release, Map<Resource, Long> charged, List<String> aggregators) {
-    for (String aggregator : aggregators) { if (!site.isShownToAsker(query, aggregator)) { named = List.of(aggregator); break; } }
+    for (String aggregator : aggregators) {
+      if (!site.isShownToAsker(query, aggregator)) {
+        named = List.of(aggregator);
+        break;
+      }
+    }
     site.ledger().recordRelease(query, release, charged, named, this::logged);
   }
 

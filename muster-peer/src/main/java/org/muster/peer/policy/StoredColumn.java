@@ -1,8 +1,8 @@
 package org.muster.peer.policy;
 
 import com.google.common.collect.ImmutableList;
-import java.util.ArrayList;
 import com.google.common.collect.ImmutableListMultimap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,7 +24,7 @@ record StoredColumn(String name, Type.Kind kind) {
 
   private static final ImmutableList<StoredColumn> ALL = BY_TABLE.values().asList();
 
-static List<StoredColumn> of(Table table) {
+  static List<StoredColumn> of(Table table) {
     return BY_TABLE.get(table);
   }
 
@@ -41,8 +41,12 @@ static List<StoredColumn> of(Table table) {
   /** In the schema's order. */
   static List<String> names(Set<StoredColumn> columns) {
     List<String> names = new ArrayList<>();
-for (StoredColumn column : ALL) { if (columns.contains(column)) { names.add(column.name); } }
-return names;
+    for (StoredColumn column : ALL) {
+      if (columns.contains(column)) {
+        names.add(column.name);
+      }
+    }
+    return names;
   }
 
   private static Stream<StoredColumn> named(Table table) {

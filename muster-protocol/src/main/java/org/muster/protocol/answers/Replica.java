@@ -161,8 +161,12 @@ final class Replica {
           Consumer<Boolean> added =
               examined.isHeld()
                   ? _ -> {}
-                  : wasAdded -> { quota.settle(request.getAskingSite(), copy, wasAdded);
-if (wasAdded) { rivals.wrote(copy.getLocator(), examined.digest()); } };
+                  : wasAdded -> {
+                    quota.settle(request.getAskingSite(), copy, wasAdded);
+                    if (wasAdded) {
+                      rivals.wrote(copy.getLocator(), examined.digest());
+                    }
+                  };
           Consumer<Boolean> written =
               stored ->
                   reply(

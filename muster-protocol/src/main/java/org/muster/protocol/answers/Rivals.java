@@ -1,16 +1,16 @@
 package org.muster.protocol.answers;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.muster.protocol.answers.wire.Arrivals;
 import org.muster.protocol.answers.wire.Arrivals.Arrival;
@@ -37,15 +37,15 @@ final class Rivals {
   private static final long GATHERING_MILLIS = 5_000;
 
   /** Enough for the copies of several gatherings, in the busiest pact. */
-private static final int MOST_REMEMBERED = 1_024;
+  private static final int MOST_REMEMBERED = 1_024;
 
-private final Overlay overlay;
+  private final Overlay overlay;
   private final Placement placement;
   private final ReplicaStore replicaStore;
   private final List<Arrival> unannounced = new ArrayList<>();
 
-/** By locator. Nearly every announcement is of one of these copies, and then needs no reading. */
-private final SequencedMap<String, ByteString> writtenDigests = new LinkedHashMap<>();
+  /** By locator. Nearly every announcement is of one of these copies, and then needs no reading. */
+  private final SequencedMap<String, ByteString> writtenDigests = new LinkedHashMap<>();
 
   Rivals(Overlay overlay, Placement placement, ReplicaStore replicaStore) {
     this.overlay = overlay;
@@ -57,20 +57,24 @@ private final SequencedMap<String, ByteString> writtenDigests = new LinkedHashMa
             AnswerProcedures.COMPARE,
             (request, responder) ->
                 compare(
-                    request.getArrivalsList().stream().limit(Replica.MOST_CONFIRMED).filter(this::mayDiffer).iterator(),
+                    request.getArrivalsList().stream()
+                        .limit(Replica.MOST_CONFIRMED)
+                        .filter(this::mayDiffer)
+                        .iterator(),
                     () -> responder.reply(Empty.getDefaultInstance())));
   }
 
   void announce(Copy copy) {
-writtenDigests.remove(copy.getLocator());
+    writtenDigests.remove(copy.getLocator());
     if (canHaveRivals(copy)) {
       overlay.loop().offload(() -> Copies.digest(copy), digest -> announce(copy, digest));
     }
   }
 
   void announce(Copy copy, ByteString digest) {
-// This copy may replace a damaged one.
-writtenDigests.computeIfPresent(copy.getLocator(), (_, held) -> held.equals(digest) ? held : null);
+    // This copy may replace a damaged one.
+    writtenDigests.computeIfPresent(
+        copy.getLocator(), (_, held) -> held.equals(digest) ? held : null);
     if (!canHaveRivals(copy)) {
       return;
     }
@@ -82,12 +86,14 @@ writtenDigests.computeIfPresent(copy.getLocator(), (_, held) -> held.equals(dige
   }
 
   /** These very bytes are what this peer now holds under the locator. */
-void wrote(String locator, ByteString digest) {
-writtenDigests.put(locator, digest);
-if (writtenDigests.size() > MOST_REMEMBERED) { writtenDigests.pollFirstEntry(); }
-}
+  void wrote(String locator, ByteString digest) {
+    writtenDigests.put(locator, digest);
+    if (writtenDigests.size() > MOST_REMEMBERED) {
+      writtenDigests.pollFirstEntry();
+    }
+  }
 
-private static boolean canHaveRivals(Copy copy) {
+  private static boolean canHaveRivals(Copy copy) {
     return !Copies.isRival(copy.getLocator()) && !copy.getSignature().isEmpty();
   }
 
@@ -119,9 +125,11 @@ private static boolean canHaveRivals(Copy copy) {
     }
   }
 
-  private boolean mayDiffer(Arrival arrival) { return !arrival.getDigest().equals(writtenDigests.get(arrival.getCopy().getLocator())); }
+  private boolean mayDiffer(Arrival arrival) {
+    return !arrival.getDigest().equals(writtenDigests.get(arrival.getCopy().getLocator()));
+  }
 
-private void compare(Iterator<Arrival> arrivals, Runnable done) {
+  private void compare(Iterator<Arrival> arrivals, Runnable done) {
     if (!arrivals.hasNext()) {
       done.run();
       return;

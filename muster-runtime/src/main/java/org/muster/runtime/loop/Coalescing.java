@@ -8,8 +8,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Has an event loop poll at a fixed period instead of waking for each event, as a network card
- * coalesces interrupts. Each waking finds the processor's caches cold, so several events cost little
- * more than one. Only the loop's thread may use it.
+ * coalesces interrupts. Each waking finds the processor's caches cold, so several events cost
+ * little more than one. Only the loop's thread may use it.
  */
 final class Coalescing implements SelectStrategy {
   /** A paced link may send this far ahead, so a longer period would leave it idle. */

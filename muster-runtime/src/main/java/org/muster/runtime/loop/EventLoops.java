@@ -1,14 +1,9 @@
 package org.muster.runtime.loop;
 
-import java.nio.channels.spi.SelectorProvider;
-import io.netty.channel.IoHandlerFactory;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ThreadFactory;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -21,10 +16,15 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.spi.SelectorProvider;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +35,8 @@ public final class EventLoops implements AutoCloseable {
 
   private record LoopThread(EventLoopGroup group, Coalescing coalescing) {}
 
-private final List<LoopThread> loopThreads = new ArrayList<>();
-private final AtomicInteger loopsMade = new AtomicInteger();
+  private final List<LoopThread> loopThreads = new ArrayList<>();
+  private final AtomicInteger loopsMade = new AtomicInteger();
   private final ThreadPoolExecutor forDisks;
   private final ThreadPoolExecutor forComputing;
 
@@ -48,11 +48,15 @@ private final AtomicInteger loopsMade = new AtomicInteger();
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     int cores = Runtime.getRuntime().availableProcessors();
     ThreadFactory factory = new DefaultThreadFactory("loop", true);
-while (loopThreads.size() < Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS))) {
-Coalescing coalescing = new Coalescing();
-IoHandlerFactory sockets = Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> coalescing) : NioIoHandler.newFactory(SelectorProvider.provider(), () -> coalescing);
-loopThreads.add(new LoopThread(new MultiThreadIoEventLoopGroup(1, factory, sockets), coalescing));
-}
+    while (loopThreads.size() < Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS))) {
+      Coalescing coalescing = new Coalescing();
+      IoHandlerFactory sockets =
+          Epoll.isAvailable()
+              ? EpollIoHandler.newFactory(0, () -> coalescing)
+              : NioIoHandler.newFactory(SelectorProvider.provider(), () -> coalescing);
+      loopThreads.add(
+          new LoopThread(new MultiThreadIoEventLoopGroup(1, factory, sockets), coalescing));
+    }
     int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
     forDisks = newPool("offload", threads);
     forComputing = newPool("compute", threads);
@@ -89,7 +93,9 @@ loopThreads.add(new LoopThread(new MultiThreadIoEventLoopGroup(1, factory, socke
 
   NettyLoop newLoop(Clock wallClock) {
     LoopThread thread = loopThreads.get(loopsMade.getAndIncrement() % loopThreads.size());
-return new NettyLoop(thread.group().next(), thread.coalescing(),
+    return new NettyLoop(
+        thread.group().next(),
+        thread.coalescing(),
         forDisks,
         forComputing,
         wallClock,
@@ -110,7 +116,10 @@ return new NettyLoop(thread.group().next(), thread.coalescing(),
   public void close() {
     forDisks.shutdown();
     forComputing.shutdown();
-    loopThreads.stream().map(thread -> thread.group().shutdownGracefully(0, 2, SECONDS)).toList().forEach(ending -> ending.awaitUninterruptibly(3, SECONDS));
+    loopThreads.stream()
+        .map(thread -> thread.group().shutdownGracefully(0, 2, SECONDS))
+        .toList()
+        .forEach(ending -> ending.awaitUninterruptibly(3, SECONDS));
     try {
       forDisks.awaitTermination(2, SECONDS);
     } catch (InterruptedException e) {

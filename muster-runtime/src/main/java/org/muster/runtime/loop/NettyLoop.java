@@ -28,7 +28,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private final EventLoop eventLoop;
   private final Coalescing coalescing;
-private final Executor forDisks;
+  private final Executor forDisks;
   private final Executor forComputing;
   private final Clock wallClock;
   private final Runnable taskLost;
@@ -38,13 +38,15 @@ private final Executor forDisks;
   private volatile boolean closed;
 
   NettyLoop(
-      EventLoop eventLoop, Coalescing coalescing, Executor forDisks,
+      EventLoop eventLoop,
+      Coalescing coalescing,
+      Executor forDisks,
       Executor forComputing,
       Clock wallClock,
       Runnable taskLost) {
     this.taskLost = taskLost;
     this.eventLoop = eventLoop;
-this.coalescing = coalescing;
+    this.coalescing = coalescing;
     this.forDisks = forDisks;
     this.forComputing = forComputing;
     this.wallClock = wallClock;
@@ -93,13 +95,17 @@ this.coalescing = coalescing;
   }
 
   @Override
-public void coalesceFor(long millis) { coalescing.allowFor(millis); }
+  public void coalesceFor(long millis) {
+    coalescing.allowFor(millis);
+  }
 
-@Override
-public void hurry() { coalescing.suspend(); }
+  @Override
+  public void hurry() {
+    coalescing.suspend();
+  }
 
-@Override
-public <T> void offload(Supplier<T> work, Consumer<T> done) {
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> done) {
     runOn(forDisks, work, done);
   }
 

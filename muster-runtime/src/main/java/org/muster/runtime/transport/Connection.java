@@ -1,6 +1,5 @@
 package org.muster.runtime.transport;
 
-import org.muster.core.transport.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Optional;
 import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,8 +159,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       }
       usedAt = loop.now();
       Frame frame = reassembler.add(kind, chunk);
-if (frame == null) { loop.hurry(); }
-link.read(this, frame);
+      if (frame == null) {
+        loop.hurry();
+      }
+      link.read(this, frame);
     } catch (IOException e) {
       LOG.warn("Closing the link to {}, which sent {}", link.site(), e.getMessage());
       ended();

@@ -140,8 +140,11 @@ final class Uplink {
       }
     }
     for (Link link : links) {
-      link.flush(); wake(link);
-if (!link.outbox().isEmpty()) { loop.hurry(); }
+      link.flush();
+      wake(link);
+      if (!link.outbox().isEmpty()) {
+        loop.hurry();
+      }
     }
     // The callbacks run last, because they may send or disconnect.
     callbacks.forEach(loop::run);

@@ -73,8 +73,10 @@ record ExpressionChecker(List<Kind> input, boolean atSite) {
 
   List<Kind> columns(List<Integer> positions) {
     List<Kind> kinds = new ArrayList<>(positions.size());
-for (int position : positions) { kinds.add(column(position)); }
-return kinds;
+    for (int position : positions) {
+      kinds.add(column(position));
+    }
+    return kinds;
   }
 
   void checkOrder(List<SortKey> keys) {

@@ -1,8 +1,8 @@
 package org.muster.core.plan.checks;
 
-import com.google.common.collect.Lists;
 import static org.muster.core.plan.checks.InvalidPlanException.unless;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -159,8 +159,10 @@ public final class PlanChecker {
 
   private static List<Kind> kindsOf(List<Type> types) {
     List<Kind> kinds = new ArrayList<>(types.size());
-for (Type type : types) { kinds.add(ExpressionChecker.kindOf(type)); }
-return kinds;
+    for (Type type : types) {
+      kinds.add(ExpressionChecker.kindOf(type));
+    }
+    return kinds;
   }
 
   private static void checkAlike(List<Kind> found, List<Kind> wanted, String problem) {

@@ -107,12 +107,18 @@ public final class Expressions {
   }
 
   @SuppressWarnings("ReferenceEquality") // A tree in which no leaf is replaced is not built again.
-private static Expression mapLeaves(Expression expression, UnaryOperator<Expression> change) {
+  private static Expression mapLeaves(Expression expression, UnaryOperator<Expression> change) {
     Call call = expression.getCall();
-    if (call.getArgumentsCount() == 0) { return change.apply(expression); }
-List<Expression> arguments = new ArrayList<>(call.getArgumentsCount());
-boolean isChanged = false;
-for (Expression argument : call.getArgumentsList()) { Expression mapped = mapLeaves(argument, change); isChanged |= mapped != argument; arguments.add(mapped); }
-return isChanged ? call(expression.getType(), call.getOperator(), arguments) : expression;
+    if (call.getArgumentsCount() == 0) {
+      return change.apply(expression);
+    }
+    List<Expression> arguments = new ArrayList<>(call.getArgumentsCount());
+    boolean isChanged = false;
+    for (Expression argument : call.getArgumentsList()) {
+      Expression mapped = mapLeaves(argument, change);
+      isChanged |= mapped != argument;
+      arguments.add(mapped);
+    }
+    return isChanged ? call(expression.getType(), call.getOperator(), arguments) : expression;
   }
 }

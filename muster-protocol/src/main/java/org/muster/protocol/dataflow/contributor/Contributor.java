@@ -92,7 +92,7 @@ public final class Contributor {
     if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
       // Other sites' replies wait for trains too, and probing for each would cost what trains save.
       context.overlay().calls().relaxFor(RELAXED_MILLIS);
-context.loop().coalesceFor(RELAXED_MILLIS);
+      context.loop().coalesceFor(RELAXED_MILLIS);
       responder.onAbandoned(trains.takeUp(() -> open(request, responder))::cancel);
     } else {
       open(request, responder);

@@ -48,7 +48,9 @@ final class DeltaQueue {
   /** Has the delivery reply, now or later, unless it is cancelled first. */
   Cancellable add(Delivery delivery) {
     long rows = 0;
-for (Batch batch : delivery.rows().getBatchesList()) { rows += batch.getRows(); }
+    for (Batch batch : delivery.rows().getBatchesList()) {
+      rows += batch.getRows();
+    }
     boolean wouldOvertake = isBusy && Precedence.of(delivery.query()) < precedenceOnLink;
     if (rows < LEAST_ROWS || wouldOvertake || delivery.aggregator().equals(context.self())) {
       delivery.replyWithRows();

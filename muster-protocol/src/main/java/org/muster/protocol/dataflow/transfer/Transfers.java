@@ -1,10 +1,10 @@
 package org.muster.protocol.dataflow.transfer;
 
-import java.util.ArrayList;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.muster.core.attestation.Claim;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -167,18 +166,28 @@ public final class Transfers {
   /** Hashes rows. A few are done at once, before this returns, and many off the loop. */
   public void digest(List<Bundle> bundles, Consumer<Computed<List<ByteString>>> done) {
     long bytes = 0;
-boolean isSpilled = false;
-for (Bundle rows : bundles) { bytes += rows.getSerializedSize(); isSpilled |= Spills.isSpilled(rows); }
-if (!isSpilled && bytes <= limits.chunkBytes()) { done.accept(new Computed.Value<>(digestsOf(bundles)));
+    boolean isSpilled = false;
+    for (Bundle rows : bundles) {
+      bytes += rows.getSerializedSize();
+      isSpilled |= Spills.isSpilled(rows);
+    }
+    if (!isSpilled && bytes <= limits.chunkBytes()) {
+      done.accept(new Computed.Value<>(digestsOf(bundles)));
     } else if (isSpilled) {
       spills.read(() -> digestsOf(bundles), done);
     } else {
-      loop.<Computed<List<ByteString>>>compute(() -> new Computed.Value<>(digestsOf(bundles)), done); } }
+      loop.<Computed<List<ByteString>>>compute(
+          () -> new Computed.Value<>(digestsOf(bundles)), done);
+    }
+  }
 
-private static List<ByteString> digestsOf(List<Bundle> bundles) {
-List<ByteString> digests = new ArrayList<>(bundles.size());
-for (Bundle rows : bundles) { digests.add(Claim.digestOf(rows)); }
-return digests; }
+  private static List<ByteString> digestsOf(List<Bundle> bundles) {
+    List<ByteString> digests = new ArrayList<>(bundles.size());
+    for (Bundle rows : bundles) {
+      digests.add(Claim.digestOf(rows));
+    }
+    return digests;
+  }
 
   /** Whether the rows can be sent as they are. Any others must be {@linkplain #push pushed}. */
   public boolean fitsInAMessage(Bundle rows) {

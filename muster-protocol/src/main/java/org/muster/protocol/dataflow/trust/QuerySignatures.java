@@ -1,13 +1,11 @@
 package org.muster.protocol.dataflow.trust;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.identity.Notary;
 import org.muster.core.plan.checks.InvalidPlanException;
 import org.muster.core.plan.checks.PlanChecker;
@@ -40,7 +38,7 @@ public final class QuerySignatures {
    */
   private static final SequencedMap<ByteString, Sound> SOUND = new LinkedHashMap<>();
 
-private static long soundBytes;
+  private static long soundBytes;
 
   private final Overlay overlay;
   private final Notary notary;
@@ -120,14 +118,20 @@ private static long soundBytes;
     return Optional.of(sound);
   }
 
-  private static synchronized @Nullable Sound recall(SignedQuery signed) { return SOUND.get(signed.getSignature()); }
+  private static synchronized @Nullable Sound recall(SignedQuery signed) {
+    return SOUND.get(signed.getSignature());
+  }
 
-private static synchronized void remember(Sound sound) {
-if (SOUND.putIfAbsent(sound.signed().getSignature(), sound) == null) { soundBytes += sound.signed().getSerializedSize(); }
-while (soundBytes > MOST_REMEMBERED_BYTES) { soundBytes -= SOUND.pollFirstEntry().getValue().signed().getSerializedSize(); }
-}
+  private static synchronized void remember(Sound sound) {
+    if (SOUND.putIfAbsent(sound.signed().getSignature(), sound) == null) {
+      soundBytes += sound.signed().getSerializedSize();
+    }
+    while (soundBytes > MOST_REMEMBERED_BYTES) {
+      soundBytes -= SOUND.pollFirstEntry().getValue().signed().getSerializedSize();
+    }
+  }
 
-private boolean isKeyOfAsker(Sound sound) {
+  private boolean isKeyOfAsker(Sound sound) {
     Optional<Member> asker = overlay.roster().find(sound.query().getAskingSite());
     return asker.isPresent() && asker.get().publicKey().equals(sound.publicKey());
   }
