@@ -106,7 +106,7 @@ public final class NetflowDecoder {
     Consumer<Gap> gaps = collector == null ? _ -> {} : sink::remark;
     numbering =
         new Numbering(
-            gaps,
+            collector == null ? _ -> {} : sink::lost,
             sender ->
                 settled.addAll(
                     List.of(

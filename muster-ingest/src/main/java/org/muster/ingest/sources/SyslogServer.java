@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
 
@@ -82,7 +83,7 @@ final class SyslogServer implements Closeable {
         .toString()
         .replace("\0", "")
         .lines()
-        .forEach(line -> parsers.acceptDatagramLine(sender, line, queue));
+        .forEach(line -> parsers.acceptDatagramLine(sender, line, queue.from(sender.getAddress())));
   }
 
   private void acceptAll(ServerSocket server) {
@@ -139,6 +140,7 @@ final class SyslogServer implements Closeable {
   private void serve(Socket socket) {
     String sender = socket.getInetAddress().getHostAddress();
     LineParser parser = parsers.forConnection();
+    RecordSink sink = queue.from(socket.getInetAddress());
     LineReader lines = null;
     try (socket) {
       // A quiet sender is not hung up on, since its next message would be lost. A dead one is
@@ -152,7 +154,7 @@ final class SyslogServer implements Closeable {
           Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
         if (fits(message, sender)) {
-          parser.accept(message, () -> sender, queue);
+          parser.accept(message, () -> sender, sink);
         }
       }
     } catch (MalformedException e) {
@@ -164,7 +166,7 @@ final class SyslogServer implements Closeable {
     }
     String rest = lines == null ? null : lines.rest();
     if (rest != null && fits(rest, sender)) {
-      parser.acceptUnterminated(rest, () -> sender, queue);
+      parser.acceptUnterminated(rest, () -> sender, sink);
     }
   }
 
