@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.client.Question;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
 
@@ -107,6 +108,22 @@ class SightingsIT {
     browser.see("#verdict", "Covers 1 of 1");
     assertThat(browser.value("#site-kinds")).isEqualTo("hospital");
     browser.screenshot("some-sites");
+  }
+
+  @Test
+  void theAdministratorSeesWhoAskedAndGrantsMore() throws IOException {
+    pact.site(1).client().ask(Question.of("SELECT count(*) AS \"<b>curious\" FROM flows"));
+    browser.click("#health-button");
+    browser.click("#tab-audit");
+    browser.see("#dialog tbody", "<b>curious");
+    browser.screenshot("audit");
+    browser.click("#tab-grants");
+    browser.fill("#grant-names", "site-0000");
+    browser.click("#grant");
+    browser.see("#grants", "10 times the limits for site-0000");
+    browser.screenshot("grants");
+    browser.click("#tab-budgets");
+    browser.see("#dialog tbody", "of 120,000");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Optional;
 import org.muster.core.runtime.Loop;
+import org.muster.core.transport.Frame;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -157,7 +158,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
         return;
       }
       usedAt = loop.now();
-      link.read(this, reassembler.add(kind, chunk));
+      Frame frame = reassembler.add(kind, chunk);
+      if (frame == null) {
+        loop.hurry();
+      }
+      link.read(this, frame);
     } catch (IOException e) {
       LOG.warn("Closing the link to {}, which sent {}", link.site(), e.getMessage());
       ended();
