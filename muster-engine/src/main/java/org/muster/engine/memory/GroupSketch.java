@@ -91,7 +91,7 @@ final class GroupSketch {
     sketch.fill(
         coded
             .interpreter()
-            .compile(varying(input, keys).stream().map(coded.source()::coded).toList()),
+            .compile(varying(input, keys).stream().map(coded.source()::identity).toList()),
         weight.map(each -> coded.interpreter().compile(input.project(List.of(each)).outputs())));
     return Optional.of(sketch);
   }

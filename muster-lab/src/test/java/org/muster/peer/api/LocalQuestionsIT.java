@@ -112,6 +112,7 @@ class LocalQuestionsIT {
         inOrder++;
       }
       assertThat(inOrder).isEqualTo(FLOWS);
+      assertThat(statement.getWarnings().getMessage()).startsWith("local: the logs of site-0000");
     }
   }
 

@@ -27,6 +27,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
 
   private final EventLoop eventLoop;
+  private final Coalescing coalescing;
   private final Executor forDisks;
   private final Executor forComputing;
   private final Clock wallClock;
@@ -38,12 +39,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   NettyLoop(
       EventLoop eventLoop,
+      Coalescing coalescing,
       Executor forDisks,
       Executor forComputing,
       Clock wallClock,
       Runnable taskLost) {
     this.taskLost = taskLost;
     this.eventLoop = eventLoop;
+    this.coalescing = coalescing;
     this.forDisks = forDisks;
     this.forComputing = forComputing;
     this.wallClock = wallClock;
@@ -89,6 +92,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
     } catch (RejectedExecutionException e) {
       return Cancellable.NOTHING;
     }
+  }
+
+  @Override
+  public void coalesceFor(long millis) {
+    coalescing.allowFor(millis);
+  }
+
+  @Override
+  public void hurry() {
+    coalescing.suspend();
   }
 
   @Override
