@@ -20,8 +20,8 @@ public enum DropReason {
   BAD_TEMPLATE,
   NO_TEMPLATE,
   SENDER_NOT_ALLOWED,
-/** Only one end of a connection speaks TLS, or the handshake failed. */
-TLS,
+  /** Only one end of a connection speaks TLS, or the handshake failed. */
+  TLS,
   /** A connection was closed to make room for another. */
   TOO_MANY_SENDERS,
   /** Records came faster than the disk took them. */

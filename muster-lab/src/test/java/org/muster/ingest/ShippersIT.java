@@ -1,26 +1,27 @@
 package org.muster.ingest;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
-import java.nio.file.Files;
-import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
-import java.net.InetAddress;
-import java.nio.file.Path;
-import java.io.ByteArrayOutputStream;
-import java.time.Instant;
-import java.io.IOException;
-import java.net.InetSocketAddress;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Feeds one real peer as shippers do. Each test has a destination port of its own. */
 @SuppressWarnings("NullAway.Init")
@@ -36,16 +37,21 @@ class ShippersIT {
   @BeforeAll
   static void start() throws Exception {
     feed = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    feed.createContext("/drop.txt", exchange -> {
+    feed.createContext(
+        "/drop.txt",
+        exchange -> {
           exchange.sendResponseHeaders(200, 0);
           exchange.getResponseBody().write("203.0.113.0/24\n".getBytes(UTF_8));
           exchange.close();
         });
     feed.start();
-    shell("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=peer -out tls.pem -keyout tls.key; mkdir logs");
+    shell(
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=peer -out tls.pem -keyout tls.key; mkdir logs");
     tlsPort = LoneSite.freeUdpPort();
     plainPort = LoneSite.freeUdpPort();
-    peer = new LoneSite(folder,
+    peer =
+        new LoneSite(
+            folder,
             """
             [[sources]]
             format = 'netfilter'
@@ -63,7 +69,8 @@ class ShippersIT {
             format = 'jsonl'
             path = '%4$s/logs/*.log'
             map = { ts = '@timestamp', src_ip = 'source.ip' }
-            """.formatted(plainPort, tlsPort, feed.getAddress().getPort(), folder));
+            """
+                .formatted(plainPort, tlsPort, feed.getAddress().getPort(), folder));
   }
 
   @AfterAll
@@ -75,13 +82,20 @@ class ShippersIT {
   @Test
   void eachShippersBatchIsStoredOnceHoweverOftenItIsSent() throws Exception {
     for (int attempt = 0; attempt < 2; attempt++) {
-      List<HttpResponse<String>> replies = List.of(
-              post("logs/netfilter?field=message", "[{\"message\":\"%1$s\"},{\"message\":\"%1$s\"}]".formatted(packet(1))),
-              post("logs/netfilter?field=log", "{\"date\":1.5,\"log\":\"%s\"}\n".formatted(packet(1))),
+      List<HttpResponse<String>> replies =
+          List.of(
+              post(
+                  "logs/netfilter?field=message",
+                  "[{\"message\":\"%1$s\"},{\"message\":\"%1$s\"}]".formatted(packet(1))),
+              post(
+                  "logs/netfilter?field=log",
+                  "{\"date\":1.5,\"log\":\"%s\"}\n".formatted(packet(1))),
               post("logs/netfilter", packet(1)),
               post("logs/jsonl?map=ts=@timestamp,src_ip=source.ip", "[" + event(1, 1) + "]"));
       for (HttpResponse<String> reply : replies) {
-        assertThat(reply.headers().firstValue("Idempotent-Replayed")).as(reply.body()).contains(Boolean.toString(attempt > 0));
+        assertThat(reply.headers().firstValue("Idempotent-Replayed"))
+            .as(reply.body())
+            .contains(Boolean.toString(attempt > 0));
       }
     }
     assertThat(post("logs/netfilter?time_zone=Asia/Tokyo", packet(1)).statusCode()).isEqualTo(422);
@@ -91,7 +105,10 @@ class ShippersIT {
   @Test
   void aBadRecordIsNamedAndCostsNoOther() throws Exception {
     for (int attempt = 0; attempt < 2; attempt++) {
-      HttpResponse<String> reply = post("logs/jsonl?map=ts=@timestamp,src_ip=source.ip", event(2, 1) + event(2, 999) + event(2, 3));
+      HttpResponse<String> reply =
+          post(
+              "logs/jsonl?map=ts=@timestamp,src_ip=source.ip",
+              event(2, 1) + event(2, 999) + event(2, 3));
       assertThat(reply.statusCode()).isEqualTo(400);
       assertThat(reply.body()).contains("bad_record", "line 2: ", "192.0.2.999");
     }
@@ -100,7 +117,9 @@ class ShippersIT {
 
   @Test
   void gzippedCsvIsStored() throws Exception {
-    post("tables/firewall", "ts,src_ip,dst_ip,dst_port,proto,action\n" + now + ",::1,::2,3,6,drop\n");
+    post(
+        "tables/firewall",
+        "ts,src_ip,dst_ip,dst_port,proto,action\n" + now + ",::1,::2,3,6,drop\n");
     assertThat(count(3)).isEqualTo(1);
   }
 
@@ -115,7 +134,8 @@ class ShippersIT {
   @Test
   void rsyslogSendsOverTlsAndAPlainPortSaysWhatIsWrong() throws Exception {
     Files.writeString(folder.resolve("kern"), (packet(5) + "\n").repeat(100));
-    String action = "action(type='omfwd' target='127.0.0.1' port='%d' protocol='tcp' template='bare' queue.type='LinkedList' StreamDriver='gtls' StreamDriverMode='1' StreamDriverAuthMode='x509/certvalid')\n";
+    String action =
+        "action(type='omfwd' target='127.0.0.1' port='%d' protocol='tcp' template='bare' queue.type='LinkedList' StreamDriver='gtls' StreamDriverMode='1' StreamDriverAuthMode='x509/certvalid')\n";
     String settings =
         """
         global(workDirectory='%1$s' DefaultNetstreamDriverCAFile='%1$s/tls.pem'
@@ -123,9 +143,13 @@ class ShippersIT {
         module(load='imfile')
         input(type='imfile' file='%1$s/kern' tag='kernel')
         template(name='bare' type='string' string='<4>%%msg%%')
-        """.formatted(folder) + action.formatted(tlsPort) + action.formatted(plainPort);
+        """
+                .formatted(folder)
+            + action.formatted(tlsPort)
+            + action.formatted(plainPort);
     Path file = Files.writeString(folder.resolve("rsyslog.conf"), settings.replace('\'', '"'));
-    Process rsyslog = new ProcessBuilder("/usr/sbin/rsyslogd", "-n", "-iNONE", "-f", file.toString()).start();
+    Process rsyslog =
+        new ProcessBuilder("/usr/sbin/rsyslogd", "-n", "-iNONE", "-f", file.toString()).start();
     try {
       await().atMost(Duration.ofMinutes(1)).until(() -> count(5) == 100);
       await().until(() -> peer.firstSource().toString().contains("the sender speaks TLS"));
@@ -137,7 +161,10 @@ class ShippersIT {
   @Test
   void aSenderWithoutACertificateIsRefused() throws Exception {
     shell("echo '%s' | openssl s_client -connect 127.0.0.1:%d; true".formatted(packet(6), tlsPort));
-    await().until(() -> peer.site().client().get("/v1/sources").at("/sources/1/malformed/tls").asInt() > 0);
+    await()
+        .until(
+            () ->
+                peer.site().client().get("/v1/sources").at("/sources/1/malformed/tls").asInt() > 0);
     assertThat(count(6)).isZero();
   }
 
@@ -150,24 +177,35 @@ class ShippersIT {
     Files.writeString(live.resolveSibling("b.log"), event(7, 3));
     Files.writeString(live.resolveSibling("c.txt"), event(7, 4));
     String hosts = "SELECT src_ip FROM firewall WHERE dst_port = 7 ORDER BY 1";
-    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThat(peer.ask(hosts)).isEqualTo("192.0.2.1\n192.0.2.2\n192.0.2.3"));
-    assertThat(peer.site().client().get("/v1/sources").toString()).contains("b.log").doesNotContain("a.1.log", "c.txt");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> assertThat(peer.ask(hosts)).isEqualTo("192.0.2.1\n192.0.2.2\n192.0.2.3"));
+    assertThat(peer.site().client().get("/v1/sources").toString())
+        .contains("b.log")
+        .doesNotContain("a.1.log", "c.txt");
   }
 
   @Test
   void aBlocklistIsFetchedAndItsKeyIsNotShown() throws Exception {
-    await().atMost(Duration.ofMinutes(1)).until(() -> peer.ask("SELECT * FROM blocklist").contains("203.0.113.0/24 drop.txt"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> peer.ask("SELECT * FROM blocklist").contains("203.0.113.0/24 drop.txt"));
     assertThat(peer.site().client().get("/v1/sources").toString()).doesNotContain("secret");
   }
 
   private String packet(int port) {
-    return now + " fw kernel: DROP IN=eth0 OUT= SRC=192.0.2.1 DST=192.0.2.2 PROTO=TCP SPT=9 DPT=" + port + " SYN";
+    return now
+        + " fw kernel: DROP IN=eth0 OUT= SRC=192.0.2.1 DST=192.0.2.2 PROTO=TCP SPT=9 DPT="
+        + port
+        + " SYN";
   }
 
   private String event(int port, int host) {
     return """
         {"@timestamp":"%s","source":{"ip":"192.0.2.%d"},"dst_ip":"192.0.2.9","dst_port":%d,"proto":"tcp","action":"drop"}
-        """.formatted(now, host, port);
+        """
+        .formatted(now, host, port);
   }
 
   private static int count(int port) throws IOException {
@@ -180,13 +218,17 @@ class ShippersIT {
       gzip.write(body.getBytes(UTF_8));
     }
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return client.send(HttpRequest.newBuilder(peer.site().url().resolve("/v1/" + path))
+      return client.send(
+          HttpRequest.newBuilder(peer.site().url().resolve("/v1/" + path))
               .headers("Authorization", "Bearer " + peer.site().token(), "Content-Encoding", "gzip")
-              .POST(HttpRequest.BodyPublishers.ofByteArray(packed.toByteArray())).build(), HttpResponse.BodyHandlers.ofString());
+              .POST(HttpRequest.BodyPublishers.ofByteArray(packed.toByteArray()))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
     }
   }
 
   private static void shell(String script) throws Exception {
-    assertThat(new ProcessBuilder("sh", "-c", script).directory(folder.toFile()).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("sh", "-c", script).directory(folder.toFile()).start().waitFor())
+        .isZero();
   }
 }

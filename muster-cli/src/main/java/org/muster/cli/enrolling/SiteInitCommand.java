@@ -189,8 +189,7 @@ final class SiteInitCommand implements Callable<Integer> {
             LogSource.plain(file.getFirst(), Path.of(file.getLast()).toAbsolutePath(), null));
       }
       for (List<String> port : pairs(collected)) {
-        sources.add(
-            LogSource.plain(port.getFirst(), null, parse(port.getLast())));
+        sources.add(LogSource.plain(port.getFirst(), null, parse(port.getLast())));
       }
     } catch (IllegalArgumentException mistake) {
       throw new ParameterException(spec.commandLine(), mistake.getMessage());

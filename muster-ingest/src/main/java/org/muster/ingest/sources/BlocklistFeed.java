@@ -1,19 +1,20 @@
 package org.muster.ingest.sources;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.net.URI;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.StandardCopyOption;
-import com.google.common.io.MoreFiles;
-import java.util.concurrent.CompletionException;
+
 import com.google.common.hash.Hashing;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A blocklist at a URL, of which the site keeps a copy in a file.
@@ -27,7 +28,8 @@ public record BlocklistFeed(URI url, Duration refresh, Path folder) {
   /** The copy has the name that the URL ends in, because that becomes the name of its list. */
   public Path copy() {
     String name = url.getPath().replaceFirst("(?s).*/", "");
-    return folder.resolve(Hashing.farmHashFingerprint64().hashUnencodedChars(url.toString()).toString())
+    return folder
+        .resolve(Hashing.farmHashFingerprint64().hashUnencodedChars(url.toString()).toString())
         .resolve(name.matches("\\w[\\w.-]{0,99}") ? name : url.getHost());
   }
 
@@ -36,10 +38,14 @@ public record BlocklistFeed(URI url, Duration refresh, Path folder) {
     return "blocklist from " + url.getHost();
   }
 
-  /** Fetches the list if the copy is due. A restart does not make it due: feeds ban eager clients. */
+  /**
+   * Fetches the list if the copy is due. A restart does not make it due: feeds ban eager clients.
+   */
   boolean step() throws IOException {
     Path copy = copy();
-    if (!Files.exists(copy) || Math.abs(System.currentTimeMillis() - Files.getLastModifiedTime(copy).toMillis()) >= refresh.toMillis()) {
+    if (!Files.exists(copy)
+        || Math.abs(System.currentTimeMillis() - Files.getLastModifiedTime(copy).toMillis())
+            >= refresh.toMillis()) {
       MoreFiles.createParentDirectories(copy);
       Path next = copy.resolveSibling(".next");
       Files.deleteIfExists(next);
@@ -58,10 +64,17 @@ public record BlocklistFeed(URI url, Duration refresh, Path folder) {
   private int download(Path file) throws IOException {
     HttpClient client = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
     try {
-      return client.sendAsync(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofFile(file), MOST_BYTES))
-          .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join().statusCode();
+      return client
+          .sendAsync(
+              HttpRequest.newBuilder(url).build(),
+              HttpResponse.BodyHandlers.limiting(
+                  HttpResponse.BodyHandlers.ofFile(file), MOST_BYTES))
+          .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+          .join()
+          .statusCode();
     } catch (CompletionException failure) {
-      throw new IOException("it cannot be fetched, so the last list stays in force: " + failure.getCause(), failure);
+      throw new IOException(
+          "it cannot be fetched, so the last list stays in force: " + failure.getCause(), failure);
     } finally {
       client.shutdownNow();
     }

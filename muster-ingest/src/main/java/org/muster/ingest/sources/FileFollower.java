@@ -212,7 +212,9 @@ final class FileFollower implements Closeable {
                 FileRecord.hash(name),
                 Origin.source(status.name()),
                 reader,
-                new TimeSettings(opener.options().clock().getZone(), opener.format().timeFields(opener.options())),
+                new TimeSettings(
+                    opener.options().clock().getZone(),
+                    opener.format().timeFields(opener.options())),
                 records,
                 finished),
             bookmarks);

@@ -1,13 +1,14 @@
 package org.muster.ingest.sources;
+
 import com.google.common.base.CharMatcher;
-import org.muster.ingest.files.LogFormat;
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.muster.ingest.lines.LineOptions;
 import java.util.List;
-import java.io.IOException;
-import com.google.common.collect.Streams;
-import java.nio.file.DirectoryStream;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
 
 /**
  * A file to follow, or all those of a folder whose names fit a pattern.

@@ -1,26 +1,26 @@
 package org.muster.ingest.sources;
 
-import java.time.Duration;
-import org.muster.store.SiteStore;
-import java.util.HashMap;
-import java.util.Set;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
-import java.util.LinkedHashSet;
-import java.util.HashSet;
-import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.io.Closeable;
-import java.util.stream.Stream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import org.muster.ingest.files.LogFormat;
 import java.util.Objects;
-import com.google.common.collect.Lists;
-import java.io.IOException;
-import com.google.common.collect.Iterables;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.muster.ingest.files.LogFormat;
+import org.muster.store.SiteStore;
 
 /**
  * Keeps a {@link FileFollower} running for each file that the site's sources name or match. Each
@@ -69,7 +69,9 @@ final class Followers implements Closeable {
 
   /** Makes the source's status, if it has none yet. */
   synchronized SourceStatus statusOf(FollowedPath source, boolean continuous) {
-    return statuses.computeIfAbsent(source.name(), name -> {
+    return statuses.computeIfAbsent(
+        source.name(),
+        name -> {
           SourceStatus status = new SourceStatus(name, continuous, Ticker.systemTicker());
           shown.add(status);
           return status;
@@ -80,7 +82,9 @@ final class Followers implements Closeable {
     Map<String, FollowedPath> files = new LinkedHashMap<>();
     for (FollowedPath source : configured) {
       if (FollowedPath.isPattern(source.path())) {
-        liveMatches(source).stream().map(source::at).forEach(file -> files.putIfAbsent(file.name(), file));
+        liveMatches(source).stream()
+            .map(source::at)
+            .forEach(file -> files.putIfAbsent(file.name(), file));
       } else {
         files.put(source.name(), source);
       }
@@ -89,7 +93,9 @@ final class Followers implements Closeable {
       restart(List.copyOf(files.values()));
     }
     Set<String> gone = new HashSet<>(statuses.keySet());
-    Stream.concat(configured.stream(), running.stream()).map(FollowedPath::name).forEach(gone::remove);
+    Stream.concat(configured.stream(), running.stream())
+        .map(FollowedPath::name)
+        .forEach(gone::remove);
     gone.forEach(name -> shown.remove(statuses.remove(name)));
     return false;
   }
@@ -107,14 +113,24 @@ final class Followers implements Closeable {
     }
     seen.values().removeIf(last -> now - last > KEPT_AFTER_VANISHING.toNanos());
     Set<Path> live = new LinkedHashSet<>(seen.keySet());
-    for (Path log : Iterables.concat(Lists.transform(configured, FollowedPath::path), Iterables.limit(Iterables.filter(seen.keySet(), live::contains), 4 * MOST_MATCHES))) {
+    for (Path log :
+        Iterables.concat(
+            Lists.transform(configured, FollowedPath::path),
+            Iterables.limit(Iterables.filter(seen.keySet(), live::contains), 4 * MOST_MATCHES))) {
       Pattern rotations = Rotations.rotatedNames(log);
-      live.removeIf(file -> !file.equals(log) && Objects.equals(file.getParent(), log.getParent()) && rotations.matcher(String.valueOf(file.getFileName())).matches());
+      live.removeIf(
+          file ->
+              !file.equals(log)
+                  && Objects.equals(file.getParent(), log.getParent())
+                  && rotations.matcher(String.valueOf(file.getFileName())).matches());
     }
     if (trouble != null) {
       status.failing(trouble);
     } else if (live.isEmpty() || live.size() > MOST_MATCHES) {
-      status.failing(new IOException("%d files fit the pattern, and it can follow 1 to %d".formatted(live.size(), MOST_MATCHES)));
+      status.failing(
+          new IOException(
+              "%d files fit the pattern, and it can follow 1 to %d"
+                  .formatted(live.size(), MOST_MATCHES)));
     } else {
       status.working();
     }
@@ -130,7 +146,10 @@ final class Followers implements Closeable {
       if (file.format() != LogFormat.BLOCKLIST) {
         // One of a pattern's files may be finished, so its silence is no trouble.
         SourceStatus status = statusOf(file, configured.contains(file));
-        FileFollower follower = followers.register(new FileFollower(file.path(), paths, file.format(), file.options(), store, status, QUIET_TIME));
+        FileFollower follower =
+            followers.register(
+                new FileFollower(
+                    file.path(), paths, file.format(), file.options(), store, status, QUIET_TIME));
         follower.nameDevice(file.device());
         followers.register(new Poller(status, LOOK_EVERY, follower::step));
       }

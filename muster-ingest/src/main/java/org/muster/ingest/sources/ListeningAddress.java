@@ -1,10 +1,10 @@
 package org.muster.ingest.sources;
 
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.ingest.DropReason;
@@ -17,7 +17,8 @@ import org.muster.ingest.RecordSink;
  * @param allowed the networks that may send; none means anyone
  * @param tls null for plain UDP and TCP
  */
-public record ListeningAddress(InetSocketAddress address, List<IpNetwork> allowed, @Nullable Tls tls) {
+public record ListeningAddress(
+    InetSocketAddress address, List<IpNetwork> allowed, @Nullable Tls tls) {
   /**
    * TLS for syslog, as in RFC 5425.
    *

@@ -1,37 +1,38 @@
 package org.muster.ingest.sources;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
-import org.muster.store.SiteStore;
-import java.util.ArrayList;
-import com.fasterxml.jackson.core.JsonToken;
-import org.muster.store.Origin;
-import org.muster.ingest.lines.LineOptions;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Strings;
-import org.muster.ingest.MalformedException;
-import org.muster.ingest.lines.LineReader;
-import org.muster.core.schema.Row;
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.muster.store.Remark;
-import org.muster.store.LogBatch;
-import org.muster.store.RequestKey;
-import org.muster.store.Receipt;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import org.muster.ingest.DropReason;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Strings;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Row;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.RecordSink;
 import org.muster.ingest.RecordTally;
 import org.muster.ingest.files.LogFormat;
-import java.util.stream.Collectors;
-import org.muster.ingest.RecordSink;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
-import java.io.IOException;
+import org.muster.ingest.lines.LineReader;
 import org.muster.store.HeldRecord;
+import org.muster.store.LogBatch;
+import org.muster.store.Origin;
+import org.muster.store.Receipt;
+import org.muster.store.Remark;
+import org.muster.store.RequestKey;
+import org.muster.store.SiteStore;
 
 /** One batch of a log shipper, parsed. Its good records are stored even if others are bad. */
 public final class Shipment {
@@ -39,7 +40,8 @@ public final class Shipment {
   public static final int MOST_ROWS = 250_000;
 
   private static final int MOST_PROBLEMS_NAMED = 10;
-  private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private final RowList found;
   private final LineParser parser;
@@ -55,13 +57,24 @@ public final class Shipment {
    * @param field the member of the shipper's JSON object that holds the log's line; null if the
    *     records are not wrapped
    */
-  public Shipment(byte[] body, LogFormat format, LineOptions options, @Nullable String field, SourceStatus status) throws IOException {
+  public Shipment(
+      byte[] body,
+      LogFormat format,
+      LineOptions options,
+      @Nullable String field,
+      SourceStatus status)
+      throws IOException {
     this.field = field;
     this.status = status;
     found = new RowList(status);
     parser = format.newParser("", options.asLive());
-    boolean isJson = field != null || format == LogFormat.JSONL || format == LogFormat.ZEEK || format == LogFormat.SURICATA;
-    if (isJson && new String(body, 0, Math.min(body.length, 64), UTF_8).matches("(?s)[\\s\uFEFF]*\\[.*")) {
+    boolean isJson =
+        field != null
+            || format == LogFormat.JSONL
+            || format == LogFormat.ZEEK
+            || format == LogFormat.SURICATA;
+    if (isJson
+        && new String(body, 0, Math.min(body.length, 64), UTF_8).matches("(?s)[\\s\uFEFF]*\\[.*")) {
       readArray(body);
     } else {
       readLines(body);
@@ -91,12 +104,17 @@ public final class Shipment {
   /** Stores all of its rows, unless a batch has been stored under this key. */
   public Stored store(SiteStore store, RequestKey key) throws IOException {
     List<LogBatch> batches = new ArrayList<>();
-    found.rows.stream().collect(Collectors.groupingBy(Row::table)).forEach((table, rows) -> batches.add(LogBatch.of(table, rows)));
+    found.rows.stream()
+        .collect(Collectors.groupingBy(Row::table))
+        .forEach((table, rows) -> batches.add(LogBatch.of(table, rows)));
     if (!found.remarks.isEmpty()) {
       batches.add(LogBatch.of(Table.FLOWS, List.of()).withRemarks(found.remarks));
     }
     AtomicBoolean isNew = new AtomicBoolean();
-    Receipt receipt = store.transact(key, transaction -> {
+    Receipt receipt =
+        store.transact(
+            key,
+            transaction -> {
               isNew.set(true);
               for (LogBatch batch : batches) {
                 transaction.append(batch.from(Origin.source(status.name())));
@@ -128,7 +146,9 @@ public final class Shipment {
         read(new String(body, start, end - start, UTF_8), "record ", ++count);
       }
       if (array.nextToken() != null && !hasTooManyRows()) {
-        sink.malformed("record " + (count + 1), new MalformedException(DropReason.BAD_SYNTAX, "text follows the array"));
+        sink.malformed(
+            "record " + (count + 1),
+            new MalformedException(DropReason.BAD_SYNTAX, "text follows the array"));
       }
     } catch (JsonProcessingException broken) {
       sink.malformed("record " + (count + 1) + " and all after it", notJson(broken));
@@ -145,7 +165,8 @@ public final class Shipment {
       if (line.isTextual()) {
         parser.accept(line.asText().stripTrailing(), () -> unit + number, sink);
       } else {
-        sink.malformed(unit + number, new MalformedException(DropReason.MISSING_FIELD, "no text in " + field));
+        sink.malformed(
+            unit + number, new MalformedException(DropReason.MISSING_FIELD, "no text in " + field));
       }
     } catch (JsonProcessingException broken) {
       sink.malformed(unit + number, notJson(broken));

@@ -1,7 +1,5 @@
 package org.muster.ingest.sources;
 
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
@@ -10,9 +8,11 @@ import java.net.BindException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.muster.core.runtime.Disk;
 import org.muster.ingest.files.LogFormat;
@@ -30,7 +30,7 @@ public final class Sources implements Closeable {
 
   private final SiteStore store;
   private final Followers followers;
-private final Map<LogFormat, SourceStatus> shippers = new ConcurrentHashMap<>();
+  private final Map<LogFormat, SourceStatus> shippers = new ConcurrentHashMap<>();
   private final Downtime downtime;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
@@ -39,7 +39,7 @@ private final Map<LogFormat, SourceStatus> shippers = new ConcurrentHashMap<>();
   public Sources(SiteStore store) {
     this.store = store;
     downtime = closer.register(new Downtime(store));
-followers = closer.register(new Followers(store, statuses));
+    followers = closer.register(new Followers(store, statuses));
   }
 
   /** Gives a file's status its place among the others, before it is followed. */

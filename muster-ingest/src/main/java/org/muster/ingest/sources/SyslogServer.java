@@ -1,7 +1,5 @@
 package org.muster.ingest.sources;
 
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.SSLException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.Entry.comparingByValue;
@@ -21,6 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -28,7 +28,10 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
 
-/** Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. With TLS, it takes nothing else. */
+/**
+ * Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. With
+ * TLS, it takes nothing else.
+ */
 final class SyslogServer implements Closeable {
   private static final int MOST_CONNECTIONS = 512;
 
@@ -66,8 +69,8 @@ final class SyslogServer implements Closeable {
     this.queue = queue;
     try {
       if (listener.tls() == null) {
-closer.register(new DatagramReceiver(listener, name, queue, this::read));
-}
+        closer.register(new DatagramReceiver(listener, name, queue, this::read));
+      }
       ServerSocket server = closer.register(new ServerSocket());
       server.bind(listener.address(), MOST_CONNECTIONS);
       Thread.ofVirtual().name(name).start(() -> acceptAll(server));
@@ -181,12 +184,14 @@ closer.register(new DatagramReceiver(listener, name, queue, this::read));
     if (tls == null) {
       return socket.getInputStream();
     }
-    SSLSocket secure = (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, true);
+    SSLSocket secure =
+        (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, true);
     secure.setNeedClientAuth(tls.checksSenders());
     try {
       secure.startHandshake();
     } catch (SSLException refused) {
-      throw new MalformedException(DropReason.TLS, "the TLS handshake failed: " + refused.getMessage());
+      throw new MalformedException(
+          DropReason.TLS, "the TLS handshake failed: " + refused.getMessage());
     }
     return secure.getInputStream();
   }
@@ -209,7 +214,8 @@ closer.register(new DatagramReceiver(listener, name, queue, this::read));
     String start = new String(in.readNBytes(COUNTED_FRAME_START), UTF_8);
     in.reset();
     if (start.startsWith(TLS_HELLO)) {
-      throw new MalformedException(DropReason.TLS, "the sender speaks TLS; give this source tls_certificate and tls_key");
+      throw new MalformedException(
+          DropReason.TLS, "the sender speaks TLS; give this source tls_certificate and tls_key");
     }
     return start.matches("(?s)[1-9][0-9]* <.*");
   }

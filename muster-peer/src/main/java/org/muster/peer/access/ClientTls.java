@@ -1,6 +1,5 @@
 package org.muster.peer.access;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.muster.peer.configuration.SiteConfiguration;
 
 /** TLS for the servers that a site's own clients talk to. */
@@ -29,7 +29,7 @@ public final class ClientTls {
     Path key = api.tlsKey();
     if (certificate != null && key != null) {
       return Optional.of(context(certificate, key, null));
-}
+    }
     if (!Boolean.TRUE.equals(api.allowPlainText())
         && !InetAddress.getByName(listen.getHost()).isLoopbackAddress()) {
       throw new IOException(
@@ -44,16 +44,24 @@ public final class ClientTls {
    *
    * @param clientAuthority the certificates that sign those of clients, if clients have any
    */
-  public static SSLContext withCertificate(Path certificate, Path key, @Nullable Path clientAuthority) throws IOException {
+  public static SSLContext withCertificate(
+      Path certificate, Path key, @Nullable Path clientAuthority) throws IOException {
     return ((JdkSslContext) context(certificate, key, clientAuthority)).context();
   }
 
-  private static SslContext context(Path certificate, Path key, @Nullable Path clientAuthority) throws IOException {
+  private static SslContext context(Path certificate, Path key, @Nullable Path clientAuthority)
+      throws IOException {
     try {
-      SslContextBuilder builder = SslContextBuilder.forServer(certificate.toFile(), key.toFile()).sslProvider(SslProvider.JDK);
-      return (clientAuthority == null ? builder : builder.trustManager(clientAuthority.toFile())).build();
+      SslContextBuilder builder =
+          SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+              .sslProvider(SslProvider.JDK);
+      return (clientAuthority == null ? builder : builder.trustManager(clientAuthority.toFile()))
+          .build();
     } catch (IllegalArgumentException | SSLException e) {
-      throw new IOException("%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s).".formatted(certificate, key, e.getMessage()), e);
+      throw new IOException(
+          "%s and %s must be a certificate chain and its PKCS #8 key, in PEM (%s)."
+              .formatted(certificate, key, e.getMessage()),
+          e);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.muster.peer.api;
 
-import java.util.concurrent.Executor;
 import static org.muster.peer.api.Replies.JSON;
 import static org.muster.peer.api.Replies.whenDone;
 
@@ -13,6 +12,7 @@ import java.io.InputStream;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Schema;
@@ -58,7 +58,8 @@ public final class TableCalls {
     add(routes, "PUT", Table.BLOCKLIST, intake, threads);
   }
 
-  private static void add(Routes routes, String method, Table table, Intake intake, Executor threads) {
+  private static void add(
+      Routes routes, String method, Table table, Intake intake, Executor threads) {
     routes.add(
         method + " /v1/tables/" + Schema.name(table),
         Right.INGEST,
@@ -82,14 +83,15 @@ public final class TableCalls {
     }
   }
 
-  private static void append(Call call, Table table, Intake intake, ByteSource body) throws HttpException {
+  private static void append(Call call, Table table, Intake intake, ByteSource body)
+      throws HttpException {
     Exchange exchange = call.exchange();
     Optional<String> key = exchange.header("Idempotency-Key").filter(text -> !text.isEmpty());
     if (key.orElse("").length() > MAX_KEY_LENGTH) {
       throw HttpException.badRequest(
           "An Idempotency-Key may have " + MAX_KEY_LENGTH + " characters at most.");
     }
-    
+
     LogBatch batch =
         ImportCalls.withNotes(LogBatch.ofCsv(table, body), exchange)
             .withRequestKey(key.isEmpty() ? null : RequestKey.of(key.get(), table, body));

@@ -1,12 +1,13 @@
 package org.muster.peer.api;
-import org.muster.peer.http.HttpException;
-import com.google.common.io.ByteSource;
+
 import com.google.common.base.Ascii;
-import java.io.InputStream;
-import org.muster.peer.http.Exchange;
+import com.google.common.io.ByteSource;
 import com.google.common.io.ByteStreams;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
+import org.muster.peer.http.Exchange;
+import org.muster.peer.http.HttpException;
 
 /** A request's body with its Content-Encoding undone. It can be read more than once. */
 final class UnpackedBody extends ByteSource {
@@ -19,7 +20,9 @@ final class UnpackedBody extends ByteSource {
         switch (Ascii.toLowerCase(exchange.header("Content-Encoding").orElse(""))) {
           case "", "identity" -> false;
           case "gzip", "x-gzip" -> true;
-          default -> throw new HttpException(415, "bad_encoding", "The Content-Encoding must be gzip, or none.");
+          default ->
+              throw new HttpException(
+                  415, "bad_encoding", "The Content-Encoding must be gzip, or none.");
         };
   }
 
@@ -36,10 +39,15 @@ final class UnpackedBody extends ByteSource {
   void check(long mostBytes) throws HttpException {
     try (InputStream in = openStream()) {
       if (ByteStreams.exhaust(ByteStreams.limit(in, mostBytes + 1)) > mostBytes) {
-        throw new HttpException(413, "too_large", "Nothing was stored: the body is over %d MB once it is unpacked. Send smaller batches.".formatted(mostBytes >> 20));
+        throw new HttpException(
+            413,
+            "too_large",
+            "Nothing was stored: the body is over %d MB once it is unpacked. Send smaller batches."
+                .formatted(mostBytes >> 20));
       }
     } catch (IOException damaged) {
-      throw HttpException.badRequest("Nothing was stored: the body cannot be unpacked (" + damaged.getMessage() + ").");
+      throw HttpException.badRequest(
+          "Nothing was stored: the body cannot be unpacked (" + damaged.getMessage() + ").");
     }
   }
 }

@@ -1,27 +1,29 @@
 package org.muster.peer.configuration;
 
-import org.muster.ingest.lines.ColumnMapping;
-import java.util.stream.Stream;
-import java.util.Map;
-import org.muster.ingest.sources.FollowedPath;
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpNetwork;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.ColumnMapping;
+import org.muster.ingest.sources.FollowedPath;
 
 /** One place that logs come from. See docs/ingest.md. */
 public record LogSource(
     @Comment(
             "zeek, suricata, netfilter, pf, asa, fortigate, mikrotik, proxmox, jsonl, blocklist, netflow or sflow.")
         String format,
-    @Comment("A file to follow, a pattern such as /var/log/fw/*.log, or a blocklist to reload when it changes ...") @Nullable Path path,
+    @Comment(
+            "A file to follow, a pattern such as /var/log/fw/*.log, or a blocklist to reload when it changes ...")
+        @Nullable Path path,
     @Comment(
             "... or where to listen: UDP for netflow and sflow, syslog over UDP and TCP for the others.")
         @Nullable HostAndPort listen,
@@ -33,27 +35,46 @@ public record LogSource(
     @Comment(
             "For a followed file whose very lines another device may write: a name for its device.")
         @Nullable String device,
-    @Comment("For jsonl: each column's field, as in { ts = \"time\", src_ip = \"source.ip\" }.") @Nullable Map<String, String> map,
+    @Comment("For jsonl: each column's field, as in { ts = \"time\", src_ip = \"source.ip\" }.")
+        @Nullable Map<String, String> map,
     @Comment("For a blocklist, in place of a path: where to fetch it.") @Nullable String url,
     @Comment("How often to fetch it. Default: 60.") @Nullable Integer refreshMinutes,
-    @Comment("For syslog over TLS alone: the certificate chain, in PEM.") @Nullable Path tlsCertificate,
+    @Comment("For syslog over TLS alone: the certificate chain, in PEM.")
+        @Nullable Path tlsCertificate,
     @Comment("Its private key, as PKCS #8 in PEM.") @Nullable Path tlsKey,
-    @Comment("Senders must have a certificate that one in this file has signed. Default: none is asked for.") @Nullable Path tlsClientCa) {
+    @Comment(
+            "Senders must have a certificate that one in this file has signed. Default: none is asked for.")
+        @Nullable Path tlsClientCa) {
 
   public LogSource {
     checkArgument(format != null, "Give each source a format");
     LogFormat known = LogFormat.named(format);
-    checkArgument(Stream.of(path, listen, url).filter(Objects::nonNull).count() == 1, "Give each source either path or listen, or a blocklist a url");
-    checkArgument(url == null || (known == LogFormat.BLOCKLIST && SiteConfiguration.isWebUrl(url)), "Only a blocklist has a url, which must look like https://feeds.example.org/drop.txt");
-    checkArgument(refreshMinutes == null || (url != null && refreshMinutes > 0), "refresh_minutes needs a url, and must be above 0");
     checkArgument(
-        listen == null ? known.hasARecordToALine() || known == LogFormat.BLOCKLIST : known.isLineLog() || known.isDatagrams(),
+        Stream.of(path, listen, url).filter(Objects::nonNull).count() == 1,
+        "Give each source either path or listen, or a blocklist a url");
+    checkArgument(
+        url == null || (known == LogFormat.BLOCKLIST && SiteConfiguration.isWebUrl(url)),
+        "Only a blocklist has a url, which must look like https://feeds.example.org/drop.txt");
+    checkArgument(
+        refreshMinutes == null || (url != null && refreshMinutes > 0),
+        "refresh_minutes needs a url, and must be above 0");
+    checkArgument(
+        listen == null
+            ? known.hasARecordToALine() || known == LogFormat.BLOCKLIST
+            : known.isLineLog() || known.isDatagrams(),
         "The format %s cannot have a %s; `muster import` loads such files",
         format,
         path == null ? "listening address" : "path");
-    checkArgument(path == null || !FollowedPath.isPattern(known == LogFormat.BLOCKLIST ? path : path.resolveSibling("")), "Only the name of a followed file can be a pattern, and not its folder or a blocklist");
-    checkArgument((tlsCertificate == null) == (tlsKey == null) && (tlsClientCa == null || tlsKey != null), "Give both tls_certificate and tls_key");
-    checkArgument(tlsKey == null || (listen != null && known.isLineLog()), "Only syslog can come over TLS");
+    checkArgument(
+        path == null
+            || !FollowedPath.isPattern(
+                known == LogFormat.BLOCKLIST ? path : path.resolveSibling("")),
+        "Only the name of a followed file can be a pattern, and not its folder or a blocklist");
+    checkArgument(
+        (tlsCertificate == null) == (tlsKey == null) && (tlsClientCa == null || tlsKey != null),
+        "Give both tls_certificate and tls_key");
+    checkArgument(
+        tlsKey == null || (listen != null && known.isLineLog()), "Only syslog can come over TLS");
     if (map != null) {
       checkArgument(known.isTable(), "Only the format jsonl takes a map");
       var _ = ColumnMapping.of(map);
@@ -73,7 +94,8 @@ public record LogSource(
 
   /** A source with a path or a listening address, and no other setting. */
   public static LogSource plain(String format, @Nullable Path path, @Nullable HostAndPort listen) {
-    return new LogSource(format, path, listen, null, null, null, null, null, null, null, null, null, null);
+    return new LogSource(
+        format, path, listen, null, null, null, null, null, null, null, null, null, null);
   }
 
   public List<IpNetwork> allowed() {

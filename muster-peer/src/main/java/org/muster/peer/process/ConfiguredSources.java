@@ -1,26 +1,28 @@
 package org.muster.peer.process;
-import java.time.ZoneId;
-import java.time.Duration;
-import java.time.Clock;
-import java.util.ArrayList;
-import org.muster.peer.configuration.LogSource;
-import java.net.URI;
-import org.muster.ingest.lines.LineOptions;
-import java.util.List;
-import org.muster.ingest.sources.Sources;
-import org.muster.peer.configuration.SiteConfiguration;
-import com.google.common.base.Strings;
-import org.muster.ingest.sources.ListeningAddress;
-import org.muster.ingest.lines.ColumnMapping;
-import org.muster.ingest.sources.BlocklistFeed;
-import org.muster.ingest.files.LogFormat;
-import org.muster.runtime.files.FileDisk;
-import java.nio.file.Path;
-import org.muster.ingest.sources.FollowedPath;
-import java.io.IOException;
-import org.muster.peer.access.ClientTls;
-import static java.util.Objects.requireNonNullElse;
+
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.ColumnMapping;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.sources.BlocklistFeed;
+import org.muster.ingest.sources.FollowedPath;
+import org.muster.ingest.sources.ListeningAddress;
+import org.muster.ingest.sources.Sources;
+import org.muster.peer.access.ClientTls;
+import org.muster.peer.configuration.LogSource;
+import org.muster.peer.configuration.SiteConfiguration;
+import org.muster.runtime.files.FileDisk;
 
 /** Turns a site's {@code [[sources]]} into running ones. */
 final class ConfiguredSources {
@@ -42,7 +44,11 @@ final class ConfiguredSources {
         sources.announce(followed(source));
       }
     }
-    sources.follow(configured.stream().filter(source -> source.path() != null).map(ConfiguredSources::followed).toList());
+    sources.follow(
+        configured.stream()
+            .filter(source -> source.path() != null)
+            .map(ConfiguredSources::followed)
+            .toList());
     loadBlocklists(configured.stream().filter(ConfiguredSources::isBlocklist).toList());
     sources.started();
   }
@@ -63,8 +69,10 @@ final class ConfiguredSources {
       if (list.url() == null) {
         files.add(requireNonNull(list.path()));
       } else {
-        Duration refresh = Duration.ofMinutes(requireNonNullElse(list.refreshMinutes(), REFRESH_MINUTES));
-        BlocklistFeed feed = new BlocklistFeed(URI.create(list.url()), refresh, stateFolder.resolve("feeds"));
+        Duration refresh =
+            Duration.ofMinutes(requireNonNullElse(list.refreshMinutes(), REFRESH_MINUTES));
+        BlocklistFeed feed =
+            new BlocklistFeed(URI.create(list.url()), refresh, stateFolder.resolve("feeds"));
         sources.fetch(feed);
         files.add(feed.copy());
       }
@@ -79,15 +87,24 @@ final class ConfiguredSources {
   }
 
   private static FollowedPath followed(LogSource source) {
-    return new FollowedPath(requireNonNull(source.path()), LogFormat.named(source.format()), options(source), Strings.nullToEmpty(source.device()));
+    return new FollowedPath(
+        requireNonNull(source.path()),
+        LogFormat.named(source.format()),
+        options(source),
+        Strings.nullToEmpty(source.device()));
   }
 
   private static ListeningAddress address(LogSource source) throws IOException {
     ListeningAddress.Tls tls = null;
     if (source.tlsCertificate() != null && source.tlsKey() != null) {
-      tls = new ListeningAddress.Tls(ClientTls.withCertificate(source.tlsCertificate(), source.tlsKey(), source.tlsClientCa()), source.tlsClientCa() != null);
+      tls =
+          new ListeningAddress.Tls(
+              ClientTls.withCertificate(
+                  source.tlsCertificate(), source.tlsKey(), source.tlsClientCa()),
+              source.tlsClientCa() != null);
     }
-    return new ListeningAddress(SiteConfiguration.socket(requireNonNull(source.listen())), source.allowed(), tls);
+    return new ListeningAddress(
+        SiteConfiguration.socket(requireNonNull(source.listen())), source.allowed(), tls);
   }
 
   private static LineOptions options(LogSource source) {

@@ -1,6 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.peer.api.ShipperCalls;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -35,6 +34,7 @@ import org.muster.peer.api.PseudonymCalls;
 import org.muster.peer.api.QueryCalls;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Routes;
+import org.muster.peer.api.ShipperCalls;
 import org.muster.peer.api.SiteCalls;
 import org.muster.peer.api.SourceCalls;
 import org.muster.peer.api.TableCalls;
@@ -383,7 +383,7 @@ final class Peer implements Closeable {
     PeerIntake intake = new PeerIntake(store, loop, stack.recovery(), resources);
     TableCalls.Intake metered = metrics.measure(intake, logs.statuses());
     TableCalls.addTo(routes, metered, resources.ingestThreads);
-ShipperCalls.addTo(routes, intake, logs::statusOfShippers);
+    ShipperCalls.addTo(routes, intake, logs::statusOfShippers);
     BatchCalls.addTo(routes, intake);
     ImportCalls.addTo(routes, metered, store::positions, resources.ingestThreads);
     SourceCalls.addTo(routes, logs.statuses());

@@ -2,16 +2,11 @@ package org.muster.peer.process;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Clock;
 import java.time.Duration;
-import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -20,18 +15,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.LogFormat;
-import org.muster.ingest.lines.LineOptions;
-import org.muster.ingest.sources.ListeningAddress;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.ingest.sources.Sources;
 import org.muster.peer.configuration.LogRetention;
-import org.muster.peer.configuration.LogSource;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.health.LogUpkeep;
-import org.muster.runtime.files.FileDisk;
 import org.muster.store.Compaction;
 import org.muster.store.HeldGroup;
 import org.muster.store.Retention;
@@ -75,7 +65,8 @@ final class PeerLogs implements Closeable {
     logKeeping = resources.logKeeping;
     sources = closer.register(new Sources(store));
     try {
-      new ConfiguredSources(sources, configuration.stateDir()).apply(requireNonNullElse(configuration.sources(), List.of()));
+      new ConfiguredSources(sources, configuration.stateDir())
+          .apply(requireNonNullElse(configuration.sources(), List.of()));
     } catch (IOException failure) {
       closer.close();
       throw failure;
