@@ -28,7 +28,11 @@ final class LoneSite implements AutoCloseable {
 
   static void configure(PactSite site, String sections) throws IOException {
     Files.writeString(
-        Path.of(site.pidFile()).resolveSibling(site.site() + ".toml"), sections, APPEND);
+        configurationOf(site), sections, APPEND);
+  }
+
+  static Path configurationOf(PactSite site) {
+    return Path.of(site.pidFile()).resolveSibling(site.site() + ".toml");
   }
 
   static int freeUdpPort() throws IOException {

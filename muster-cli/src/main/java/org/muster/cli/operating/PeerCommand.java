@@ -1,5 +1,7 @@
 package org.muster.cli.operating;
 
+import java.util.concurrent.CompletableFuture;
+import org.jline.utils.Signals;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "peer", description = "Run a site in the foreground. SIGTERM is a graceful leave.")
+@Command(name = "peer", description = "Run a site in the foreground. SIGTERM is a graceful leave, and SIGHUP reloads the sources and the policy.")
 public class PeerCommand implements Callable<Integer> {
   /**
    * The longest that leaving may take. Everything that was acknowledged is on disk already, so it
@@ -41,17 +43,35 @@ public class PeerCommand implements Callable<Integer> {
     for (Path path : paths) {
       files.addAll(ConfigurationFile.within(path));
     }
+    List<SiteConfiguration> sites = read(files);
+    if (sites.isEmpty()) {
+      throw new IOException("There is no *.toml file in " + paths.getFirst() + ".");
+    }
+    // A signal that comes during the start waits for its end.
+    CompletableFuture<PeerProcess> started = new CompletableFuture<>();
+    var _ = Signals.register("HUP", () -> reload(started.join(), files));
+    PeerProcess process = PeerProcess.start(sites, hooks(files));
+    started.complete(process);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
+    System.err.println(process.awaitFailure());
+    return RUNS_ELSEWHERE;
+  }
+
+  private static List<SiteConfiguration> read(List<Path> files) throws IOException {
     List<SiteConfiguration> sites = new ArrayList<>();
     for (Path file : files) {
       sites.add(ConfigurationFile.read(file));
     }
-    if (sites.isEmpty()) {
-      throw new IOException("There is no *.toml file in " + paths.getFirst() + ".");
+    return sites;
+  }
+
+  /** Each signal has a thread of its own. */
+  private static synchronized void reload(PeerProcess process, List<Path> files) {
+    try {
+      process.reload(read(files));
+    } catch (IOException wrong) {
+      LoggerFactory.getLogger(PeerCommand.class).error("The peer keeps its old configuration. {}", wrong.getMessage());
     }
-    PeerProcess process = PeerProcess.start(sites, hooks(files));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(process), "leave"));
-    System.err.println(process.awaitFailure());
-    return RUNS_ELSEWHERE;
   }
 
   /** The hooks for the sites that these files configure. */

@@ -35,7 +35,7 @@ final class DatagramReceiver implements Closeable {
 
   private final DatagramSocket socket;
   private final DatagramPacket packet = new DatagramPacket(new byte[1 << 16], 1 << 16);
-  private final ListeningAddress listener;
+  private volatile ListeningAddress listener;
   private final RecordSink sink;
   private final Handler handler;
   private final Poller poller;
@@ -52,6 +52,11 @@ final class DatagramReceiver implements Closeable {
     socket.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
     socket.setSoTimeout((int) TICK.toMillis());
     poller = new Poller(new SourceStatus(name), TICK, this::receive);
+  }
+
+  /** Takes datagrams from these senders from now on. */
+  void allow(ListeningAddress senders) {
+    listener = senders;
   }
 
   private boolean receive() throws IOException {

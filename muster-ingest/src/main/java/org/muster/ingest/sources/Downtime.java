@@ -25,6 +25,7 @@ final class Downtime implements Closeable {
   private final SiteStore store;
   private final List<RowQueue> queues = new CopyOnWriteArrayList<>();
   private Optional<Gap> leftByLastRun = Optional.empty();
+private boolean hasStarted;
 
   /** It has its own thread, since a listener's may be stuck in a commit. */
   private @Nullable Poller noting;
@@ -35,8 +36,8 @@ final class Downtime implements Closeable {
 
   /** Call it once the queue's listener is listening. */
   void endsFor(RowQueue queue) throws IOException {
-    if (noting == null) {
-      leftByLastRun = store.unstoredGaps().lastNote();
+    if (noting == null && !hasStarted) {
+leftByLastRun = store.unstoredGaps().lastNote();
     }
     leftByLastRun.map(Downtime::untilNow).ifPresent(queue::remark);
     queues.add(queue);
@@ -45,8 +46,20 @@ final class Downtime implements Closeable {
     }
   }
 
+  /** Call it once a listener has been removed, and its queue has committed everything. */
+  void forget(RowQueue queue) throws IOException {
+    if (noting != null && queues.equals(List.of(queue))) {
+      noting.close();
+      noting = null;
+      store.unstoredGaps().deleteNote();
+    }
+    queues.remove(queue);
+  }
+
   /** Records what the last run's listeners lost, if this run has none to do so. */
   void settleIfNoneListens() throws IOException {
+hasStarted = true;
+leftByLastRun = Optional.empty();
     Optional<Gap> left = queues.isEmpty() ? store.unstoredGaps().lastNote() : Optional.empty();
     if (left.isPresent()) {
       List<Gap> gaps = List.of(untilNow(left.get()));

@@ -81,7 +81,8 @@ final class RowQueue implements RecordSink, Closeable {
 
   private final Poller committer;
   private Supplier<List<Work>> followUps = List::of;
-  private long committedAtNanos = System.nanoTime();
+  private volatile boolean isRetired;
+private long committedAtNanos = System.nanoTime();
 
   RowQueue(SiteStore store, SourceStatus status) {
     this.store = store;
@@ -161,6 +162,11 @@ final class RowQueue implements RecordSink, Closeable {
   /** Asks before each round of commits for work that must follow the remarks made so far. */
   synchronized void followUpWith(Supplier<List<Work>> due) {
     followUps = due;
+  }
+
+  /** Says that the source is being removed, so that no gap can be left to the next start. */
+  void retire() {
+    isRetired = true;
   }
 
   @Override
@@ -244,7 +250,7 @@ final class RowQueue implements RecordSink, Closeable {
    * older disk would be recovering once it had its newest back.
    */
   private boolean isDue(Gap gap) {
-    return gap.cause() != GapCause.NOT_LISTENING || store.head().sequence() > sequenceAtStart;
+    return isRetired || gap.cause() != GapCause.NOT_LISTENING || store.head().sequence() > sequenceAtStart;
   }
 
   private void enqueueBatch(LogBatch batch) {

@@ -24,8 +24,18 @@ public final class Sources implements Closeable {
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
   private static final Duration FEEDS_TRIED_EVERY = Duration.ofMinutes(1);
 
-  private interface Binding {
-    Closeable open(RowQueue queue, String name) throws IOException;
+  /** A source that listens. Closing it commits what it holds. */
+  public interface Listener extends Closeable {
+    /** Takes other senders, certificates and options. Its sockets stay open, so nothing is lost. */
+    void reconfigure(ListeningAddress address, LineOptions options);
+  }
+
+  private interface Binding<T> {
+    T open(RowQueue queue, String name) throws IOException;
+  }
+
+  private interface Change<T> {
+    void apply(T server, ListeningAddress address, LineOptions options);
   }
 
   private final SiteStore store;
@@ -34,6 +44,10 @@ public final class Sources implements Closeable {
   private final Downtime downtime;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
+
+/** The listeners and the blocklists' threads, with the oldest first. */
+private final List<Closeable> running = new CopyOnWriteArrayList<>();
+
   private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
 
   public Sources(SiteStore store) {
@@ -55,9 +69,10 @@ public final class Sources implements Closeable {
     followers.follow(files);
   }
 
-  /** Keeps the feed's copy fresh. */
-  public void fetch(BlocklistFeed feed) {
-    closer.register(new Poller(add(feed.name(), false), FEEDS_TRIED_EVERY, feed::step));
+  /** Keeps the feed's copy fresh, until the result is closed. */
+  public Closeable fetch(BlocklistFeed feed) {
+    SourceStatus status = add(feed.name(), false);
+    return removable(status, new Poller(status, FEEDS_TRIED_EVERY, feed::step));
   }
 
   /** Returns the status that all shippers of a format share. Thread-safe. */
@@ -69,37 +84,39 @@ public final class Sources implements Closeable {
    * Keeps the blocklist equal to these files. A site has one blocklist, so all its files must be
    * given in one call.
    */
-  public void loadBlocklists(List<Path> files, LineOptions options) throws IOException {
+  public Closeable loadBlocklists(List<Path> files, LineOptions options) throws IOException {
     SourceStatus status = add("blocklist", false);
-    closer.register(
-        new Poller(status, LOOK_EVERY, new BlocklistLoader(files, options, store, status)::step));
+    return removable(status, new Poller(status, LOOK_EVERY, new BlocklistLoader(files, options, store, status)::step));
   }
 
   /** Collects NetFlow v5, v9 and IPFIX over UDP. */
-  public void collectFlows(ListeningAddress listener, Disk templates) throws IOException {
+  public Listener collectFlows(ListeningAddress listener, Disk templates) throws IOException {
     NetflowCollector collector =
         collectors.computeIfAbsent(
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
-    listen(
-        "netflow " + listener,
-        (queue, name) -> new DatagramReceiver(listener, name, queue, collector.handlerFor(queue)));
+    return listen("netflow " + listener,
+        (queue, name) -> {
+          DatagramReceiver.Handler handler = collector.handlerFor(queue);
+          try {
+            return new DatagramReceiver(listener, name, queue, handler);
+          } catch (IOException unbound) {
+            handler.stopped();
+            throw unbound;
+          }
+        }, (receiver, address, _) -> receiver.allow(address));
   }
 
   /** Collects sFlow v5 over UDP. The clock gives each sample its time. */
-  public void collectSamples(ListeningAddress listener, Clock clock) throws IOException {
-    listen(
+  public Listener collectSamples(ListeningAddress listener, Clock clock) throws IOException {
+    return listen(
         "sflow " + listener,
         (queue, name) ->
-            new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)));
+            new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)), (receiver, address, _) -> receiver.allow(address));
   }
 
-  public void serveSyslog(ListeningAddress listener, LogFormat format, LineOptions options)
+  public Listener serveSyslog(ListeningAddress listener, LogFormat format, LineOptions options)
       throws IOException {
-    listen(
-        format + " " + listener,
-        (queue, name) ->
-            new SyslogServer(
-                listener, name, () -> format.newParser(name, options.asLive()), queue));
+    return listen(format + " " + listener, (queue, name) -> new SyslogServer(listener, name, format, options, queue), SyslogServer::reconfigure);
   }
 
   /** Call it once all of the site's sources have been added. */
@@ -114,20 +131,50 @@ public final class Sources implements Closeable {
 
   @Override
   public void close() throws IOException {
-    closer.close();
+    running.forEach(closer::register);
+running.clear();
+closer.close();
   }
 
-  private void listen(String name, Binding binding) throws IOException {
-    RowQueue queue = closer.register(new RowQueue(store, add(name, true)));
+  private <T extends Closeable> Listener listen(String name, Binding<T> binding, Change<T> change) throws IOException {
+    SourceStatus status = add(name, true);
+    Closer parts = Closer.create();
+    Closeable removal = removable(status, parts);
+    RowQueue queue = parts.register(new RowQueue(store, status));
+    T server;
     try {
-      closer.register(binding.open(queue, name));
-    } catch (BindException taken) {
+      server = parts.register(binding.open(queue, name));
+    } catch (IOException taken) {
+      removal.close();
       throw new IOException(
           "Cannot listen for %s (%s): stop what is using that port, or configure another."
               .formatted(name, taken.getMessage()),
           taken);
     }
     downtime.endsFor(queue);
+    return new Listener() {
+      @Override
+      public void reconfigure(ListeningAddress address, LineOptions options) {
+        change.apply(server, address, options);
+      }
+
+      @Override
+      public void close() throws IOException {
+        queue.retire();
+        removal.close();
+        downtime.forget(queue);
+      }
+    };
+  }
+
+  /** Returns what stops the source and takes it off the list. */
+  private Closeable removable(SourceStatus status, Closeable source) {
+    running.add(source);
+    return () -> {
+      running.remove(source);
+      statuses.remove(status);
+      source.close();
+    };
   }
 
   private SourceStatus add(String name, boolean continuous) {

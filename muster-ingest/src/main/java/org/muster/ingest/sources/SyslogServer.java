@@ -1,5 +1,8 @@
 package org.muster.ingest.sources;
 
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.Entry.comparingByValue;
@@ -54,29 +57,45 @@ final class SyslogServer implements Closeable {
    */
   private static final int COUNTED_FRAME_START = 9;
 
-  private final ListeningAddress listener;
-  private final SyslogParsers parsers;
+  private final Function<LineOptions, SyslogParsers> parsersFor;
+  private final @Nullable DatagramReceiver datagrams;
+  private volatile ListeningAddress listener;
+  private volatile SyslogParsers parsers;
+  private LineOptions options;
   private final RowQueue queue;
   private final Closer closer = Closer.create();
 
   /** The open connections, with the {@link System#nanoTime} of each one's last message. */
   private final Map<Socket, Long> connections = new ConcurrentHashMap<>();
 
-  SyslogServer(ListeningAddress listener, String name, Supplier<LineParser> parsers, RowQueue queue)
+  SyslogServer(ListeningAddress listener, String name, LogFormat format, LineOptions options, RowQueue queue)
       throws IOException {
     this.listener = listener;
-    this.parsers = new SyslogParsers(parsers);
+    this.options = options;
+    parsersFor = chosen -> new SyslogParsers(() -> format.newParser(name, chosen.asLive()));
+    parsers = parsersFor.apply(options);
     this.queue = queue;
     try {
-      if (listener.tls() == null) {
-        closer.register(new DatagramReceiver(listener, name, queue, this::read));
-      }
+      datagrams = listener.tls() != null ? null : closer.register(new DatagramReceiver(listener, name, queue, this::read));
       ServerSocket server = closer.register(new ServerSocket());
       server.bind(listener.address(), MOST_CONNECTIONS);
       Thread.ofVirtual().name(name).start(() -> acceptAll(server));
     } catch (IOException e) {
       closer.close();
       throw e;
+    }
+  }
+
+  /** Open connections go on, but one whose sender is no longer allowed ends at its next message. */
+  void reconfigure(ListeningAddress address, LineOptions chosen) {
+    listener = address;
+    if (datagrams != null) {
+      datagrams.allow(address);
+    }
+    // New parsers would not know the headers that senders have sent, and such formats have no options.
+    if (!chosen.equals(options) && !parsers.forConnection().readsHeaders()) {
+      options = chosen;
+      parsers = parsersFor.apply(chosen);
     }
   }
 
@@ -162,6 +181,10 @@ final class SyslogServer implements Closeable {
         while (queue.isCrowded() && !socket.isClosed()) {
           Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
+        if (!listener.admits(socket.getInetAddress(), queue)) {
+          return;
+        }
+        parser = parser.readsHeaders() ? parser : parsers.forConnection();
         if (fits(message, sender)) {
           parser.accept(message, () -> sender, sink);
         }

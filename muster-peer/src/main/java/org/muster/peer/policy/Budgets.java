@@ -46,7 +46,7 @@ final class Budgets {
   }
 
   private final Loop loop;
-  private final Policy policy;
+  private volatile Policy policy;
   private volatile ToIntFunction<String> granted = _ -> 1;
   private final Map<String, Account> accounts = new HashMap<>();
 
@@ -191,4 +191,8 @@ final class Budgets {
   private static long rounded(long amount, RoundingMode mode) {
     return new BigDecimal(amount).round(new MathContext(2, mode)).longValue();
   }
+
+void enforce(Policy changed) {
+policy = changed;
+}
 }

@@ -22,7 +22,7 @@ public final class Meters {
   /** A question's queries, of which there is one for each pass, and what they were charged here. */
   private record Meter(List<Query> queries, Map<Resource, Long> charged) {}
 
-  private final Policy policy;
+  private volatile Policy policy;
   private final Map<Analyst, Meter> meters = new HashMap<>();
 
   Meters(Policy policy) {
@@ -97,4 +97,8 @@ public final class Meters {
     }
     return Math.min(1, largest);
   }
+
+void enforce(Policy changed) {
+policy = changed;
+}
 }

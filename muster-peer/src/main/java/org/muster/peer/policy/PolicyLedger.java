@@ -69,7 +69,7 @@ public final class PolicyLedger implements AutoCloseable {
 
   private final Loop loop;
   private final Disk disk;
-  private final Policy policy;
+  private volatile Policy policy;
   private final AuditLog log;
   private final RecentQuestions recent;
   private final Budgets budgets;
@@ -161,6 +161,13 @@ public final class PolicyLedger implements AutoCloseable {
 
   public Policy policy() {
     return policy;
+  }
+
+  /** Holds later questions to another policy. What askers have taken this hour still counts. */
+  public void enforce(Policy changed) {
+    policy = changed;
+    budgets.enforce(changed);
+    meters.enforce(changed);
   }
 
   public Meters meters() {

@@ -1,5 +1,11 @@
 package org.muster.peer.process;
 
+import java.util.Set;
+import com.google.common.net.HostAndPort;
+import com.google.common.io.Closer;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,46 +30,89 @@ import org.muster.peer.configuration.LogSource;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.runtime.files.FileDisk;
 
-/** Turns a site's {@code [[sources]]} into running ones. */
+/** Turns a site's {@code [[sources]]} into running ones, at the start and at each reload. */
 final class ConfiguredSources {
   private static final int REFRESH_MINUTES = 60;
 
+  /** What a listener cannot change while its sockets are open. */
+  private record Port(HostAndPort address, LogFormat format, boolean hasTls) {
+    Port(LogSource source) {
+      this(requireNonNull(source.listen()), LogFormat.named(source.format()), source.tlsKey() != null);
+    }
+  }
+
   private final Sources sources;
   private final Path stateFolder;
+  private final Map<Port, Sources.Listener> listeners = new HashMap<>();
+  private List<FollowedPath> followed = List.of();
+  private List<LogSource> blocklists = List.of();
+  private Closer blocklistThreads = Closer.create();
 
   ConfiguredSources(Sources sources, Path stateFolder) {
     this.sources = sources;
     this.stateFolder = stateFolder;
   }
 
+  /** Makes these the site's sources. If one of them cannot be started, nothing changes. */
   void apply(List<LogSource> configured) throws IOException {
-    for (LogSource source : configured) {
-      if (source.listen() != null) {
-        listen(source);
-      } else if (!isBlocklist(source)) {
-        sources.announce(followed(source));
+    Map<Port, Sources.Listener> wanted = new HashMap<>();
+    List<Runnable> changes = new ArrayList<>();
+    try {
+      for (LogSource source : configured) {
+        prepare(source, wanted, changes);
       }
+    } catch (IOException failure) {
+      closeAllBut(listeners.keySet(), wanted);
+      sources.follow(followed);
+      throw failure;
     }
-    sources.follow(
-        configured.stream()
-            .filter(source -> source.path() != null)
-            .map(ConfiguredSources::followed)
-            .toList());
+    changes.forEach(Runnable::run);
+    listeners.putAll(wanted);
+    followed = configured.stream().filter(source -> source.path() != null).map(ConfiguredSources::followed).toList();
+    sources.follow(followed);
     loadBlocklists(configured.stream().filter(ConfiguredSources::isBlocklist).toList());
-    sources.started();
+    closeAllBut(wanted.keySet(), listeners);
   }
 
-  private void listen(LogSource source) throws IOException {
+  /** Does all that may fail for one source, and disturbs none that is running. */
+  private void prepare(LogSource source, Map<Port, Sources.Listener> wanted, List<Runnable> changes) throws IOException {
+    if (source.listen() != null) {
+      Port port = new Port(source);
+      Sources.Listener running = wanted.containsKey(port) ? null : listeners.get(port);
+      ListeningAddress address = address(source);
+      wanted.put(port, running == null ? listen(source, address) : running);
+      if (running != null) {
+        changes.add(() -> running.reconfigure(address, options(source)));
+      }
+    } else if (!isBlocklist(source)) {
+      sources.announce(followed(source));
+    }
+  }
+
+  private static void closeAllBut(Set<Port> kept, Map<Port, Sources.Listener> all) throws IOException {
+    try (Closer closer = Closer.create()) {
+      for (Port port : Sets.difference(all.keySet(), kept).immutableCopy()) {
+        closer.register(all.remove(port));
+      }
+    }
+  }
+
+  private Sources.Listener listen(LogSource source, ListeningAddress address) throws IOException {
     LogFormat format = LogFormat.named(source.format());
-    ListeningAddress address = address(source);
-    switch (format) {
+    return switch (format) {
       case NETFLOW -> sources.collectFlows(address, new FileDisk(stateFolder.resolve("templates")));
       case SFLOW -> sources.collectSamples(address, options(source).clock());
       default -> sources.serveSyslog(address, format, options(source));
-    }
+    };
   }
 
   private void loadBlocklists(List<LogSource> lists) throws IOException {
+    if (lists.equals(blocklists)) {
+      return;
+    }
+    blocklistThreads.close();
+    blocklistThreads = Closer.create();
+    blocklists = List.of();
     List<Path> files = new ArrayList<>();
     for (LogSource list : lists) {
       if (list.url() == null) {
@@ -73,13 +122,14 @@ final class ConfiguredSources {
             Duration.ofMinutes(requireNonNullElse(list.refreshMinutes(), REFRESH_MINUTES));
         BlocklistFeed feed =
             new BlocklistFeed(URI.create(list.url()), refresh, stateFolder.resolve("feeds"));
-        sources.fetch(feed);
+        blocklistThreads.register(sources.fetch(feed));
         files.add(feed.copy());
       }
     }
     if (!files.isEmpty()) {
-      sources.loadBlocklists(files, new LineOptions(Clock.system(ZoneId.systemDefault()), null));
-    }
+      blocklistThreads.register(sources.loadBlocklists(files, new LineOptions(Clock.system(ZoneId.systemDefault()), null)));
+}
+blocklists = lists;
   }
 
   private static boolean isBlocklist(LogSource source) {

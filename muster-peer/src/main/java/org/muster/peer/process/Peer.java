@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import org.muster.peer.policy.Policy;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -422,6 +423,27 @@ final class Peer implements Closeable {
               SiteConfiguration.socket(listen),
               new PostgresServer.Services(
                   logged, engine::computeAlone, callers, tls, resources.clientMemory)));
+    }
+  }
+
+  /** Takes this site's sources and policy from its new configuration, or logs why it does not. */
+  void reload(List<SiteConfiguration> sites) {
+    String site = configuration.site();
+    try {
+      SiteConfiguration wanted = sites.stream().filter(each -> each.site().equals(site)).findFirst()
+          .orElseThrow(() -> new IOException("No file configures it any more."));
+      List<String> fixed = SiteRules.needingARestart(configuration, wanted);
+      if (!fixed.isEmpty()) {
+        throw new IOException("Only a restart can change " + String.join(", ", fixed) + ".");
+      }
+      Policy policy = SiteRules.policy(wanted);
+      logs.runSourcesOf(wanted);
+      loop.execute(() -> {
+            ledger.enforce(policy);
+            LOG.info("{} has reloaded its sources and its policy", site);
+          });
+    } catch (IOException refusal) {
+      LOG.error("{} keeps its old configuration. {}", site, refusal.getMessage());
     }
   }
 

@@ -44,6 +44,7 @@ final class PeerLogs implements Closeable {
   private final Compaction compaction;
   private final ScheduledExecutorService logKeeping;
   private final Sources sources;
+private final ConfiguredSources configured;
 
   /** Whether a step of compaction is waiting for the thread. Only that thread touches it. */
   private boolean compacting;
@@ -64,9 +65,10 @@ final class PeerLogs implements Closeable {
     compaction = new Compaction(store);
     logKeeping = resources.logKeeping;
     sources = closer.register(new Sources(store));
-    try {
-      new ConfiguredSources(sources, configuration.stateDir())
-          .apply(requireNonNullElse(configuration.sources(), List.of()));
+    configured = new ConfiguredSources(sources, configuration.stateDir());
+try {
+runSourcesOf(configuration);
+sources.started();
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -87,6 +89,10 @@ final class PeerLogs implements Closeable {
             TIDY_EVERY_SECONDS,
             TimeUnit.SECONDS);
     closer.register(() -> regularly.cancel(false));
+  }
+
+  synchronized void runSourcesOf(SiteConfiguration configuration) throws IOException {
+    configured.apply(requireNonNullElse(configuration.sources(), List.of()));
   }
 
   double shareOfSizeLimit() {
@@ -113,7 +119,7 @@ final class PeerLogs implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     closer.close();
   }
 

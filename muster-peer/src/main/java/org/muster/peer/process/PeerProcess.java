@@ -131,6 +131,11 @@ public final class PeerProcess implements Closeable {
     }
   }
 
+  /** Has each peer take its new sources and policy. One whose configuration is wrong keeps the old. */
+  public void reload(List<SiteConfiguration> sites) {
+    peers.forEach(peer -> peer.reload(sites));
+  }
+
   /** Blocks until one of the peers cannot go on, and returns why. */
   public String awaitFailure() {
     for (Peer peer : peers) {

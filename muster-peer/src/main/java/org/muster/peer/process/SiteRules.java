@@ -1,5 +1,9 @@
 package org.muster.peer.process;
 
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,7 +32,7 @@ final class SiteRules {
 
   private SiteRules() {}
 
-  private static Policy policy(SiteConfiguration site) throws IOException {
+  static Policy policy(SiteConfiguration site) throws IOException {
     Rules rules = rules(site);
     try {
       Policy policy = Boolean.TRUE.equals(rules.unlimited()) ? Policy.UNLIMITED : standard(site);
@@ -90,7 +94,7 @@ final class SiteRules {
    */
   static Pseudonyms pseudonyms(SiteConfiguration site, SigningKey key) throws IOException {
     Rules rules = rules(site);
-    if (!requireNonNullElse(rules.mask(), !Boolean.TRUE.equals(rules.unlimited()))) {
+    if (!masks(rules)) {
       return Pseudonyms.NONE;
     }
     try {
@@ -101,6 +105,30 @@ final class SiteRules {
     } catch (IllegalArgumentException mistake) {
       throw inPolicy(site, mistake);
     }
+  }
+
+  private static boolean masks(Rules rules) {
+    return requireNonNullElse(rules.mask(), !Boolean.TRUE.equals(rules.unlimited()));
+  }
+
+  /** Names the settings that differ, and that a running peer cannot take. */
+  static List<String> needingARestart(SiteConfiguration running, SiteConfiguration wanted) {
+    Map<String, Function<SiteConfiguration, @Nullable Object>> fixed = new LinkedHashMap<>();
+    fixed.put("state_dir", SiteConfiguration::stateDir);
+    fixed.put("pid_file", SiteConfiguration::pidFile);
+    fixed.put("networks", SiteConfiguration::ownNetworks);
+    fixed.put("identity", SiteConfiguration::identity);
+    fixed.put("links", SiteConfiguration::links);
+    fixed.put("api", SiteConfiguration::api);
+    fixed.put("sql", SiteConfiguration::sql);
+    fixed.put("retention", SiteConfiguration::retention);
+    fixed.put("context", SiteConfiguration::contextDatabases);
+    fixed.put("policy.mask", site -> masks(rules(site)));
+    fixed.put("policy.memory_megabytes", site -> rules(site).memoryMegabytes());
+    fixed.put("policy.scan_cores", site -> rules(site).scanCores());
+    fixed.put("policy.audit_megabytes", SiteConfiguration::auditBytes);
+    fixed.values().removeIf(setting -> Objects.equals(setting.apply(running), setting.apply(wanted)));
+    return List.copyOf(fixed.keySet());
   }
 
   private static IOException inPolicy(SiteConfiguration site, IllegalArgumentException mistake) {
