@@ -62,23 +62,9 @@ public final class QueryCalls {
           if (question.isLocal() && !call.caller().rights().contains(Right.LOCAL)) {
             throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
           }
-          ask(call.exchange(), after(question, Duration.ofNanos(System.nanoTime() - arrivedAt)));
-        });
-  }
-
-  /** The time that it took to read a question's lists counts against its deadline. */
-  private static Question after(Question question, Duration taken) {
-    long left = Math.max(1, question.terms().getDeadlineMillis() - taken.toMillis());
-    return question.lists().isEmpty()
-        ? question
-        : new Question(
-            question.analyst(),
-            question.sql(),
-            question.asOfMillis(),
-            question.terms().toBuilder().setDeadlineMillis(left).build(),
-            question.lists(),
-            question.isLocal());
-  }
+          // The time that it took to read a question's lists counts against its deadline.
+Duration taken = Duration.ofNanos(System.nanoTime() - arrivedAt);
+ask(call.exchange(), question.lists().isEmpty() ? question : question.after(taken)); }); }
 
   private void ask(Exchange exchange, Question question) {
     if (exchange.header("Accept").orElse("").contains("text/event-stream")) {

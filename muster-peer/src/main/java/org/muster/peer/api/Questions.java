@@ -1,5 +1,8 @@
 package org.muster.peer.api;
 
+import java.util.stream.Stream;
+import java.time.Duration;
+import org.muster.core.query.Warning;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
@@ -31,10 +34,22 @@ public interface Questions {
       long asOfMillis,
       Terms terms,
       List<AttachedList> lists,
-      boolean isLocal) {
+      boolean isLocal, List<Warning> warnings) {
+public Question(String analyst, String sql, long asOfMillis, Terms terms, List<AttachedList> lists, boolean isLocal) { this(analyst, sql, asOfMillis, terms, lists, isLocal, List.of()); }
+
     public Question(String analyst, String sql, long asOfMillis, Terms terms) {
       this(analyst, sql, asOfMillis, terms, List.of(), false);
     }
+
+/** The same question, once so much of its time has gone. */
+public Question after(Duration taken) {
+long left = Math.max(1, terms.getDeadlineMillis() - taken.toMillis());
+return new Question(analyst, sql, asOfMillis, terms.toBuilder().setDeadlineMillis(left).build(), lists, isLocal, warnings);
+}
+
+public Question reading(AnswerTable table) {
+return new Question(analyst, sql, asOfMillis, terms, Stream.concat(lists.stream(), Stream.of(table.list())).toList(), isLocal, Stream.concat(warnings.stream(), table.warnings().stream()).toList());
+}
   }
 
   /**

@@ -25,8 +25,7 @@ final class Cautioner {
   /** The query that an EXPLAIN is about, as it would be put in one pass. */
   private volatile @Nullable Query explained;
 
-  void read(QueryTree question, List<Member> asked) {
-    ofText = DoubtfulTests.in(question, asked);
+  void read(Questions.Question question, QueryTree tree, List<Member> asked) { ofText = DoubtfulTests.in(tree, asked).toBuilder().addAllWarnings(question.warnings()).build();
   }
 
   /** Adds the times that the plan reads. */

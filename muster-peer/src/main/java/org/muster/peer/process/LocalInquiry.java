@@ -109,7 +109,7 @@ final class LocalInquiry implements Lanes.Work {
                   Instant.ofEpochMilli(question.asOfMillis()),
                   new CostEstimator(site.statistics().get(), 1),
                   tree ->
-                      cautioner.read(
+                      cautioner.read(question, 
                           tree, site.roster().get().find(site.name()).stream().toList()));
       Query planned =
           query

@@ -1,5 +1,6 @@
 package org.muster.peer.process;
 
+import org.muster.sql.lists.AnswerReferences;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,23 +12,24 @@ import org.muster.peer.api.Verdict;
 import org.muster.sql.InvalidQueryException;
 
 /** Keeps a local question at this site, and sends any other to the pact. */
-record RoutedQuestions(LocalInquiry.Site site, Questions pact) implements Questions {
+record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers earlier) implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question) {
-    return question.isLocal() ? site.ask(question) : pact.ask(question);
+    return earlier.attachAndAsk(question, question.isLocal() ? site::ask : pact::ask);
   }
 
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
-    return question.isLocal() ? site.ask(question) : pact.ask(question, watcher);
+    return earlier.attachAndAsk(question, question.isLocal() ? site::ask : whole -> pact.ask(whole, watcher));
   }
 
   @Override
   public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
-    return question.isLocal()
-        ? CompletableFuture.completedFuture(
-            new Verdict.Invalid(new InvalidQueryException(LOCAL_CANNOT_STAND)))
-        : pact.askAndStoreIf(question, test);
+    if (question.isLocal() || !AnswerReferences.idsIn(question.sql()).isEmpty()) {
+String why = question.isLocal() ? LOCAL_CANNOT_STAND : "A standing question cannot read an earlier answer. Export that, and attach the file.";
+return CompletableFuture.completedFuture(new Verdict.Invalid(new InvalidQueryException(why)));
+}
+return pact.askAndStoreIf(question, test);
   }
 
   @Override

@@ -1042,6 +1042,7 @@ components:
         as_of: {type: string, format: date-time, description: What now() means.}
         local: {type: boolean, default: false, description: "Ask this site's own logs alone, unmasked and under no budget. It needs the right `local`."}
         sites: {$ref: "#/components/schemas/Sites"}
+        parameters: {type: array, items: {type: [string, integer, boolean, "null"]}, description: "The values of $1, $2 and so on."}
         require_sites: {type: array, items: {type: string}, description: Refuse unless these are covered.}
         max_lag_ms: {type: integer, minimum: 0, description: A site whose newest record is older is missing as stale.}
         tables:

@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { table } from "./answer/table.js";
 import { byId, element, paragraph } from "./dom.js";
 import { count } from "./format.js";
-import { audit, budgets, grants } from "./site.js";
+import { audit, budgets, grants, sources } from "./site.js";
 import { showDialog, tabs } from "./widgets.js";
 
 const EVERY_MILLIS = 15_000;
@@ -17,12 +17,14 @@ export function watchHealth() {
 
 async function examine() {
   try {
-    const [status, health] = await Promise.all([get("/v1/status"), get("/v1/health")]);
+    const signal = AbortSignal.timeout(EVERY_MILLIS);
+    const [status, health] = await Promise.all([get("/v1/status", signal), get("/v1/health", signal)]);
     const state = status.recovering ? "recovering" : status.ready ? "ready" : "not ready";
     const problems = health.problems.map((problem) => problem.message ?? problem);
     return { summary: `${status.site} is ${state}, one of ${count(status.members)} members`, problems };
   } catch (error) {
-    return { summary: "This peer cannot be reached", problems: [error.message] };
+    const isRevoked = error.details?.code === "unauthorized";
+    return { summary: isRevoked ? "This token has been revoked" : "This peer cannot be reached", problems: [error.message] };
   }
 }
 
@@ -40,7 +42,7 @@ async function showDetails() {
     element("ul", {}, ...findings.map((finding) => element("li", {}, finding))),
     table(["counter", "value"], Object.entries(counters)),
   ];
-  const views = { Health: health, Budgets: budgets, Audit: audit, Grants: grants };
+  const views = { Health: health, Sources: sources, Budgets: budgets, Audit: audit, Grants: grants };
   const list = element("div", { role: "tablist" });
   const panel = element("div", { role: "tabpanel" });
   showDialog(summary, list, panel);

@@ -28,7 +28,7 @@ async function enter() {
     learnMembers(members);
     learnSchema(schema);
   } catch (error) {
-    byId("sign-in-error").textContent = token.get() ? error.message : "";
+    byId("sign-in-error").textContent = token.get() ? whyNotSignedIn(error) : "";
     if (error.details?.code === "unauthorized") token.forget();
     byId("sign-in").hidden = false;
     byId("token").focus();
@@ -47,6 +47,13 @@ async function enter() {
   watchHealth();
   drawMap();
   followLocation();
+}
+
+/** @param {Error & {details?: {code: string}}} error */
+function whyNotSignedIn(error) {
+  if (error.details?.code !== "unauthorized") return error.message;
+  const hint = fragment().has("answer") ? " If you belong to another site, paste this link into your own console." : "";
+  return `That is not one of this site's tokens.${hint}`;
 }
 
 function offerZones() {
@@ -74,7 +81,8 @@ byId("theme").onclick = () => {
 };
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  token.set(byId("token").value.trim(), byId("remember").checked);
+  // Quotes and spaces come along when a token is pasted from a message.
+  token.set(byId("token").value.replace(/[^!-~]|["']/g, ""), byId("remember").checked);
   enter();
 };
 byId("sign-out").onclick = () => {

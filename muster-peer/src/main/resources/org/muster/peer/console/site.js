@@ -1,6 +1,6 @@
 // The views of this site in the dialog behind the header's button: its budgets, and what its administrator sees.
 import { table } from "./answer/table.js";
-import { get, send } from "./api.js";
+import { ask, get, send } from "./api.js";
 import { button, element, paragraph } from "./dom.js";
 import { count, HOUR, time, zone } from "./format.js";
 import { field } from "./widgets.js";
@@ -27,6 +27,36 @@ export async function budgets() {
     paragraph("faint", "What each site will still release to ours in this hour. At most 64 sites are shown."),
     table(["site", ...RULES], sites.map(row)),
   ];
+}
+
+const RECENT_RECORDS = ["flows", "firewall"]
+  .map((log) => `SELECT '${log}' AS log, count(*) AS last_hour,
+    count(*) FILTER (WHERE ts > now() - INTERVAL '5 minutes') AS last_5_minutes, max(ts) AS newest
+    FROM ${log} WHERE ts > now() - INTERVAL '1 hour'`)
+  .join(" UNION ALL ");
+
+export async function sources() {
+  const [all, recent] = await Promise.all([get("/v1/sources"), ask({ sql: RECENT_RECORDS, local: true })]);
+  const { held_records = 0, gaps = [] } = recent.manifest.covered[0];
+  const exporters = all.sources.flatMap((/** @type {{name: string, exporters?: object[]}} */ { name, exporters }) =>
+    (exporters ?? []).map((exporter) => ({ name, ...exporter })),
+  );
+  return [
+    table(recent.columns, recent.rows),
+    paragraph("", `Records held in doubt: ${count(held_records)}. Gaps in the last hour: ${gaps.length}.`),
+    listing(gaps, "from to cause records"),
+    listing(all.sources, "name stored skipped trouble"),
+    listing(exporters, "name address records_in_last_minute seconds_since_last_record lost_records lost_datagrams"),
+  ];
+}
+
+/**
+ * @param {Record<string, unknown>[]} entries
+ * @param {string} fields with spaces between
+ */
+function listing(entries, fields) {
+  const names = fields.split(" ");
+  return entries.length ? table(names, entries.map((entry) => names.map((name) => entry[name] ?? ""))) : "";
 }
 
 export async function audit() {

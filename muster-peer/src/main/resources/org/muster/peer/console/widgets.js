@@ -25,7 +25,7 @@ export function dialogForm(submitLabel, submit, ...fields) {
       await submit();
       closeDialog();
     } catch (error) {
-      problem.textContent = error.message;
+      problem.textContent = error instanceof TypeError ? `The peer cannot be reached (${error.message}).` : error.message;
     } finally {
       confirm.disabled = false;
     }

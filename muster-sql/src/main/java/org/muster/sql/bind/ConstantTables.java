@@ -1,5 +1,6 @@
 package org.muster.sql.bind;
 
+import org.muster.sql.lists.AnswerReferences;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,11 +59,12 @@ final class ConstantTables {
     if (function.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
       return series(arguments, scope, name);
     }
-    return ListTables.networks(function, arguments, scope)
+    if (function.equals(AnswerReferences.FUNCTION)) { return ListTables.storedAnswer(arguments, scope); }
+return ListTables.networks(function, arguments, scope)
         .orElseThrow(
             () ->
                 new Rejection(
-                    "the only table functions are generate_series(from, to, step), unnest(ARRAY[...]), as_networks(...) and country_networks(...)"));
+                    "the only table functions are generate_series(from, to, step), unnest(ARRAY[...]), muster_answer('ID'), as_networks(...) and country_networks(...)"));
   }
 
   /** The type that an array's elements would have, if it had any. */

@@ -1,5 +1,7 @@
 package org.muster.sql.bind;
 
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.lists.AnswerReferences;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Arrays;
@@ -34,7 +36,12 @@ final class ListTables {
         list.columnNames());
   }
 
-  /** The table, if the function is one of those that select networks. */
+  static QueryTree storedAnswer(List<Syntax> arguments, NameScope scope) {
+Object id = arguments.size() == 1 ? TermBinder.constant(arguments.getFirst(), scope, SqlType.TEXT).value() : null;
+return scan(scope.statement().attachments().find(AnswerReferences.listName(String.valueOf(id))).orElseThrow(() -> new Rejection("write muster_answer('ID'), with the ID in quotes")));
+}
+
+/** The table, if the function is one of those that select networks. */
   static Optional<QueryTree> networks(String name, List<Syntax> arguments, NameScope scope) {
     return Arrays.stream(NetworkDirectory.Function.values())
         .filter(function -> function.sqlName.equals(name))

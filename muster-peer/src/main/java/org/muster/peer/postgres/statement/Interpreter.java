@@ -1,5 +1,6 @@
 package org.muster.peer.postgres.statement;
 
+import org.muster.sql.lists.AnswerReferences;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.muster.sql.tree.SqlType;
 
 /** Dispatches each statement of one connection to the pact, the catalogue or the session. */
 public final class Interpreter {
-  private static final String ANSWER = "muster_answer";
+  private static final String ANSWER = AnswerReferences.FUNCTION;
 
   private final SessionCommands session;
   private final PactQuestions pact;
@@ -40,7 +41,7 @@ public final class Interpreter {
       return catalogue.query(session.setConfiguration(statement, true));
     }
     session.noteQuery();
-    if (statement.find(ANSWER, "(") >= 0) {
+    if (isBareAnswer(statement)) {
       return storedAnswer(statement);
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
       Call call = Call.in(statement, ManifestList.NAME);
@@ -56,7 +57,7 @@ public final class Interpreter {
       return session.describe(statement);
     } else if (SessionCommands.setsConfiguration(statement)) {
       return catalogue.query(session.setConfiguration(statement, false)).fields();
-    } else if (statement.find(ANSWER, "(") >= 0) {
+    } else if (isBareAnswer(statement)) {
       return storedAnswer(statement).fields();
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
       return pact.describe(
@@ -115,7 +116,7 @@ public final class Interpreter {
     SqlText statement = Catalogue.expandShorthand(Cursors.queryOf(given));
     if (SessionCommands.covers(statement)
         || SessionCommands.setsConfiguration(statement)
-        || statement.find(ANSWER, "(") >= 0) {
+        || isBareAnswer(statement)) {
       return Map.of();
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
       List<AttachedList> all = new ArrayList<>(lists);
@@ -143,11 +144,14 @@ public final class Interpreter {
     pact.cancel();
   }
 
-  private Result storedAnswer(SqlText statement) throws SqlError {
+  /** Such a statement shows the answer as it is, with its own manifest. Any other is a new question. */
+private static boolean isBareAnswer(SqlText statement) throws SqlError {
+return statement.has(0, "select", "*", "from", ANSWER, "(") && Call.in(statement, ANSWER).end() == statement.size();
+}
+
+private Result storedAnswer(SqlText statement) throws SqlError {
     Call call = Call.in(statement, ANSWER);
-    if (!statement.has(0, "select", "*", "from", ANSWER) || call.end() != statement.size()) {
-      throw new SqlError(State.UNSUPPORTED, "Write SELECT * FROM muster_answer('ID').");
-    }
+    
     return AnswerRows.of(pact.fetch(call.id()), List.of(), List.of());
   }
 

@@ -1,5 +1,7 @@
 package org.muster.peer.postgres.statement;
 
+import org.muster.peer.api.AnswerTable;
+import org.muster.sql.lists.AnswerReferences;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
@@ -62,7 +64,7 @@ final class PactQuestions {
     String sql = coverage.question().toString();
     try {
       List<ResultColumn> fields =
-          new ArrayList<>(fieldsOf(plan(sql, new Attachments(lists, NetworkDirectory.EMPTY))));
+          new ArrayList<>(fieldsOf(plan(sql, attachmentsOf(sql, lists))));
       fields.addAll(coverage.fields());
       return fields;
     } catch (InvalidQueryException problem) {
@@ -74,7 +76,7 @@ final class PactQuestions {
       SqlText statement, List<AttachedList> lists, Map<Integer, Optional<String>> values)
       throws SqlError {
     String sql = new CoverageColumns(unqualified(statement)).question().toString();
-    Attachments attachments = new Attachments(lists, NetworkDirectory.EMPTY);
+    Attachments attachments = attachmentsOf(sql, lists);
     try {
       return planning(asOf -> new Planner().parameterTypes(sql, attachments, asOf, values));
     } catch (InvalidQueryException problem) {
@@ -82,7 +84,16 @@ final class PactQuestions {
     }
   }
 
-  private Plan plan(String sql, Attachments attachments) throws InvalidQueryException, SqlError {
+  /** Enough to find a question's types. */
+private Attachments attachmentsOf(String sql, List<AttachedList> lists) throws SqlError {
+List<AttachedList> all = new ArrayList<>(lists);
+try {
+for (String id : AnswerReferences.idsIn(sql)) { all.add(AnswerTable.of(fetch(Optional.of(id)).json()).list()); Attachments.check(all); }
+} catch (InvalidQueryException | IllegalArgumentException unusable) { throw new SqlError(State.INVALID_VALUE, String.valueOf(unusable.getMessage())); }
+return new Attachments(all, NetworkDirectory.EMPTY);
+}
+
+private Plan plan(String sql, Attachments attachments) throws InvalidQueryException, SqlError {
     return planning(
         asOf ->
             new Planner()

@@ -34,12 +34,15 @@ export function showVerdict(tone, headline, ...details) {
   byId("verdict").replaceChildren(element("strong", {}, headline), ...details);
 }
 
+/** @param {string} share */
+const asPercent = (share) => Number((100 * Number(share)).toPrecision(12));
+
 export function showRefusal({ message, members, reached }, askAgainWith) {
   const enough = percent(reached, members);
   showVerdict(
     "failed",
     `Refused: reached only ${share(reached, members)}`,
-    paragraph("", message),
+    paragraph("", message.replace(/min_coverage is (\d\.\d+)/, (_, share) => `at least ${asPercent(share)}% must be`)),
     reached ? button(`Ask again, and accept ${enough}%`, () => askAgainWith(enough), { id: "ask-again" }) : "",
   );
 }

@@ -52,7 +52,7 @@ export function table(columns, rows, showAddress = String) {
   function restart() {
     const words = filter.value.toLowerCase().match(/\S+/g) ?? [];
     const hasEveryWord = (text) => words.every((word) => text.includes(word));
-    matching = words.length ? ordered.filter((row) => hasEveryWord(row.join(" ").toLowerCase())) : ordered;
+    matching = words.length ? ordered.filter((row) => hasEveryWord(searchable(row, described))) : ordered;
     body.replaceChildren();
     showMore();
   }
@@ -96,4 +96,15 @@ const withCommas = (digits) => digits.replace(/\d+/, (whole) => BigInt(whole).to
 function compare(a, b) {
   if (a === null || b === null) return (a === null) - (b === null);
   return a < b ? -1 : a > b ? 1 : 0;
+}
+
+/**
+ * Returns a row's values both as they are and as they are shown.
+ *
+ * @param {unknown[]} row
+ * @param {{name: string, type: string}[]} columns
+ */
+function searchable(row, columns) {
+  const measures = row.filter((value, index) => value !== null && isMeasure(columns[index]));
+  return [...row, ...measures.map((value) => withCommas(String(value)))].join(" ").toLowerCase();
 }

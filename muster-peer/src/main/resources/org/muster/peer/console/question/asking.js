@@ -10,7 +10,11 @@ import { showDialog } from "../widgets.js";
 import { currentAddressees, setAddressees, showFields, sitesAddressed, suggestAddressees } from "./addressees.js";
 import { editor } from "./editor.js";
 import { attachSaved, listsNamedIn } from "./lists.js";
+import { withParameters } from "./parameters.js";
 import { currentTerms, setTerms } from "./terms.js";
+
+/** A peer replies within a second of the deadline. The rest is for a large answer on a slow link. */
+const PATIENCE_MILLIS = 15_000;
 
 /** Aborts whatever is being asked or fetched. Only the newest of these may change the page. */
 let newest = new AbortController();
@@ -21,10 +25,10 @@ let opened = null;
 export function startAsking() {
   byId("question").onsubmit = (event) => {
     event.preventDefault();
-    askPact();
+    withParameters(editor.text(), askPact);
   };
   byId("cancel").onclick = cancel;
-  byId("explain").onclick = explain;
+  byId("explain").onclick = () => withParameters(editor.text(), explain);
   byId("whom").onchange = () => {
     showFields();
     get("/v1/members").then(({ members }) => suggestAddressees(members), () => {});
@@ -152,6 +156,11 @@ async function askPact(terms = {}) {
   showVerdict("", "Asking …");
   keepDraft();
   byId("cancel").hidden = false;
+  const overdue = setTimeout(() => {
+    if (signal.aborted) return;
+    supersede();
+    showVerdict("failed", "No answer", paragraph("", "This site's own peer has not replied by the deadline."));
+  }, question.deadline_ms + PATIENCE_MILLIS);
   try {
     const { members } = await get("/v1/members", signal);
     learnMembers(members);
@@ -163,7 +172,9 @@ async function askPact(terms = {}) {
   } catch (error) {
     if (!signal.aborted) showFailure(error);
   } finally {
+    clearTimeout(overdue);
     if (!signal.aborted) byId("cancel").hidden = true;
+    if (!signal.aborted) byId("verdict").scrollIntoView({ block: "nearest" });
   }
 }
 
@@ -182,15 +193,15 @@ function showFailure(error) {
 
 const messageOf = (error) => (error.details ? error.message : `The peer cannot be reached (${error.message}).`);
 
-async function explain() {
+async function explain(terms = {}) {
   const plan = element("pre", { id: "plan" }, "Planning …");
   showDialog("The plan, its cost, and what leaves each site", plan);
   try {
-    const question = currentQuestion();
+    const question = { ...currentQuestion(), ...terms };
     const { rows, warnings } = await ask({ ...question, sql: `EXPLAIN ${question.sql}`, min_coverage: 0 });
     plan.textContent = rows.map((row) => row.join("  ")).join("\n");
     plan.before(...warnings.map(({ message }) => paragraph("warning", message)));
   } catch (error) {
-    plan.textContent = error.message;
+    plan.textContent = error.message.replace(/(?<=^line 1, column )\d+/, (column) => column - "EXPLAIN ".length);
   }
 }

@@ -10,7 +10,7 @@ import { editor } from "./editor.js";
 import { tables } from "./sql.js";
 import { condition, readRange } from "./time-range.js";
 
-const VISIBILITY = "Every member of the pact can see a list that a question reads.";
+const VISIBILITY = "Every member of the pact can see a list, if it is asked a question that reads it.";
 const ROWS_IN_PREVIEW = 5;
 const TYPING_PAUSE_MILLIS = 300;
 
@@ -104,7 +104,7 @@ function openDialog() {
       "Attach",
       submit,
       paragraph("notice", `${VISIBILITY} Do not attach one that you may not share with all of them.`),
-      field("A file", file, "One address or network on each line, or CSV. Defanged addresses are understood."),
+      field("A file", file, "One address or network on each line, CSV or STIX. Defanged addresses are understood."),
       field("Or paste them", pasted),
       preview,
       field("Its name as a table", name, "Lower-case letters, digits and underscores."),

@@ -1,0 +1,37 @@
+package org.muster.peer.api;
+
+import static java.util.Objects.requireNonNullElse;
+import org.muster.sql.syntax.Lexeme;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Ints;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/** Puts values in place of $1, $2 and so on. Each becomes a string literal, whose use gives it its type. */
+final class QuestionParameters {
+  private QuestionParameters() {}
+
+  /** Throws {@link IllegalArgumentException}, with a sentence for the analyst. */
+  static String bind(String sql, JsonNode values) {
+    checkArgument(values.isArray() && values.valueStream().noneMatch(value -> value.isContainerNode() || value.isFloatingPointNumber()),
+        "parameters must be an array of texts, whole numbers, booleans and nulls. Give a fraction as a text.");
+    StringBuilder bound = new StringBuilder();
+    int highest = 0;
+    for (Lexeme lexeme : Lexeme.split(sql)) {
+      String text = sql.substring(lexeme.start(), lexeme.end());
+      if (lexeme.kind() == Lexeme.Kind.PARAMETER) {
+        int number = requireNonNullElse(Ints.tryParse(text.substring(1)), 0);
+        checkArgument(values.has(number - 1), "There is no value for %s.", text);
+        highest = Math.max(highest, number);
+        text = literal(values.get(number - 1));
+      }
+      checkArgument(bound.append(text).length() <= QuestionReader.MAX_QUESTION_BYTES, "With its parameters, the question is too long.");
+    }
+    checkArgument(highest == values.size(), "The question has %s parameters, but %s values are given.", highest, values.size());
+    return bound.toString();
+  }
+
+  /** The spaces keep it from joining a neighbouring string or word. */
+  private static String literal(JsonNode value) {
+    return value.isNull() ? " NULL " : " '" + value.asText().replace("'", "''") + "' ";
+  }
+}
