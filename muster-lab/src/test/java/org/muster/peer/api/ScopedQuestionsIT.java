@@ -164,6 +164,16 @@ Launcher.Result result = Launcher.muster("saved", "ask", "--url", pact.site(0).u
 assertThat(result.out()).as(result.err()).isEqualTo("word,kept,n\nit's \\' $2 --,$1,42\n");
 }
 
+@Test
+void anAskerThatAddressesItselfAndOneOtherIsSentNoRows() throws IOException {
+for (PactSite other : pact.sites().subList(1, 6)) {
+Answer answer = client.ask(Question.of(WHO).addressedTo(Addressees.Sites.named(List.of("site-0000", other.site()))));
+assertThat(answer.rows()).hasSize(2);
+assertThat(new ObjectMapper().readTree(answer.json()).at("/manifest/steps").findValuesAsText("site")).containsOnly(other.site());
+assertThat(other.client().get("/v1/audit").findValues("recipients").toString()).contains(other.site()).doesNotContain("site-0000");
+}
+}
+
 private JsonNode post(String body) throws IOException {
     return client.call("POST", "/v1/queries", BodyPublishers.ofString(body));
   }
