@@ -145,7 +145,7 @@ final class ValueFunctions {
         scalar(function.nameInDuckDb(), VARCHAR, parameters),
         (arguments, row, result) ->
             result.setString(
-                row, function.apply(position -> Numerics.parse(arguments.text(position, row)))));
+                row, function.apply(position -> Numerics.parse(arguments.text(position, row))).toPlainString()));
   }
 
   private static void reader(Connection connection, String name, ToLongFunction<String> read)

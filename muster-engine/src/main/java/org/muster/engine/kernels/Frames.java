@@ -1,5 +1,7 @@
 package org.muster.engine.kernels;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.Arrays;
 
 /**
@@ -33,6 +35,28 @@ public final class Frames {
       marks[place] |= place & (int) ((difference | -difference) >> 63);
       before = value;
     }
+  }
+
+  /**
+   * Offers each value to the best few of its group, which are kept with their least first. Replaces
+   * the groups with the rows that are NULL or were among the best, and says how many those are.
+   */
+  public static int keepLeaders(int[] groups, int size, long[] values, boolean @Nullable [] nulls, long inversion, int few, long[] best) {
+    int kept = 0;
+    for (int row = 0; row < size; row++) {
+      long value = values[row] ^ inversion;
+      int place = groups[row] * few;
+      if (nulls != null && nulls[row]) {
+        groups[kept++] = row;
+      } else if (value >= best[place]) {
+        for (int last = place + few - 1; place < last && best[place + 1] < value; place++) {
+          best[place] = best[place + 1];
+        }
+        best[place] = value;
+        groups[kept++] = row;
+      }
+    }
+    return kept;
   }
 
   /** The place so many after each, or the nearer end of its partition. */

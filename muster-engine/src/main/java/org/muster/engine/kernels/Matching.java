@@ -87,6 +87,10 @@ public final class Matching {
   public void narrow(long[][] subjects, long[][] bounds, boolean isLower, boolean pastEquals) {
     int[] moved = isLower ? from : to;
     int last = subjects.length - 1;
+    if (last == 0) {
+      narrow(subjects[0], bounds[0], pastEquals, moved);
+      return;
+    }
     for (int i = 0, size = count; i < size; i++) {
       int low = from[i];
       int high = to[i];
@@ -103,6 +107,22 @@ public final class Matching {
         } else {
           high = middle;
         }
+      }
+      moved[i] = low;
+    }
+  }
+
+  /** Each step is a conditional move, since its outcome cannot be predicted. */
+  private void narrow(long[] subjects, long[] bounds, boolean pastEquals, int[] moved) {
+    int[] firsts = from;
+    int[] ends = to;
+    for (int i = 0, size = count; i < size; i++) {
+      int low = firsts[i];
+      long lastPassed = pastEquals ? bounds[i] : bounds[i] - 1;
+      int left = lastPassed > bounds[i] ? 0 : ends[i] - low;
+      for (; left > 0; left >>>= 1) {
+        int next = low + ((left + 1) >>> 1);
+        low = subjects[low + (left >>> 1)] <= lastPassed ? next : low;
       }
       moved[i] = low;
     }
@@ -138,6 +158,14 @@ public final class Matching {
     while (candidate < count && pairs < candidates.length) {
       int first = firsts[candidate];
       int wanted = Math.min(ends[candidate] - first, mostOfEach);
+      if (wanted <= 1) {
+        // Most rows have one match or none, and no processor could guess which.
+        candidates[pairs] = candidate;
+        builtRows[pairs] = order[Math.min(first, order.length - 1)];
+        pairs += wanted;
+        firsts[candidate++] = first + wanted;
+        continue;
+      }
       int taken = Math.min(wanted, candidates.length - pairs);
       for (int i = 0; i < taken; i++) {
         candidates[pairs + i] = candidate;
@@ -149,6 +177,39 @@ public final class Matching {
     }
     next = candidate;
     return pairs;
+  }
+
+  /** Notes the end of each range at its start, unless a further one is noted there. */
+  public void cover(int[] ends) {
+    for (int i = 0, size = count; i < size; i++) {
+      ends[from[i]] = Math.max(ends[from[i]], to[i]);
+    }
+  }
+
+  /** Marks the rows at all the places that have been covered. */
+  public static void markCovered(int[] ends, int[] order, boolean[] marks) {
+    for (int place = 0, end = 0; place < ends.length - 1; place++) {
+      end = Math.max(end, ends[place]);
+      marks[order[place]] |= place < end;
+    }
+  }
+
+  /** Writes the rows whose codes are from one to just before another, and counts them. */
+  public static int selectBetween(long[] codes, int size, int fromCode, int toCode, int[] selected) {
+    int found = 0;
+    for (int row = 0; row < size; row++) {
+      int code = (int) codes[row];
+      selected[found] = row;
+      found += (~(code - fromCode) & (code - toCode)) >>> 31;
+    }
+    return found;
+  }
+
+  /** Counts each value at its own place plus the offset. */
+  public static void countEach(long[] values, int size, int offset, int[] counts) {
+    for (int row = 0; row < size; row++) {
+      counts[(int) values[row] + offset]++;
+    }
   }
 
   /** Marks the row of each pair that is named. */
@@ -195,9 +256,7 @@ public final class Matching {
   /** Writes where each key's rows start once they are sorted, after those that have no number. */
   public static void findStarts(long[] numbers, int size, int keys, int[] starts) {
     Arrays.fill(starts, 0, keys + 1, 0);
-    for (int row = 0; row < size; row++) {
-      starts[(int) numbers[row] + 1]++;
-    }
+    countEach(numbers, size, 1, starts);
     for (int key = 1; key <= keys; key++) {
       starts[key] += starts[key - 1];
     }

@@ -27,7 +27,7 @@ record Band(boolean isOnLeft, List<Edge> edges) {
   private static final Set<Type.Kind> NUMBERS =
       EnumSet.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.TIMESTAMP, Type.Kind.INTERVAL);
 
-  private static final ImmutableMap<Call.Operator, Call.Operator> MIRRORED =
+  static final ImmutableMap<Call.Operator, Call.Operator> MIRRORED =
       ImmutableMap.of(
           Call.Operator.LESS, Call.Operator.GREATER,
           Call.Operator.LESS_OR_EQUAL, Call.Operator.GREATER_OR_EQUAL,

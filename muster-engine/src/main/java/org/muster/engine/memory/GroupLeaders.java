@@ -1,5 +1,10 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Lists;
+import org.muster.engine.kernels.Frames;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.HeapPeak;
+
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +28,7 @@ import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
 
 /**
- * Drops the rows that cannot be among the first few of their partition, before DuckDB numbers the
+ * Drops the rows that cannot be among the first few of their partition, before a window numbers the
  * rest. It serves {@code row_number() <= n}, {@code rank() <= n} and DISTINCT ON. Only the first
  * sort key is looked at, so that key's ties and NULLs are kept.
  */
@@ -67,90 +72,58 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
     return bound >= 1 && bound <= MOST ? Optional.of((int) bound) : Optional.empty();
   }
 
-  Pipeline run(Pipeline input, Resources resources) {
-    Interpreter interpreter = new Interpreter(input.source().types(), resources);
-    List<Expression> keyColumns = partition.stream().map(input.outputs()::get).toList();
+  /**
+   * One pass keeps each row that is among the first of those so far. Empty if the window can take
+   * one range of sources at a time, which needs less memory than this does.
+   */
+  Optional<Pipeline> run(Pipeline rows, Resources resources) {
+    OpenInput input = new OpenInput(rows, false, resources);
     // A window with no partition has one group, and a constant is the key of that.
-    Pipeline keys =
-        new Pipeline(
-            input.source(),
-            List.of(),
-            keyColumns.isEmpty() ? List.of(Expressions.truth()) : keyColumns);
-    Scalar groupOf = interpreter.compile(keys.outputs());
-    Scalar valueOf = interpreter.compile(input.outputs().get(key.getColumn()));
-    Scalar outputs = interpreter.compile(input.outputs());
-    Pages pages = Pages.of(input, resources);
-    Best best = new Best(new KeyTable(Field.of(keys.types())), resources);
-    List<int[]> groupsOfPages = new ArrayList<>();
-    pages
-        .read(key.getDescending())
-        .forEachRemaining(
-            page -> groupsOfPages.add(best.offer(groupOf.evaluate(page), valueOf.evaluate(page))));
-    Iterator<int[]> groups = groupsOfPages.iterator();
-    Iterator<Rows> leaders =
-        Iterators.transform(
-            pages.read(key.getDescending()),
-            page -> {
-              int[] picks = groups.next();
-              int kept = best.select(picks, valueOf.evaluate(page).getFirst());
-              return new Rows(outputs.evaluate(page.narrowTo(picks, kept)));
-            });
-    return Pipeline.of(InMemoryEngine.gather(leaders, input.types(), 0, resources));
+    List<Expression> keys = partition.isEmpty() ? List.of(Expressions.truth()) : Lists.transform(partition, Expressions::column);
+    if (keys.stream().anyMatch(input::isSortedBy)) {
+      return Optional.empty();
+    }
+    List<Expression> coded = keys.stream().map(input::coded).toList();
+    Scalar groupOf = input.compile(coded);
+    Scalar valueOf = input.compile(List.of(input.held().get(key.getColumn())));
+    Scalar outputs = input.compile(input.held());
+    Best best = new Best(new KeyTable(Field.of(input.typesOf(coded))), new HeapPeak(resources));
+    int[] places = new int[Page.MOST_ROWS];
+    Iterator<Page> contenders =
+        Iterators.filter(
+            input.pages().read(key.getDescending()),
+            page -> page.narrowTo(places, best.offer(groupOf.evaluate(page), valueOf.evaluate(page).getFirst(), places)).size() > 0);
+    Iterator<Rows> leaders = Iterators.transform(contenders, page -> new Rows(outputs.evaluate(page)));
+    return Optional.of(Pipeline.of(InMemoryEngine.gather(leaders, rows.types(), 0, resources)));
   }
 
   /** The best values of each group so far, with the worst of them first. */
   private final class Best {
     private final KeyTable table;
-    private final Resources resources;
+    private final HeapPeak room;
 
     /** Inverting the bits reverses the order, so the best value is always the greatest. */
     private final long inversion = key.getDescending() ? 0 : -1;
 
     private long[] values = {};
 
-    Best(KeyTable table, Resources resources) {
+    Best(KeyTable table, HeapPeak room) {
       this.table = table;
-      this.resources = resources;
+      this.room = room;
     }
 
-    /** Gives the group of each row. */
-    int[] offer(List<Vector> keys, List<Vector> sortKey) {
-      Vector offered = sortKey.getFirst();
-      int[] groups = new int[offered.size()];
-      table.add(keys, groups);
-      resources.requireHeap(groups.length, Integer.BYTES);
+    /** Writes the places of the rows to keep, and counts those. */
+    int offer(List<Vector> keys, Vector offered, int[] places) {
+      table.add(keys, places);
       makeRoom();
-      long[] numbers = offered.narrowValues();
-      for (int row = 0; row < groups.length; row++) {
-        long value = numbers[row] ^ inversion;
-        int place = groups[row] * count;
-        if (value > values[place] && !offered.isNull(row)) {
-          for (int last = place + count - 1; place < last && values[place + 1] < value; place++) {
-            values[place] = values[place + 1];
-          }
-          values[place] = value;
-        }
-      }
-      return groups;
-    }
-
-    /** Replaces the rows' groups with the places of the rows to keep, and counts those. */
-    int select(int[] groups, Vector sortKey) {
-      long[] numbers = sortKey.narrowValues();
-      int kept = 0;
-      for (int row = 0; row < groups.length; row++) {
-        if ((numbers[row] ^ inversion) >= values[groups[row] * count] || sortKey.isNull(row)) {
-          groups[kept++] = row;
-        }
-      }
-      return kept;
+      return Frames.keepLeaders(places, offered.size(), offered.narrowValues(), offered.nulls(), inversion, count, values);
     }
 
     private void makeRoom() {
       long needed = (long) table.capacity() * count;
       if (needed > values.length) {
         Fallback.unless(needed < Integer.MAX_VALUE, Fallback.Reason.HEAP_FULL);
-        resources.requireHeap(needed * Long.BYTES + table.bytes(), 1);
+        room.reach(needed * Long.BYTES + table.bytes());
         int known = values.length;
         values = Arrays.copyOf(values, (int) needed);
         Arrays.fill(values, known, values.length, Long.MIN_VALUE);

@@ -48,12 +48,13 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
                   Decimals.areAlike(type, measure.getType())
                       ? Decimals.toUnits(argument, type)
                       : argument;
+              case COUNT -> countable(argument, type);
               case MIN, MAX -> comparable(argument, type);
               default -> argument;
             };
         plain
             .addArguments(columns.size())
-            .setType(read.equals(argument) ? measure.getType() : read.getType());
+            .setType(read.equals(argument) || measure.getFunction() == Measure.Function.COUNT ? measure.getType() : read.getType());
         columns.add(read);
       }
       for (SortKey key : measure.getOrderByList()) {
@@ -105,6 +106,11 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
                   key, Expressions.literal(Type.Kind.DOUBLE, Literal.newBuilder().setFloating(0))));
       default -> key;
     };
+  }
+
+  /** A decimal need not be spelled out to be counted. */
+  static Expression countable(Expression value, Type type) {
+    return type.getKind() == Type.Kind.DECIMAL ? Decimals.toUnits(value, type) : value;
   }
 
   private static Expression comparable(Expression value, Type type) {

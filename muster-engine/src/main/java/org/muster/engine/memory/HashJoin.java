@@ -67,7 +67,7 @@ public final class HashJoin {
                 sides.getLast().expression(),
                 condition.getCall().getOperator() != Call.Operator.EQUAL));
       } else {
-        others.add(condition);
+        others.add(TimeGap.of(condition, types).filter(_ -> pair.isEmpty()).map(TimeGap::condition).orElse(condition));
       }
     }
     Optional<Band> network = Band.ofNetwork(others, types, left.size());
@@ -116,14 +116,7 @@ public final class HashJoin {
     boolean keepsCodes = keepsCodes(left, right, types);
     OpenInput first = new OpenInput(left, keepsCodes, resources);
     OpenInput second = new OpenInput(right, keepsCodes && givesPairs(kind), resources);
-    Band band =
-        network.orElseGet(
-            () ->
-                Band.ofSide(
-                    givesPairs(kind) && isSmaller(first.pages(), second.pages()),
-                    others,
-                    types,
-                    left.outputs().size()));
+    Band band = network.orElseGet(() -> bandOfBuiltSide(first, second, types));
     List<Expression> rest = band.others(others);
     // An inner join's pairs are filtered as any rows are, which decodes only what is read.
     List<Expression> tested = kind == Join.Kind.INNER ? List.of() : rest;
@@ -159,7 +152,7 @@ public final class HashJoin {
     dictionaries.putAll(right.dictionaries(leftWidth));
     Optional<RunPages.Ranges> ranges =
         (buildsLeft ? right.ranges(leftWidth, probe::runs) : left.ranges(0, probe::runs))
-            .filter(_ -> !givesSingles(kind, buildsLeft));
+            .filter(_ -> probe.givesRanges());
     return Produced.of(types, dictionaries, mostRows, probe::runs, ranges, resources);
   }
 
@@ -188,11 +181,18 @@ public final class HashJoin {
         && (!givesPairs(kind) || suits.test(right, false));
   }
 
-  private static boolean isSmaller(Pages one, Pages other) {
-    boolean counts = Math.min(one.mostRows(), other.mostRows()) > FEW_ROWS;
-    ToLongFunction<Pages> size =
-        pages -> counts && pages instanceof StoredPages stored ? stored.count() : pages.mostRows();
-    return size.applyAsLong(one) < size.applyAsLong(other);
+  /**
+   * The smaller side is built. But if only the left rows are wanted, it is cheaper to stream them,
+   * and then each can stop at its first match.
+   */
+  private Band bandOfBuiltSide(OpenInput left, OpenInput right, List<Type> types) {
+    boolean counts = Math.min(left.pages().mostRows(), right.pages().mostRows()) > FEW_ROWS;
+    long leftRows = counts ? left.countRows() : left.pages().mostRows();
+    long rightRows = counts ? right.countRows() : right.pages().mostRows();
+    Band ofLeft = Band.ofSide(true, others, types, left.types().size());
+    boolean buildsLeft =
+        givesPairs(kind) ? leftRows < rightRows : rightRows > FEW_ROWS && leftRows < rightRows / 2 && ofLeft.others(others).isEmpty();
+    return buildsLeft ? ofLeft : Band.ofSide(false, others, types, left.types().size());
   }
 
   /** The rows with constants beside them, if the other side is one row, as that of the site is. */

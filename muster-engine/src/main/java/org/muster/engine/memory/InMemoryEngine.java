@@ -234,8 +234,8 @@ public final class InMemoryEngine {
     return new TopRows(rows, sort, resources).run();
   }
 
-  public Pipeline leading(Pipeline input, GroupLeaders leaders) {
-    return leaders.run(toReadTwice(input), resources);
+  public Optional<Pipeline> leading(Pipeline input, GroupLeaders leaders) {
+    return leaders.run(input, resources);
   }
 
   /** Unpacking received rows again would cost more than holding them does. */

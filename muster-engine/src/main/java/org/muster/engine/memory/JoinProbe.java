@@ -50,6 +50,9 @@ final class JoinProbe {
   private final boolean[] matchedCandidates = new boolean[Page.MOST_ROWS];
   private boolean[] matchedBuilt = {};
 
+  /** For each place of the built side, the furthest end of a range of matches that starts there. */
+  private int[] matchedUntil = {};
+
   /** The conditions are over the columns of both sides, and no pair counts unless it meets them. */
   JoinProbe(Join.Kind kind, JoinTable table, List<Expression> conditions, Heap heap) {
     this.kind = kind;
@@ -70,9 +73,14 @@ final class JoinProbe {
     pairPage = new Page(both);
   }
 
+  /** Whether it is cheap to ask for one range of the probing side after another. */
+  boolean givesRanges() {
+    return !HashJoin.givesSingles(kind, table.isLeft()) && table.ranges().map(JoinRanges::areSorted).orElse(true);
+  }
+
   Iterator<Run> runs() {
-    if (table.codes().isPresent()) {
-      return runs(0, table.codes().get());
+    if (table.ranges().isPresent()) {
+      return runs(0, table.ranges().get().end());
     }
     table.buildWhole();
     return probe(table.probing().pages()::read);
@@ -80,18 +88,18 @@ final class JoinProbe {
 
   /** The rows for a range of the probing side's codes. */
   Iterator<Run> runs(int fromCode, int toCode) {
-    Pages pages = table.probing().pages();
-    if (table.codes().isEmpty()) {
+    if (table.ranges().isEmpty()) {
       table.buildWhole();
-      return probe(() -> pages.read(fromCode, toCode));
+      return probe(() -> table.probing().pages().read(fromCode, toCode));
     }
+    JoinRanges ranges = table.ranges().get();
     return OpenInput.inSteps(
         fromCode,
         toCode,
-        table::endOfRange,
+        ranges::endOfRange,
         (from, to) -> {
           table.build(from, to);
-          return probe(() -> pages.read(from, to));
+          return probe(() -> ranges.probing().read(from, to));
         });
   }
 
@@ -104,7 +112,11 @@ final class JoinProbe {
       return ofPages;
     }
     matchedBuilt = new boolean[table.size()];
-    return followedBy(ofPages, () -> singles(table.isLeft(), table::field, matchedBuilt));
+    matchedUntil = new int[HashJoin.givesPairs(kind) ? 0 : table.size() + 1];
+    return followedBy(ofPages, () -> {
+      Matching.markCovered(matchedUntil, table.order(), matchedBuilt);
+      return singles(table.isLeft(), table::field, matchedBuilt);
+    });
   }
 
   private Iterator<Run> runsOf(Page page) {
@@ -117,6 +129,8 @@ final class JoinProbe {
     Iterator<Run> runs = Collections.emptyIterator();
     if (HashJoin.givesPairs(kind)) {
       runs = everyPair(pairs);
+    } else if (table.isLeft() && conditions.isEmpty()) {
+ matches.cover(matchedUntil);
     } else if (table.isLeft()) {
       everyPair(pairs).forEachRemaining(_ -> Interruption.check());
     } else if (!conditions.isEmpty()) {

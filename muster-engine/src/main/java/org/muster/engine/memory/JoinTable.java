@@ -24,19 +24,14 @@ import org.muster.engine.rows.Vector;
 /**
  * The built side of a join, sorted by its key's number and then by its band's subject. So the
  * matches of each probing row are a range.
- *
- * <p>If both sides can be read by ranges of a key, as two logs that are joined by source can, it
- * holds one range at a time. That takes fixed memory, and stays in the processor's cache.
+ * If the join has {@link JoinRanges}, it holds one of those at a time.
  */
 final class JoinTable {
-  private static final int CODES_IN_RANGE = 1 << 16;
-  private static final int ROWS_IN_RANGE = 1 << 15;
-
   private final OpenInput built;
   private final OpenInput probing;
   private final Band band;
   private final JoinKeys keys;
-  private final Optional<HashJoin.Key> rangeKey;
+  private final Optional<JoinRanges> ranges;
   private final Scalar columns;
   private final Scalar subjectsOf;
   private final Scalar bounds;
@@ -65,15 +60,10 @@ final class JoinTable {
     this.probing = probing;
     this.band = band;
     boolean isLeft = band.isOnLeft();
-    rangeKey =
-        equal.stream()
-            .filter(key -> built.isSortedBy(key.of(isLeft)) && probing.isSortedBy(key.of(!isLeft)))
-            .findFirst()
-            .filter(_ -> built.pages().mostRows() > ROWS_IN_RANGE)
-            .filter(key -> probing.dictionaryOf(key.of(!isLeft)).orElseThrow().size() > 0);
+    ranges = JoinRanges.of(equal, built, probing, isLeft);
     List<HashJoin.Key> ordered = new ArrayList<>(equal);
     ordered.sort(Comparator.comparing(key -> probing.dictionaryOf(key.of(!isLeft)).isEmpty()));
-    rangeKey.ifPresent(key -> Collections.swap(ordered, 0, ordered.indexOf(key)));
+    ranges.ifPresent(cut -> Collections.swap(ordered, 0, ordered.indexOf(cut.key())));
     if (ordered.isEmpty()) {
       ordered.add(new HashJoin.Key(Expressions.truth(), Expressions.truth(), true));
     }
@@ -118,22 +108,12 @@ final class JoinTable {
     return sorter.order();
   }
 
-  /** The number of the probing side's codes, if the table is built by ranges of them. */
-  Optional<Integer> codes() {
-    return rangeKey.map(_ -> dictionary(!isLeft()).size());
+  Optional<JoinRanges> ranges() {
+    return ranges;
   }
 
-  /** Where the range that starts at a code of the probing side should end. */
-  int endOfRange(int fromCode) {
-    int from = ownCode(fromCode);
-    AddressDictionary own = dictionary(isLeft());
-    int end = from == own.size() ? from : built.pages().endOfRange(from, own.size(), ROWS_IN_RANGE);
-    return Math.min(fromCode + CODES_IN_RANGE, dictionary(!isLeft()).countBefore(own, end));
-  }
-
-  /** Holds the rows that a range of the probing side's codes may match, and those in its gaps. */
   void build(int fromCode, int toCode) {
-    fill(built.pages().read(ownCode(fromCode), ownCode(toCode)), fromCode, toCode);
+    fill(ranges.orElseThrow().builtRows(fromCode, toCode), fromCode, toCode);
   }
 
   void buildWhole() {
@@ -188,15 +168,4 @@ final class JoinTable {
     return Lists.transform(fields, Vector::values).toArray(long[][]::new);
   }
 
-  private int ownCode(int probingCode) {
-    return probingCode == 0
-        ? 0
-        : dictionary(isLeft()).countBefore(dictionary(!isLeft()), probingCode);
-  }
-
-  private AddressDictionary dictionary(boolean ofLeft) {
-    return (ofLeft == isLeft() ? built : probing)
-        .dictionaryOf(rangeKey.orElseThrow().of(ofLeft))
-        .orElseThrow();
-  }
 }

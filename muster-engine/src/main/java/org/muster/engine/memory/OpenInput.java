@@ -63,6 +63,11 @@ final class OpenInput {
     return pages;
   }
 
+  /** Of the logs, the number of rows, which costs a scan. Of others, only a bound. */
+  long countRows() {
+    return pages instanceof StoredPages stored ? stored.count() : pages.mostRows();
+  }
+
   List<Type> types() {
     return rows.types();
   }

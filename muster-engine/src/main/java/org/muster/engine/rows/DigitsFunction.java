@@ -46,9 +46,10 @@ public enum DigitsFunction {
     return Ascii.toLowerCase(name());
   }
 
-  /** The function is given each argument by its position. */
-  public String apply(IntFunction<BigDecimal> operands) {
-    return body.apply(operands).toPlainString();
+  /** The function is given each argument by its position. The result has no exponent. */
+  public BigDecimal apply(IntFunction<BigDecimal> operands) {
+    BigDecimal result = body.apply(operands);
+    return result.scale() < 0 ? result.setScale(0) : result;
   }
 
   private static BigDecimal variance(IntFunction<BigDecimal> in) {

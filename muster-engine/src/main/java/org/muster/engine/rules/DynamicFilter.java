@@ -1,5 +1,8 @@
 package org.muster.engine.rules;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
@@ -33,13 +36,16 @@ record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
 
   private static final int MOST_LISTED = 2_000;
 
+  /** A scan finds addresses and ports in a list without reading their rows. */
+  private static final Set<Type.Kind> LOOKED_UP = EnumSet.of(Type.Kind.INET, Type.Kind.INTEGER);
+
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Join join = step.relation().getJoin();
     Step right = step.inputs().getLast();
     if (!JoinRows.needsMatch(join)
         || !right.inMemory()
         || right.readsLogs()
-        || step.operator() instanceof ListLookUp) {
+        || step.operator() instanceof ListLookUp || step.operator() instanceof BandWithoutBuckets) {
       return Optional.empty();
     }
     return join.getConditionsList().stream()
@@ -71,10 +77,10 @@ record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
     Relation relation = step.relation();
     if (relation.hasScan() || relation.hasShared() || step.operator() instanceof MergeAggregate) {
       Type.Kind kind = keys.types().get(keyColumn).getKind();
-      // Only addresses are looked up in the logs, and equal decimals may be spelled differently.
+      // Equal decimals may be spelled differently.
       boolean suits =
           relation.hasScan()
-              ? kind == Type.Kind.INET
+              ? LOOKED_UP.contains(kind)
               : kind != Type.Kind.DECIMAL && !step.readsLogs();
       return suits && step.inMemory() && step.types().get(column).getKind() == kind
           ? Optional.of(step.prunedBy(this))
@@ -138,11 +144,11 @@ record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
     return Optional.of(Pipeline.of(new Pipeline.Held(input.types(), rows)));
   }
 
-  /** A scan of a site's logs that looks the keys up, if they are a short list of addresses. */
+  /** A scan of a site's logs that looks the keys up, if they are a short list. */
   private Optional<Pipeline> lookUp(Pipeline scan, Pipeline.Held wanted) {
     if (!scan.readsLogs()
         || wanted.count() > MOST_LISTED
-        || wanted.types().get(keyColumn).getKind() != Type.Kind.INET) {
+        || !LOOKED_UP.contains(wanted.types().get(keyColumn).getKind())) {
       return Optional.empty();
     }
     List<Expression> operands = Lists.newArrayList(Expressions.column(column));
@@ -150,7 +156,7 @@ record DynamicFilter(int column, Step keys, int keyColumn) implements Operator {
         .columns(List.of(keyColumn))
         .rows()
         .read()
-        .forEachRemaining(run -> operands.addAll(Constants.addresses(run)));
+        .forEachRemaining(run -> operands.addAll(Constants.valuesOf(run, wanted.types().get(keyColumn))));
     return Optional.of(Expressions.condition(Call.Operator.IN, operands.toArray(Expression[]::new)))
         .filter(scan::supportsCondition)
         .map(listed -> scan.filter(List.of(listed)));

@@ -1,5 +1,7 @@
 package org.muster.engine.rules;
 
+import org.muster.core.plan.Join;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +45,7 @@ public final class PhysicalPlanner {
       case AGGREGATE -> List.of(HashAggregate::plan, MergeAggregate::plan, KeptList::plan);
       case JOIN ->
           List.of(
-              JoinRows::plan,
+              JoinRows::plan, BandWithoutBuckets::plan,
               NetworkSearch::plan,
               ListLookUp::plan,
               DynamicFilter::plan,
@@ -118,6 +120,12 @@ public final class PhysicalPlanner {
   /** Plans a projection of a step that has been planned. */
   Step project(Step input, List<Expression> expressions) {
     return stepFor(Trees.project(input.relation(), expressions), List.of(input));
+  }
+
+  /** Plans a join of two steps that have been planned. */
+  Step join(Join.Kind kind, List<Step> sides, List<Expression> conditions) {
+    Join.Builder join = Join.newBuilder().setKind(kind).setLeft(sides.getFirst().relation()).setRight(sides.getLast().relation()).addAllConditions(conditions);
+    return stepFor(Relation.newBuilder().setJoin(join).build(), sides);
   }
 
   private Step stepFor(Relation relation) {

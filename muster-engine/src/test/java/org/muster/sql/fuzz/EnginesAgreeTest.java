@@ -1,5 +1,9 @@
 package org.muster.sql.fuzz;
 
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.file.Files;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -59,7 +63,7 @@ import org.muster.testkit.synthetic.HuntQuestions;
 
 /**
  * Holds the engine to {@link DuckDbAlone} at every step of a query: the rows and bytes that each
- * site sends, the rows of each merge, and the answer. It asks the hunt's shapes and {@link
+ * site sends, the rows of each merge, and the answer. It asks the hunt's shapes, bench/varied.sql and {@link
  * ComposedQuestions}, with and without hints, while {@link RoughLogs} grow and are upset.
  *
  * <p>For a long run: {@code -Dtest=EnginesAgreeTest -Dfuzz.first=1 -Dfuzz.pacts=20}. {@code
@@ -127,9 +131,10 @@ final class EnginesAgreeTest {
     }
   }
 
-  private List<String> questions(Random random) {
+  private List<String> questions(Random random) throws IOException {
     List<String> questions = new ArrayList<>();
-    for (Shape shape : new HuntQuestions(logs.design, RoughLogs.SITES).shapes()) {
+    HuntQuestions hunt = new HuntQuestions(logs.design, RoughLogs.SITES);
+    for (Shape shape : Iterables.concat(hunt.shapes(), hunt.shapesIn(Files.readString(Path.of("bench/varied.sql"))))) {
       List<BenchQuestion> spellings = shape.draw(random);
       questions.add(spellings.get(random.nextInt(spellings.size())).sql());
     }

@@ -29,3 +29,12 @@ SELECT w.action, count(*), min(f.ts)
 FROM flows f JOIN firewall w ON w.src_ip = f.src_ip AND w.ts <= f.ts
 WHERE f.ts >= now() - INTERVAL '10' MINUTE AND w.ts >= now() - INTERVAL '10' MINUTE
 GROUP BY w.action ORDER BY w.action;
+
+-- A window and a join within each site, with doubles.
+SELECT g.site, corr(g.bytes, extract(epoch FROM g.ts - g.previous)), count(*)
+FROM (
+  SELECT site, src_ip, ts, bytes, lag(ts) OVER (PARTITION BY site, src_ip ORDER BY ts) AS previous
+  FROM flows WHERE ts >= now() - INTERVAL '10' MINUTE) g
+JOIN firewall w ON w.site = g.site AND w.src_ip = g.src_ip AND w.ts <= g.ts
+WHERE w.ts >= now() - INTERVAL '10' MINUTE
+GROUP BY g.site;

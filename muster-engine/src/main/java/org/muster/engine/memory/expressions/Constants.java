@@ -73,14 +73,12 @@ public final class Constants {
     return rows;
   }
 
-  /** A literal for each row of a column of addresses that is not NULL. */
-  public static List<Expression> addresses(Rows column) {
+  /** A literal for each row of a column that is not NULL. */
+  public static List<Expression> valuesOf(Rows column, Type type) {
     List<Expression> literals = new ArrayList<>();
     for (int row = 0; row < column.size(); row++) {
       if (!column.vector(0).isNull(row)) {
-        literals.add(
-            Expressions.literal(
-                Type.Kind.INET, Literal.newBuilder().setNetwork(network(column.vectors(), row))));
+        literals.add(Expressions.literal(type.getKind(), literal(column.vectors(), type, row).toBuilder()));
       }
     }
     return literals;
@@ -94,30 +92,30 @@ public final class Constants {
       List<Vector> fields = rows.vectors().subList(field, field + Field.of(type).size());
       field += fields.size();
       Literal literal =
-          fields.getFirst().isNull(0) ? Literal.getDefaultInstance() : literal(fields, type);
+          fields.getFirst().isNull(0) ? Literal.getDefaultInstance() : literal(fields, type, 0);
       Fallback.unless(isPlain(literal, type), Fallback.Reason.UNUSUAL_VALUE);
       literals.add(Expression.newBuilder().setType(type).setLiteral(literal).build());
     }
     return literals;
   }
 
-  private static Literal literal(List<Vector> fields, Type type) {
+  private static Literal literal(List<Vector> fields, Type type, int row) {
     Vector first = fields.getFirst();
     Literal.Builder literal = Literal.newBuilder();
     switch (type.getKind()) {
-      case BOOLEAN -> literal.setBoolean(first.value(0) != 0);
-      case TEXT -> literal.setText(first.text(0));
-      case INET, CIDR -> literal.setNetwork(network(fields, 0));
-      case DECIMAL -> literal.setDigits(first.text(0));
-      case DOUBLE -> literal.setFloating(Double.longBitsToDouble(first.value(0)));
+      case BOOLEAN -> literal.setBoolean(first.value(row) != 0);
+      case TEXT -> literal.setText(first.text(row));
+      case INET, CIDR -> literal.setNetwork(network(fields, row));
+      case DECIMAL -> literal.setDigits(first.text(row));
+      case DOUBLE -> literal.setFloating(Double.longBitsToDouble(first.value(row)));
       case HUGEINT -> {
-        if (first.carry(0) == 0) {
-          literal.setInteger(first.value(0));
+        if (first.carry(row) == 0) {
+          literal.setInteger(first.value(row));
         } else {
-          literal.setDigits(first.wholeNumber(0).toString());
+          literal.setDigits(first.wholeNumber(row).toString());
         }
       }
-      default -> literal.setInteger(first.value(0));
+      default -> literal.setInteger(first.value(row));
     }
     return literal.build();
   }

@@ -70,6 +70,15 @@ public final class Decimals {
         type, MULTIPLY, units, Expression.newBuilder().setType(type).setLiteral(unit).build());
   }
 
+  /** Present if the decimal is what {@link #ofUnits} made of a call. */
+  static Optional<Expression> unitsOf(Expression decimal) {
+    Type type = decimal.getType();
+    return decimal.getCall().getArgumentsList().stream()
+        .findFirst()
+        .filter(units -> type.getKind() == DECIMAL && units.getType().getKind() == WHOLE.getKind())
+        .filter(units -> decimal.equals(ofUnits(units, type)));
+  }
+
   /** An expression with the same values. */
   Expression rewrite(Expression expression) {
     if (!expression.hasCall() || !hasDecimals(expression)) {

@@ -1,5 +1,7 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.rows.DigitsFunction;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -172,7 +174,7 @@ public final class Interpreter {
     }
 
     private Scalar call(Expression expression) {
-      List<Expression> operands = operands(expression);
+      List<Expression> operands = DigitsFunction.of(expression.getCall().getOperator()).isPresent() ? new DigitsFormula(expression).operands() : operands(expression);
       if (expression.getCall().getOperator() == Call.Operator.CASE
           && isWorthAvoiding(operands.subList(1, operands.size()))) {
         List<Scalar> branches = Lists.newArrayList(scalarOf(operands.getFirst()));

@@ -1,5 +1,7 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.rows.Field;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.muster.core.plan.Type.Kind.BIGINT;
 import static org.muster.core.plan.Type.Kind.BOOLEAN;
@@ -47,6 +49,9 @@ import org.muster.engine.text.TextFunction;
 final class RowKernels {
   private static final Set<Type.Kind> EXACT = EnumSet.of(BIGINT, HUGEINT, DECIMAL);
   private static final Set<Type.Kind> DIGITS = EnumSet.of(BIGINT, HUGEINT, DECIMAL, TEXT);
+
+  /** Long texts are left to DuckDB, which has a budget for them. */
+  private static final int MOST_CHARACTERS_IN_PAGE = 1 << 19;
 
   private interface OfRow extends Function<RowOperands, Object> {}
 
@@ -98,7 +103,7 @@ final class RowKernels {
       case INTERVAL_TEXT ->
           when(
               is(TEXT, INTERVAL, BIGINT),
-              in -> JsonRows.interval(in.number(0), Math.toIntExact(in.number(1))));
+              in -> JsonRows.interval(in.number(0), in.number(1)));
       case FORMAT_TIME ->
           is(TEXT, TIMESTAMP, TEXT) && call.getArguments(1).getLiteral().hasText()
               ? Dates.formatter(call.getArguments(1).getLiteral().getText())
@@ -117,7 +122,7 @@ final class RowKernels {
                 DigitsFunction.of(call.getOperator())
                     .filter(function -> function.arguments() == kinds.size())
                     .filter(_ -> kind == TEXT && DIGITS.containsAll(kinds))
-                    .map(function -> in -> function.apply(in::exact)));
+                    .map(_ -> new DigitsFormula(Expression.newBuilder().setCall(call).build())::apply));
   }
 
   private Optional<OfRow> cast(Type.Kind from) {
@@ -183,14 +188,16 @@ final class RowKernels {
     return (arguments, fields, size) -> {
       Vector result = fields.getFirst();
       long[] values = result.values();
+ long characters = 0;
       for (int row = 0; row < size; row++) {
         operands.turnTo(arguments, row);
         if (operands.hasNull()) {
           values[row] = 0;
         } else {
           values[row] = operands.repeat() ? values[row - 1] : valueOf(function, operands, result);
+ characters += result.field() == Field.VARCHAR ? result.text(row).length() : 0;
         }
-        Fallback.unless(result.textBytes() <= RowSink.RUN_BYTES, Fallback.Reason.TOO_MUCH_TEXT);
+        Fallback.unless(characters <= MOST_CHARACTERS_IN_PAGE, Fallback.Reason.TOO_MUCH_TEXT);
       }
     };
   }

@@ -1,5 +1,7 @@
 package org.muster.engine.rows.operators;
 
+import org.muster.engine.kernels.Doubles;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +49,10 @@ final class Extreme implements Accumulator {
   @Override
   public void add(int[] groups, int count, Rows input) {
     Vector first = input.vector(firstField);
+    if (kind == Type.Kind.DOUBLE) {
+      Doubles.keepExtremes(groups, count, first.values(), first.nulls(), direction >> 1, numbers[0], present);
+      return;
+    }
     long[][] values = new long[numbers.length][];
     if (kind == Type.Kind.HUGEINT) {
       values[0] = first.values();
@@ -100,14 +106,9 @@ final class Extreme implements Accumulator {
   }
 
   private int compare(long[][] values, int row, int group) {
-    long value = values[0][row];
-    long known = numbers[0][group];
-    if (kind == Type.Kind.DOUBLE) {
-      return Double.compare(Double.longBitsToDouble(value), Double.longBitsToDouble(known));
-    }
     if (kind == Type.Kind.HUGEINT) {
       int order = Long.compare(values[1][row], numbers[1][group]);
-      return order != 0 ? order : Long.compare(value, known);
+      return order != 0 ? order : Long.compare(values[0][row], numbers[0][group]);
     }
     int order = 0;
     for (int field = 0; order == 0 && field < values.length; field++) {

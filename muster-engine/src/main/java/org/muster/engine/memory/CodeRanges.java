@@ -1,0 +1,77 @@
+package org.muster.engine.memory;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.muster.core.plan.Expression;
+import org.muster.engine.kernels.Matching;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.memory.expressions.Scalar;
+
+/**
+ * Reads one side of a join by ranges of an address's codes. Unless the rows are sorted by that
+ * address, each range costs a scan of them all.
+ */
+final class CodeRanges {
+  private final Pages pages;
+  private final boolean isSorted;
+  private final AddressDictionary dictionary;
+  private final Scalar codes;
+  private final Supplier<int[]> rowsOfCode = Suppliers.memoize(this::countRows);
+
+  private CodeRanges(OpenInput side, Expression address, AddressDictionary dictionary) {
+    pages = side.pages();
+    isSorted = side.isSortedBy(address);
+    this.dictionary = dictionary;
+    codes = side.compile(List.of(side.coded(address)));
+  }
+
+  /** Empty if the address has no codes, or if the rows would have to be made again and again. */
+  static Optional<CodeRanges> of(OpenInput side, Expression address) {
+    return side.dictionaryOf(address)
+        .filter(all -> all.size() > 0 && (side.isSortedBy(address) || side.pages() instanceof StoredPages))
+        .map(all -> new CodeRanges(side, address, all));
+  }
+
+  boolean isSorted() {
+    return isSorted;
+  }
+
+  AddressDictionary dictionary() {
+    return dictionary;
+  }
+
+  /** Where a range may end, so as to have about so many rows. */
+  int endOfRange(int fromCode, int mostRows) {
+    if (isSorted && fromCode < dictionary.size()) {
+      return pages.endOfRange(fromCode, dictionary.size(), mostRows);
+    }
+    int end = fromCode;
+    for (int rows = 0; end < dictionary.size() && rows < mostRows; end++) {
+      rows += rowsOfCode.get()[end];
+    }
+    return end;
+  }
+
+  Iterator<Page> read(int fromCode, int toCode) {
+    if (isSorted) {
+      return pages.read(fromCode, toCode);
+    }
+    int[] places = new int[Page.MOST_ROWS];
+    return Iterators.filter(
+        pages.read(),
+        page -> {
+          long[] values = codes.evaluate(page).getFirst().values();
+          return page.narrowTo(places, Matching.selectBetween(values, page.size(), fromCode, toCode, places)).size() > 0;
+        });
+  }
+
+  private int[] countRows() {
+    int[] counts = new int[dictionary.size()];
+    pages.read().forEachRemaining(page -> Matching.countEach(codes.evaluate(page).getFirst().values(), page.size(), 0, counts));
+    return counts;
+  }
+}

@@ -1,0 +1,62 @@
+package org.muster.engine.memory;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.muster.engine.memory.expressions.Page;
+
+/**
+ * Cuts both sides of a join by an address that is one of its keys, so that it takes fixed memory.
+ * A range is named by the probing side's codes. Of the built side it has the addresses from its own
+ * first to the next range's first.
+ */
+record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
+  /** So many stay in the processor's cache. */
+  private static final int ROWS_IF_SORTED = 1 << 15;
+
+  private static final int CODES_IF_SORTED = 1 << 16;
+
+  /** So many are worth a scan. */
+  private static final int ROWS_IF_UNSORTED = 1 << 18;
+
+  /** Empty if the built side is small, or no key has codes on both sides. */
+  static Optional<JoinRanges> of(List<HashJoin.Key> keys, OpenInput built, OpenInput probing, boolean buildsLeft) {
+    if (built.pages().mostRows() <= ROWS_IF_SORTED) {
+      return Optional.empty();
+    }
+    List<JoinRanges> choices = new ArrayList<>();
+    for (HashJoin.Key key : keys) {
+      CodeRanges.of(built, key.of(buildsLeft))
+          .flatMap(own -> CodeRanges.of(probing, key.of(!buildsLeft)).map(other -> new JoinRanges(key, own, other)))
+          .ifPresent(choices::add);
+    }
+    return choices.stream()
+        .max(Comparator.comparing(JoinRanges::areSorted).thenComparing(each -> each.built.dictionary().size()))
+        .filter(best -> best.areSorted() || built.countRows() > ROWS_IF_UNSORTED);
+  }
+
+  boolean areSorted() {
+    return built.isSorted() && probing.isSorted();
+  }
+
+  /** Where the last range ends. */
+  int end() {
+    return probing.dictionary().size();
+  }
+
+  int endOfRange(int fromCode) {
+    int ownEnd = built.endOfRange(ownCode(fromCode), areSorted() ? ROWS_IF_SORTED : ROWS_IF_UNSORTED);
+    int end = probing.dictionary().countBefore(built.dictionary(), ownEnd);
+    return areSorted() ? Math.min(fromCode + CODES_IF_SORTED, end) : end;
+  }
+
+  Iterator<Page> builtRows(int fromCode, int toCode) {
+    return built.read(ownCode(fromCode), ownCode(toCode));
+  }
+
+  private int ownCode(int probingCode) {
+    return probingCode == 0 ? 0 : built.dictionary().countBefore(probing.dictionary(), probingCode);
+  }
+}
