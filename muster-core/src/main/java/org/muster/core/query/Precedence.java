@@ -1,5 +1,7 @@
 package org.muster.core.query;
 
+import org.muster.core.query.Query;
+
 import org.muster.core.plan.Plan;
 
 /**
@@ -42,6 +44,11 @@ public final class Precedence {
   /** The same for a question that has no plan yet. */
   public static long at(long nowMillis, long remainingMillis) {
     return nowMillis + Math.clamp(remainingMillis, 0, LONGEST_DEADLINE_MILLIS);
+  }
+
+  /** Whether a question with this much time left goes well ahead of the usual ones. */
+  public static boolean isHurried(long remainingMillis) {
+    return remainingMillis < LONGEST_DEADLINE_MILLIS - LOOK_UP_MILLIS;
   }
 
   public static Query assign(Query query, long precedence) {

@@ -19,7 +19,7 @@ record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
   private static final int CODES_IF_SORTED = 1 << 16;
 
   /** So many are worth a scan. */
-  private static final int ROWS_IF_UNSORTED = 1 << 18;
+  private static final int ROWS_IF_UNSORTED = 1 << 17;
 
   /** Empty if the built side is small, or no key has codes on both sides. */
   static Optional<JoinRanges> of(List<HashJoin.Key> keys, OpenInput built, OpenInput probing, boolean buildsLeft) {

@@ -118,6 +118,7 @@ public final class Asking implements Cancellable {
 
   private @Nullable Outcome ownRefusal;
   private boolean oneHasResigned;
+  private Cancellable unled = Cancellable.NOTHING;
 
   private Cancellable progressCall = Cancellable.NOTHING;
   private final Scope storage = new Scope();
@@ -161,7 +162,6 @@ public final class Asking implements Cancellable {
             .setTerms(question.terms())
             .setScout(isScout)
             .setCautions(question.cautions())
-            .setWaitedMillis(isScout ? 0 : question.terms().getDeadlineMillis() - remainingMillis)
             .build();
     this.query =
         context.engine().planVersion().stamp(unstamped.toBuilder().setFullManifest(true).build());
@@ -217,6 +217,7 @@ public final class Asking implements Cancellable {
     context.counters().add(Counter.QUERIES_ASKED, 1);
     job.own(context.loop().schedule(Math.max(0, giveUpAt - job.now()), this::giveUp));
     job.own(() -> progressCall.cancel());
+    unled = job.own(context.admission().outsideTheQueue());
     roots.review();
     job.reviewSoon();
   }
@@ -293,6 +294,7 @@ public final class Asking implements Cancellable {
     if (roomByRoot.putIfAbsent(root, room) != null) {
       return;
     }
+    room.add(context.admission().outsideTheQueue());
     unlessReceived = refusalFrom(outcome, NOT_RECEIVED);
     Consumer<Optional<PackedAnswer>> received =
         answer ->
@@ -364,7 +366,7 @@ public final class Asking implements Cancellable {
       boolean believed =
           leadsToAnotherPass(outcome)
               // A second root would add to the load that this peer has seen for itself.
-              || (outcome.hasOverloaded() && context.admission().wasBusySince(startedAt))
+              || (outcome.hasOverloaded() && context.admission().wasQueueLongSince(startedAt))
               || (lastResort == null && root.site().equals(context.self()))
               || unconfirmed.containsKey(outcome.getKindCase());
       Outcome attributed = attributed(outcome, root.site());
@@ -462,6 +464,7 @@ public final class Asking implements Cancellable {
     @Override
     public void reported(Holder root, Outcome outcome) {
       takenOn.add(root);
+      unled.cancel();
       unlessRootReplies.remove(root);
       if (!context.transfers().limits().canOpen(outcome.getAnswer())) {
         weigh(root, Outcome.newBuilder().setFailure(Engine.TOO_LARGE_FOR_PEER).build());
