@@ -55,6 +55,7 @@ class PhysicalPlannerTest {
     search of networks | SELECT ts FROM flows f WHERE EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND src_ip <<= network) | src_ip <<= network | subnet(src_ip, 24) = network
     on the blocklist | SELECT ts, network FROM flows f JOIN blocklist b ON b.site = f.site AND src_ip <<= network | f JOIN | f LEFT JOIN
     without the buckets | SELECT f.ts FROM flows f JOIN firewall w USING (site, src_ip) WHERE f.ts - w.ts BETWEEN INTERVAL '0 s' AND INTERVAL '9 s' | 9 s | 9 h
+    estimates put first | SELECT site, src_ip, avg(bytes) FROM flows GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 5 | avg | stddev
     keys of the join | SELECT ts FROM flows WHERE (site, src_ip) IN (SELECT site, src_ip FROM firewall GROUP BY 1, 2 HAVING count(*) > 9) | ) IN | ) NOT IN
     """)
   void aRuleFiresOnlyWhereItHolds(String step, String sql, String part, String miss) {

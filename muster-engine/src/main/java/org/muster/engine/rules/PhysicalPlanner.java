@@ -50,7 +50,7 @@ public final class PhysicalPlanner {
               ListLookUp::plan,
               DynamicFilter::plan,
               BlocklistPrefilter::plan);
-      case SORT -> List.of(BreakTies::plan, SortRows::plan, TopGroups::plan, TopN::plan);
+      case SORT -> List.of(BreakTies::plan, SortRows::plan, TopGroups::plan, TopEstimates::plan, TopN::plan);
       case UNION -> List.of(Concatenate::plan);
       case WINDOW -> List.of(WindowRows::plan);
       case RECEIVE, SHARED, KIND_NOT_SET -> List.of();
