@@ -1,7 +1,5 @@
 package org.muster.core.query;
 
-import org.muster.core.query.Query;
-
 import org.muster.core.plan.Plan;
 
 /**

@@ -145,7 +145,10 @@ final class ValueFunctions {
         scalar(function.nameInDuckDb(), VARCHAR, parameters),
         (arguments, row, result) ->
             result.setString(
-                row, function.apply(position -> Numerics.parse(arguments.text(position, row))).toPlainString()));
+                row,
+                function
+                    .apply(position -> Numerics.parse(arguments.text(position, row)))
+                    .toPlainString()));
   }
 
   private static void reader(Connection connection, String name, ToLongFunction<String> read)

@@ -1,13 +1,12 @@
 package org.muster.engine.kernels;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
 
 /** Loops over doubles, which are held as their bits. Each gives the very bits that DuckDB does. */
 public final class Doubles {
@@ -137,13 +136,21 @@ public final class Doubles {
   }
 
   /** Keeps the greatest value of each group or, with an inversion of -1, the least. */
-  public static void keepExtremes(int[] groups, int size, long[] values, boolean @Nullable [] nulls, long inversion, long[] extremes, boolean[] present) {
+  public static void keepExtremes(
+      int[] groups,
+      int size,
+      long[] values,
+      boolean @Nullable [] nulls,
+      long inversion,
+      long[] extremes,
+      boolean[] present) {
     for (int row = 0; row < size; row++) {
       int group = groups[row];
       long value = values[row];
       long known = extremes[group];
       // Here -0 is less than 0, so that the order of the rows cannot decide between them.
-      boolean beats = (value ^ (value >> 63 >>> 1) ^ inversion) > (known ^ (known >> 63 >>> 1) ^ inversion);
+      boolean beats =
+          (value ^ (value >> 63 >>> 1) ^ inversion) > (known ^ (known >> 63 >>> 1) ^ inversion);
       if ((beats || !present[group]) && (nulls == null || !nulls[row])) {
         extremes[group] = value;
         present[group] = true;

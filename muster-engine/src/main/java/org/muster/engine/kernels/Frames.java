@@ -1,8 +1,7 @@
 package org.muster.engine.kernels;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loops of window functions. A <em>place</em> is a position in the sorted order, and {@code
@@ -41,7 +40,14 @@ public final class Frames {
    * Offers each value to the best few of its group, which are kept with their least first. Replaces
    * the groups with the rows that are NULL or were among the best, and says how many those are.
    */
-  public static int keepLeaders(int[] groups, int size, long[] values, boolean @Nullable [] nulls, long inversion, int few, long[] best) {
+  public static int keepLeaders(
+      int[] groups,
+      int size,
+      long[] values,
+      boolean @Nullable [] nulls,
+      long inversion,
+      int few,
+      long[] best) {
     int kept = 0;
     for (int row = 0; row < size; row++) {
       long value = values[row] ^ inversion;

@@ -195,7 +195,8 @@ public final class Matching {
   }
 
   /** Writes the rows whose codes are from one to just before another, and counts them. */
-  public static int selectBetween(long[] codes, int size, int fromCode, int toCode, int[] selected) {
+  public static int selectBetween(
+      long[] codes, int size, int fromCode, int toCode, int[] selected) {
     int found = 0;
     for (int row = 0; row < size; row++) {
       int code = (int) codes[row];

@@ -32,7 +32,9 @@ final class CodeRanges {
   /** Empty if the address has no codes, or if the rows would have to be made again and again. */
   static Optional<CodeRanges> of(OpenInput side, Expression address) {
     return side.dictionaryOf(address)
-        .filter(all -> all.size() > 0 && (side.isSortedBy(address) || side.pages() instanceof StoredPages))
+        .filter(
+            all ->
+                all.size() > 0 && (side.isSortedBy(address) || side.pages() instanceof StoredPages))
         .map(all -> new CodeRanges(side, address, all));
   }
 
@@ -65,13 +67,21 @@ final class CodeRanges {
         pages.read(),
         page -> {
           long[] values = codes.evaluate(page).getFirst().values();
-          return page.narrowTo(places, Matching.selectBetween(values, page.size(), fromCode, toCode, places)).size() > 0;
+          return page.narrowTo(
+                      places, Matching.selectBetween(values, page.size(), fromCode, toCode, places))
+                  .size()
+              > 0;
         });
   }
 
   private int[] countRows() {
     int[] counts = new int[dictionary.size()];
-    pages.read().forEachRemaining(page -> Matching.countEach(codes.evaluate(page).getFirst().values(), page.size(), 0, counts));
+    pages
+        .read()
+        .forEachRemaining(
+            page ->
+                Matching.countEach(
+                    codes.evaluate(page).getFirst().values(), page.size(), 0, counts));
     return counts;
   }
 }

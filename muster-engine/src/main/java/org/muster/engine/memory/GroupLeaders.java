@@ -1,12 +1,7 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.Lists;
-import org.muster.engine.kernels.Frames;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.rows.HeapPeak;
-
 import com.google.common.collect.Iterators;
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -18,11 +13,13 @@ import org.muster.core.plan.SortKey;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.Window;
 import org.muster.core.plan.WindowCall;
+import org.muster.engine.kernels.Frames;
 import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.memory.expressions.Interpreter;
+import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
@@ -79,7 +76,10 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
   Optional<Pipeline> run(Pipeline rows, Resources resources) {
     OpenInput input = new OpenInput(rows, false, resources);
     // A window with no partition has one group, and a constant is the key of that.
-    List<Expression> keys = partition.isEmpty() ? List.of(Expressions.truth()) : Lists.transform(partition, Expressions::column);
+    List<Expression> keys =
+        partition.isEmpty()
+            ? List.of(Expressions.truth())
+            : Lists.transform(partition, Expressions::column);
     if (keys.stream().anyMatch(input::isSortedBy)) {
       return Optional.empty();
     }
@@ -92,8 +92,15 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
     Iterator<Page> contenders =
         Iterators.filter(
             input.pages().read(key.getDescending()),
-            page -> page.narrowTo(places, best.offer(groupOf.evaluate(page), valueOf.evaluate(page).getFirst(), places)).size() > 0);
-    Iterator<Rows> leaders = Iterators.transform(contenders, page -> new Rows(outputs.evaluate(page)));
+            page ->
+                page.narrowTo(
+                            places,
+                            best.offer(
+                                groupOf.evaluate(page), valueOf.evaluate(page).getFirst(), places))
+                        .size()
+                    > 0);
+    Iterator<Rows> leaders =
+        Iterators.transform(contenders, page -> new Rows(outputs.evaluate(page)));
     return Optional.of(Pipeline.of(InMemoryEngine.gather(leaders, rows.types(), 0, resources)));
   }
 
@@ -116,7 +123,14 @@ public record GroupLeaders(List<Integer> partition, SortKey key, int count) {
     int offer(List<Vector> keys, Vector offered, int[] places) {
       table.add(keys, places);
       makeRoom();
-      return Frames.keepLeaders(places, offered.size(), offered.narrowValues(), offered.nulls(), inversion, count, values);
+      return Frames.keepLeaders(
+          places,
+          offered.size(),
+          offered.narrowValues(),
+          offered.nulls(),
+          inversion,
+          count,
+          values);
     }
 
     private void makeRoom() {

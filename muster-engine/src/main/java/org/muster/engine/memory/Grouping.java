@@ -54,7 +54,10 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
             };
         plain
             .addArguments(columns.size())
-            .setType(read.equals(argument) || measure.getFunction() == Measure.Function.COUNT ? measure.getType() : read.getType());
+            .setType(
+                read.equals(argument) || measure.getFunction() == Measure.Function.COUNT
+                    ? measure.getType()
+                    : read.getType());
         columns.add(read);
       }
       for (SortKey key : measure.getOrderByList()) {

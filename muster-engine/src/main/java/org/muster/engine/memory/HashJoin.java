@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
@@ -67,7 +66,11 @@ public final class HashJoin {
                 sides.getLast().expression(),
                 condition.getCall().getOperator() != Call.Operator.EQUAL));
       } else {
-        others.add(TimeGap.of(condition, types).filter(_ -> pair.isEmpty()).map(TimeGap::condition).orElse(condition));
+        others.add(
+            TimeGap.of(condition, types)
+                .filter(_ -> pair.isEmpty())
+                .map(TimeGap::condition)
+                .orElse(condition));
       }
     }
     Optional<Band> network = Band.ofNetwork(others, types, left.size());
@@ -191,7 +194,9 @@ public final class HashJoin {
     long rightRows = counts ? right.countRows() : right.pages().mostRows();
     Band ofLeft = Band.ofSide(true, others, types, left.types().size());
     boolean buildsLeft =
-        givesPairs(kind) ? leftRows < rightRows : rightRows > FEW_ROWS && leftRows < rightRows / 2 && ofLeft.others(others).isEmpty();
+        givesPairs(kind)
+            ? leftRows < rightRows
+            : rightRows > FEW_ROWS && leftRows < rightRows / 2 && ofLeft.others(others).isEmpty();
     return buildsLeft ? ofLeft : Band.ofSide(false, others, types, left.types().size());
   }
 

@@ -54,7 +54,10 @@ final class JoinKeys {
     List<Expression> read = keys.stream().map(key -> probing.coded(key.of(!buildsLeft))).toList();
     probingKeys = probing.compile(read);
     dictionary = probing.dictionaryOf(keys.getFirst().of(!buildsLeft));
-    table = dictionary.isPresent() && keys.size() == 1 ? Optional.empty() : Optional.of(new KeyTable(Field.of(probing.typesOf(read))));
+    table =
+        dictionary.isPresent() && keys.size() == 1
+            ? Optional.empty()
+            : Optional.of(new KeyTable(Field.of(probing.typesOf(read))));
     probingCodes = dictionary.map(_ -> probing.compile(read.subList(0, 1)));
   }
 

@@ -75,7 +75,8 @@ final class JoinProbe {
 
   /** Whether it is cheap to ask for one range of the probing side after another. */
   boolean givesRanges() {
-    return !HashJoin.givesSingles(kind, table.isLeft()) && table.ranges().map(JoinRanges::areSorted).orElse(true);
+    return !HashJoin.givesSingles(kind, table.isLeft())
+        && table.ranges().map(JoinRanges::areSorted).orElse(true);
   }
 
   Iterator<Run> runs() {
@@ -113,10 +114,12 @@ final class JoinProbe {
     }
     matchedBuilt = new boolean[table.size()];
     matchedUntil = new int[HashJoin.givesPairs(kind) ? 0 : table.size() + 1];
-    return followedBy(ofPages, () -> {
-      Matching.markCovered(matchedUntil, table.order(), matchedBuilt);
-      return singles(table.isLeft(), table::field, matchedBuilt);
-    });
+    return followedBy(
+        ofPages,
+        () -> {
+          Matching.markCovered(matchedUntil, table.order(), matchedBuilt);
+          return singles(table.isLeft(), table::field, matchedBuilt);
+        });
   }
 
   private Iterator<Run> runsOf(Page page) {
@@ -130,7 +133,7 @@ final class JoinProbe {
     if (HashJoin.givesPairs(kind)) {
       runs = everyPair(pairs);
     } else if (table.isLeft() && conditions.isEmpty()) {
- matches.cover(matchedUntil);
+      matches.cover(matchedUntil);
     } else if (table.isLeft()) {
       everyPair(pairs).forEachRemaining(_ -> Interruption.check());
     } else if (!conditions.isEmpty()) {

@@ -8,8 +8,8 @@ import java.util.Optional;
 import org.muster.engine.memory.expressions.Page;
 
 /**
- * Cuts both sides of a join by an address that is one of its keys, so that it takes fixed memory.
- * A range is named by the probing side's codes. Of the built side it has the addresses from its own
+ * Cuts both sides of a join by an address that is one of its keys, so that it takes fixed memory. A
+ * range is named by the probing side's codes. Of the built side it has the addresses from its own
  * first to the next range's first.
  */
 record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
@@ -22,18 +22,24 @@ record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
   private static final int ROWS_IF_UNSORTED = 1 << 17;
 
   /** Empty if the built side is small, or no key has codes on both sides. */
-  static Optional<JoinRanges> of(List<HashJoin.Key> keys, OpenInput built, OpenInput probing, boolean buildsLeft) {
+  static Optional<JoinRanges> of(
+      List<HashJoin.Key> keys, OpenInput built, OpenInput probing, boolean buildsLeft) {
     if (built.pages().mostRows() <= ROWS_IF_SORTED) {
       return Optional.empty();
     }
     List<JoinRanges> choices = new ArrayList<>();
     for (HashJoin.Key key : keys) {
       CodeRanges.of(built, key.of(buildsLeft))
-          .flatMap(own -> CodeRanges.of(probing, key.of(!buildsLeft)).map(other -> new JoinRanges(key, own, other)))
+          .flatMap(
+              own ->
+                  CodeRanges.of(probing, key.of(!buildsLeft))
+                      .map(other -> new JoinRanges(key, own, other)))
           .ifPresent(choices::add);
     }
     return choices.stream()
-        .max(Comparator.comparing(JoinRanges::areSorted).thenComparing(each -> each.built.dictionary().size()))
+        .max(
+            Comparator.comparing(JoinRanges::areSorted)
+                .thenComparing(each -> each.built.dictionary().size()))
         .filter(best -> best.areSorted() || built.countRows() > ROWS_IF_UNSORTED);
   }
 
@@ -47,7 +53,8 @@ record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
   }
 
   int endOfRange(int fromCode) {
-    int ownEnd = built.endOfRange(ownCode(fromCode), areSorted() ? ROWS_IF_SORTED : ROWS_IF_UNSORTED);
+    int ownEnd =
+        built.endOfRange(ownCode(fromCode), areSorted() ? ROWS_IF_SORTED : ROWS_IF_UNSORTED);
     int end = probing.dictionary().countBefore(built.dictionary(), ownEnd);
     return areSorted() ? Math.min(fromCode + CODES_IF_SORTED, end) : end;
   }

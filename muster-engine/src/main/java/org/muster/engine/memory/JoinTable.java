@@ -23,8 +23,8 @@ import org.muster.engine.rows.Vector;
 
 /**
  * The built side of a join, sorted by its key's number and then by its band's subject. So the
- * matches of each probing row are a range.
- * If the join has {@link JoinRanges}, it holds one of those at a time.
+ * matches of each probing row are a range. If the join has {@link JoinRanges}, it holds one of
+ * those at a time.
  */
 final class JoinTable {
   private final OpenInput built;
@@ -167,5 +167,4 @@ final class JoinTable {
   private static long[][] lanesOf(List<Vector> fields) {
     return Lists.transform(fields, Vector::values).toArray(long[][]::new);
   }
-
 }

@@ -11,7 +11,8 @@ import org.muster.engine.memory.expressions.Expressions;
 
 /**
  * A comparison of two columns of times, however it was spelled: the first less the second compares
- * with so many microseconds as the operator says. The first column is the one with the lower number.
+ * with so many microseconds as the operator says. The first column is the one with the lower
+ * number.
  */
 public record TimeGap(int first, int second, Call.Operator operator, long micros) {
   private static final long MOST_MICROS = 1L << 50;
@@ -31,7 +32,10 @@ public record TimeGap(int first, int second, Call.Operator operator, long micros
       if (term.hasLiteral()) {
         long value = term.getLiteral().getInteger();
         constant += sign * value;
-        return kind == Type.Kind.INTERVAL && term.getLiteral().hasInteger() && value > -MOST_MICROS && value < MOST_MICROS;
+        return kind == Type.Kind.INTERVAL
+            && term.getLiteral().hasInteger()
+            && value > -MOST_MICROS
+            && value < MOST_MICROS;
       }
       boolean adds = call.getOperator() == Call.Operator.ADD;
       return (adds || call.getOperator() == Call.Operator.SUBTRACT)
@@ -52,7 +56,11 @@ public record TimeGap(int first, int second, Call.Operator operator, long micros
     }
     int sign = sum.factors.firstEntry().getValue();
     return Optional.of(
-        new TimeGap(sum.factors.firstKey(), sum.factors.lastKey(), sign > 0 ? call.getOperator() : mirrored, -sign * sum.constant));
+        new TimeGap(
+            sum.factors.firstKey(),
+            sum.factors.lastKey(),
+            sign > 0 ? call.getOperator() : mirrored,
+            -sign * sum.constant));
   }
 
   public boolean isLowerBound() {
@@ -61,9 +69,12 @@ public record TimeGap(int first, int second, Call.Operator operator, long micros
 
   /** The comparison with one column on each side, as a {@link Band} needs it. */
   Expression condition() {
-    Expression gap = Expressions.literal(Type.Kind.INTERVAL, Literal.newBuilder().setInteger(micros));
+    Expression gap =
+        Expressions.literal(Type.Kind.INTERVAL, Literal.newBuilder().setInteger(micros));
     Type time = Type.newBuilder().setKind(Type.Kind.TIMESTAMP).setNullable(true).build();
     return Expressions.condition(
-        operator, Expressions.column(first), Expressions.call(time, Call.Operator.ADD, List.of(Expressions.column(second), gap)));
+        operator,
+        Expressions.column(first),
+        Expressions.call(time, Call.Operator.ADD, List.of(Expressions.column(second), gap)));
   }
 }

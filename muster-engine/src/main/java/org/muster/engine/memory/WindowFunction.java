@@ -61,10 +61,15 @@ record WindowFunction(WindowCall call, List<Expression> arguments, long constant
     Type type = Expressions.typeOf(argument, types);
     Type.Kind kind = call.getType().getKind();
     boolean isWide = kind == Type.Kind.BIGINT || kind == Type.Kind.HUGEINT;
-    Optional<WindowFunction> adding = Optional.of(new WindowFunction(call, List.of(Grouping.countable(argument, type)), 0));
+    Optional<WindowFunction> adding =
+        Optional.of(new WindowFunction(call, List.of(Grouping.countable(argument, type)), 0));
     return switch (measure.getFunction()) {
       case COUNT -> adding.filter(_ -> isWide);
-      case SUM -> adding.filter(_ -> Decimals.areAlike(type, call.getType()) || (isWide && WHOLE.contains(type.getKind())));
+      case SUM ->
+          adding.filter(
+              _ ->
+                  Decimals.areAlike(type, call.getType())
+                      || (isWide && WHOLE.contains(type.getKind())));
       case MIN, MAX, BOOL_AND, BOOL_OR -> picking(call, List.of(argument), 0, types);
       default -> Optional.empty();
     };

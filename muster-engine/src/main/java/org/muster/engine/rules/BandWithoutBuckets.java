@@ -1,11 +1,10 @@
 package org.muster.engine.rules;
 
-import java.util.function.IntFunction;
-
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
@@ -48,19 +47,33 @@ record BandWithoutBuckets(Step plain, Operator otherwise) implements Operator {
     int leftWidth = step.input().types().size();
     // These are over the columns of both sides, which the distance to the bucket follows.
     List<Expression> outputs = new ArrayList<>(Expressions.columns(leftWidth));
-    offers.getExpressionsList().forEach(each -> outputs.add(Expressions.substitute(each, column -> Expressions.column(leftWidth + column))));
-    List<Expression> conditions = join.getConditionsList().stream().map(each -> Expressions.substitute(each, outputs::get)).toList();
+    offers
+        .getExpressionsList()
+        .forEach(
+            each ->
+                outputs.add(
+                    Expressions.substitute(
+                        each, column -> Expressions.column(leftWidth + column))));
+    List<Expression> conditions =
+        join.getConditionsList().stream()
+            .map(each -> Expressions.substitute(each, outputs::get))
+            .toList();
     List<Expression> others = conditions.subList(1, conditions.size());
     Call equality = conditions.getFirst().getCall();
     return distance(equality, twice.getRight().getValues(), others, types)
         // Anything else that is computed might not be NULL for a left row without a match.
-        .filter(_ -> outputs.stream().allMatch(each -> each.hasColumn() || each.equals(equality.getArguments(1))))
+        .filter(
+            _ ->
+                outputs.stream()
+                    .allMatch(each -> each.hasColumn() || each.equals(equality.getArguments(1))))
         .map(
             distance -> {
               Step plain = planner.join(join.getKind(), sides, others);
-              IntFunction<Expression> ofPair = column -> column == types.size() ? distance : Expressions.column(column);
+              IntFunction<Expression> ofPair =
+                  column -> column == types.size() ? distance : Expressions.column(column);
               return join.getKind() == Join.Kind.INNER || join.getKind() == Join.Kind.LEFT
-                  ? planner.project(plain, Lists.transform(outputs, each -> Expressions.substitute(each, ofPair)))
+                  ? planner.project(
+                      plain, Lists.transform(outputs, each -> Expressions.substitute(each, ofPair)))
                   : plain;
             })
         .filter(Step::inMemory)
@@ -71,7 +84,8 @@ record BandWithoutBuckets(Step plain, Operator otherwise) implements Operator {
    * How far a pair's bucket is from the right row's first. Present only if the other conditions
    * prove that it is exactly one of the distances that are offered.
    */
-  private static Optional<Expression> distance(Call equality, Values distances, List<Expression> others, List<Type> types) {
+  private static Optional<Expression> distance(
+      Call equality, Values distances, List<Expression> others, List<Type> types) {
     Call own = equality.getArguments(0).getCall();
     Call offered = equality.getArguments(1).getCall();
     if (own.getOperator() != Call.Operator.TIME_BUCKET
@@ -82,26 +96,38 @@ record BandWithoutBuckets(Step plain, Operator otherwise) implements Operator {
     }
     Call first = offered.getArguments(0).getCall();
     Literal width = own.getArguments(0).getLiteral();
-    Expression begins = Expressions.condition(Call.Operator.GREATER_OR_EQUAL, own.getArguments(1), first.getArguments(1));
+    Expression begins =
+        Expressions.condition(
+            Call.Operator.GREATER_OR_EQUAL, own.getArguments(1), first.getArguments(1));
     if (width.getInteger() <= 0
         || !first.getArguments(0).getLiteral().equals(width)
-        || !Lists.transform(distances.getRowsList(), row -> row.getValues(0)).equals(List.of(Literal.newBuilder().setInteger(0).build(), width))
-        || !Stream.concat(others.stream(), Stream.of(begins)).allMatch(each -> Expressions.readsOnly(each, types.size()))) {
+        || !Lists.transform(distances.getRowsList(), row -> row.getValues(0))
+            .equals(List.of(Literal.newBuilder().setInteger(0).build(), width))
+        || !Stream.concat(others.stream(), Stream.of(begins))
+            .allMatch(each -> Expressions.readsOnly(each, types.size()))) {
       return Optional.empty();
     }
     return TimeGap.of(begins, types)
-        .filter(start -> start.isLowerBound() && keepWithin(others, types, start, width.getInteger()))
-        .map(_ -> Expressions.call(distances.getTypes(0), Call.Operator.SUBTRACT, List.of(equality.getArguments(0), offered.getArguments(0))));
+        .filter(
+            start -> start.isLowerBound() && keepWithin(others, types, start, width.getInteger()))
+        .map(
+            _ ->
+                Expressions.call(
+                    distances.getTypes(0),
+                    Call.Operator.SUBTRACT,
+                    List.of(equality.getArguments(0), offered.getArguments(0))));
   }
 
-  private static boolean keepWithin(List<Expression> conditions, List<Type> types, TimeGap start, long width) {
+  private static boolean keepWithin(
+      List<Expression> conditions, List<Type> types, TimeGap start, long width) {
     List<TimeGap> gaps =
         conditions.stream()
             .flatMap(each -> TimeGap.of(each, types).stream())
             .filter(gap -> gap.first() == start.first() && gap.second() == start.second())
             .toList();
     return gaps.stream().anyMatch(gap -> gap.isLowerBound() && gap.micros() >= start.micros())
-        && gaps.stream().anyMatch(gap -> !gap.isLowerBound() && gap.micros() - start.micros() <= width);
+        && gaps.stream()
+            .anyMatch(gap -> !gap.isLowerBound() && gap.micros() - start.micros() <= width);
   }
 
   @Override
@@ -111,6 +137,7 @@ record BandWithoutBuckets(Step plain, Operator otherwise) implements Operator {
 
   @Override
   public StepResult run(Step step, PlanExecutor executor) {
-    return executor.result(executor.resultOf(plain).pipeline(), () -> otherwise.run(step, executor).forDuckDb());
+    return executor.result(
+        executor.resultOf(plain).pipeline(), () -> otherwise.run(step, executor).forDuckDb());
   }
 }

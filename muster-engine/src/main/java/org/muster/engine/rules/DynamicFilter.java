@@ -1,9 +1,6 @@
 package org.muster.engine.rules;
 
 import com.google.common.collect.Lists;
-import org.muster.engine.memory.expressions.Constants;
-import org.muster.engine.memory.expressions.Expressions;
-
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Call;
@@ -13,6 +10,8 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.Pipeline;
+import org.muster.engine.memory.expressions.Constants;
+import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.PlanExecutor;
 import org.muster.engine.physical.Step;
@@ -78,7 +77,8 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
     Relation relation = step.relation();
     if (relation.hasScan() || relation.hasShared() || step.operator() instanceof MergeAggregate) {
       Type.Kind kind = byContainment ? Type.Kind.INET : keys.types().get(keyColumn).getKind();
-      // Only addresses and ports are looked up in the logs, and equal decimals may be spelled differently.
+      // Only addresses and ports are looked up in the logs, and equal decimals may be spelled
+      // differently.
       boolean suits =
           relation.hasScan()
               ? kind == Type.Kind.INET || kind == Type.Kind.INTEGER
@@ -146,14 +146,18 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
     return Optional.of(Pipeline.of(new Pipeline.Held(input.types(), rows)));
   }
 
-  /** A scan of a site's logs that searches for the keys, which are addresses, networks or integers. */
+  /**
+   * A scan of a site's logs that searches for the keys, which are addresses, networks or integers.
+   */
   private Optional<Pipeline> lookUp(Pipeline scan, Pipeline.Held wanted, InMemoryEngine engine) {
     if (!scan.readsLogs() || wanted.count() > MOST_LISTED) {
       return Optional.empty();
     }
     Type type = wanted.types().get(keyColumn);
     if (type.getKind() == Type.Kind.INTEGER) {
-      return wanted.count() > MOST_CONSTANTS ? Optional.empty() : amongConstants(scan, wanted.columns(List.of(keyColumn)).rows(), type);
+      return wanted.count() > MOST_CONSTANTS
+          ? Optional.empty()
+          : amongConstants(scan, wanted.columns(List.of(keyColumn)).rows(), type);
     }
     NetworkSet networks = new NetworkSet();
     wanted.columns(List.of(keyColumn)).rows().read().forEachRemaining(networks::accept);

@@ -1,13 +1,12 @@
 package org.muster.engine.rules;
 
-import org.muster.core.plan.Join;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
@@ -45,12 +44,14 @@ public final class PhysicalPlanner {
       case AGGREGATE -> List.of(HashAggregate::plan, MergeAggregate::plan, KeptList::plan);
       case JOIN ->
           List.of(
-              JoinRows::plan, BandWithoutBuckets::plan,
+              JoinRows::plan,
+              BandWithoutBuckets::plan,
               NetworkSearch::plan,
               ListLookUp::plan,
               DynamicFilter::plan,
               BlocklistPrefilter::plan);
-      case SORT -> List.of(BreakTies::plan, SortRows::plan, TopGroups::plan, TopEstimates::plan, TopN::plan);
+      case SORT ->
+          List.of(BreakTies::plan, SortRows::plan, TopGroups::plan, TopEstimates::plan, TopN::plan);
       case UNION -> List.of(Concatenate::plan);
       case WINDOW -> List.of(WindowRows::plan);
       case RECEIVE, SHARED, KIND_NOT_SET -> List.of();
@@ -124,7 +125,12 @@ public final class PhysicalPlanner {
 
   /** Plans a join of two steps that have been planned. */
   Step join(Join.Kind kind, List<Step> sides, List<Expression> conditions) {
-    Join.Builder join = Join.newBuilder().setKind(kind).setLeft(sides.getFirst().relation()).setRight(sides.getLast().relation()).addAllConditions(conditions);
+    Join.Builder join =
+        Join.newBuilder()
+            .setKind(kind)
+            .setLeft(sides.getFirst().relation())
+            .setRight(sides.getLast().relation())
+            .addAllConditions(conditions);
     return stepFor(Relation.newBuilder().setJoin(join).build(), sides);
   }
 

@@ -40,8 +40,16 @@ record TopEstimates(Sort sort) implements Operator.Pruner {
   @Override
   public Optional<Pipeline> prune(Pipeline all, PlanExecutor executor) {
     return estimates(all.keepingGroups())
-        .flatMap(estimates -> last(executor.engine().leading(estimates, byEstimate())).map(last -> reaches(estimates.outputs().getFirst(), last)))
-        .map(test -> new Pipeline(all.source(), Stream.concat(all.conditions().stream(), Stream.of(test)).toList(), all.outputs()));
+        .flatMap(
+            estimates ->
+                last(executor.engine().leading(estimates, byEstimate()))
+                    .map(last -> reaches(estimates.outputs().getFirst(), last)))
+        .map(
+            test ->
+                new Pipeline(
+                    all.source(),
+                    Stream.concat(all.conditions().stream(), Stream.of(test)).toList(),
+                    all.outputs()));
   }
 
   private Optional<Pipeline> estimates(Pipeline rows) {
@@ -53,7 +61,10 @@ record TopEstimates(Sort sort) implements Operator.Pruner {
 
   /** Every NULL is kept, so none may take a number's place. */
   private Sort byEstimate() {
-    return sort.toBuilder().clearKeys().addKeys(sort.getKeys(0).toBuilder().setColumn(0).setNullsFirst(false)).build();
+    return sort.toBuilder()
+        .clearKeys()
+        .addKeys(sort.getKeys(0).toBuilder().setColumn(0).setNullsFirst(false))
+        .build();
   }
 
   /** The estimate at the limit, unless all the numbers are within that. */

@@ -1,5 +1,8 @@
 package org.muster.engine.kernels;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -8,10 +11,6 @@ import java.util.Collections;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.google.common.primitives.Longs;
-
 class DoublesTest {
   private final Random random = new Random(1);
 
@@ -19,9 +18,12 @@ class DoublesTest {
   void fifteenDigitsAreThoseOfExactArithmetic() {
     for (int trial = 0; trial < 100_000; trial++) {
       // A sixteenth digit of 5 is all but a half, and powers of ten change the number of decimals.
-      String digits = trial % 4 == 0 ? "1" + "0".repeat(15) : random.nextLong(1L << 47, 1L << 49) + "5";
+      String digits =
+          trial % 4 == 0 ? "1" + "0".repeat(15) : random.nextLong(1L << 47, 1L << 49) + "5";
       double near = Double.parseDouble(digits + "e" + random.nextInt(-25, 3));
-      long[] bits = {Double.doubleToLongBits(random.nextBoolean() ? near : -near) + random.nextInt(-9, 10)};
+      long[] bits = {
+        Double.doubleToLongBits(random.nextBoolean() ? near : -near) + random.nextInt(-9, 10)
+      };
       BigDecimal exact = new BigDecimal(Double.longBitsToDouble(bits[0]));
 
       Doubles.keepSignificantDigits(bits, bits, 1);
@@ -50,15 +52,22 @@ class DoublesTest {
     for (int exponent = -1074; exponent < 980; exponent += 13) {
       long[] values = values(exponent, 30);
       BigDecimal exact =
-          Arrays.stream(values).mapToObj(bits -> new BigDecimal(Double.longBitsToDouble(bits))).reduce(BigDecimal.ZERO, BigDecimal::add);
+          Arrays.stream(values)
+              .mapToObj(bits -> new BigDecimal(Double.longBitsToDouble(bits)))
+              .reduce(BigDecimal.ZERO, BigDecimal::add);
 
       assertThat(sum(values)).isEqualTo(exact.doubleValue());
     }
   }
 
   private long[] values(int leastExponent, int exponents) {
-    return random.doubles(100, 1, 2)
-        .map(digits -> Math.scalb(random.nextBoolean() ? digits : -digits, leastExponent + random.nextInt(exponents)))
+    return random
+        .doubles(100, 1, 2)
+        .map(
+            digits ->
+                Math.scalb(
+                    random.nextBoolean() ? digits : -digits,
+                    leastExponent + random.nextInt(exponents)))
         .mapToLong(Double::doubleToLongBits)
         .toArray();
   }

@@ -1,15 +1,14 @@
 package org.muster.sql.fuzz;
 
-import com.google.common.collect.Iterables;
-import java.io.IOException;
-import java.nio.file.Files;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,8 +62,9 @@ import org.muster.testkit.synthetic.HuntQuestions;
 
 /**
  * Holds the engine to {@link DuckDbAlone} at every step of a query: the rows and bytes that each
- * site sends, the rows of each merge, and the answer. It asks the hunt's shapes, bench/varied.sql and {@link
- * ComposedQuestions}, with and without hints, while {@link RoughLogs} grow and are upset.
+ * site sends, the rows of each merge, and the answer. It asks the hunt's shapes, bench/varied.sql
+ * and {@link ComposedQuestions}, with and without hints, while {@link RoughLogs} grow and are
+ * upset.
  *
  * <p>For a long run: {@code -Dtest=EnginesAgreeTest -Dfuzz.first=1 -Dfuzz.pacts=20}. {@code
  * -Dfuzz.flood} sets the flood's sources, {@code -Dfuzz.megabytes} the engine's memory, and {@code
@@ -134,7 +134,9 @@ final class EnginesAgreeTest {
   private List<String> questions(Random random) throws IOException {
     List<String> questions = new ArrayList<>();
     HuntQuestions hunt = new HuntQuestions(logs.design, RoughLogs.SITES);
-    for (Shape shape : Iterables.concat(hunt.shapes(), hunt.shapesIn(Files.readString(Path.of("bench/varied.sql"))))) {
+    for (Shape shape :
+        Iterables.concat(
+            hunt.shapes(), hunt.shapesIn(Files.readString(Path.of("bench/varied.sql"))))) {
       List<BenchQuestion> spellings = shape.draw(random);
       questions.add(spellings.get(random.nextInt(spellings.size())).sql());
     }

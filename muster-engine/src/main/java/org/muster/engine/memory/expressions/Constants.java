@@ -78,7 +78,8 @@ public final class Constants {
     List<Expression> literals = new ArrayList<>();
     for (int row = 0; row < column.size(); row++) {
       if (!column.vector(0).isNull(row)) {
-        literals.add(Expressions.literal(type.getKind(), literal(column.vectors(), type, row).toBuilder()));
+        literals.add(
+            Expressions.literal(type.getKind(), literal(column.vectors(), type, row).toBuilder()));
       }
     }
     return literals;

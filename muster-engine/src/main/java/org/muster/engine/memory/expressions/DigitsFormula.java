@@ -39,10 +39,13 @@ final class DigitsFormula {
     Call call = number.getCall();
     Optional<DigitsFunction> function = DigitsFunction.of(call.getOperator());
     if (function.isPresent()) {
-      List<Function<RowOperands, BigDecimal>> arguments = call.getArgumentsList().stream().map(this::of).toList();
+      List<Function<RowOperands, BigDecimal>> arguments =
+          call.getArgumentsList().stream().map(this::of).toList();
       return row -> {
         BigDecimal result = function.get().apply(position -> arguments.get(position).apply(row));
-        Fallback.unless(Math.max(result.precision(), result.scale()) <= MOST_DIGITS, Fallback.Reason.UNUSUAL_VALUE);
+        Fallback.unless(
+            Math.max(result.precision(), result.scale()) <= MOST_DIGITS,
+            Fallback.Reason.UNUSUAL_VALUE);
         return result;
       };
     }

@@ -17,7 +17,8 @@ public final class Estimates {
   /** An estimate with more steps might underflow. */
   private static final int MOST_DEPTH = 3;
 
-  private static final Type DOUBLE = Type.newBuilder().setKind(Type.Kind.DOUBLE).setNullable(true).build();
+  private static final Type DOUBLE =
+      Type.newBuilder().setKind(Type.Kind.DOUBLE).setNullable(true).build();
 
   private Estimates() {}
 
@@ -29,17 +30,26 @@ public final class Estimates {
     List<Expression> arguments = key.getCall().getArgumentsList();
     String constant = arguments.size() == 2 ? arguments.getLast().getLiteral().getText() : "";
     return switch (key.getCall().getOperator()) {
-      case TRIM_RIGHT -> constant.equals("0") ? ofSortKey(arguments.getFirst(), columns) : Optional.empty();
+      case TRIM_RIGHT ->
+          constant.equals("0") ? ofSortKey(arguments.getFirst(), columns) : Optional.empty();
       case CASE ->
-          arguments.size() == 3 && arguments.getFirst().getCall().getOperator() == Call.Operator.FAIL_IF
+          arguments.size() == 3
+                  && arguments.getFirst().getCall().getOperator() == Call.Operator.FAIL_IF
               ? ofSortKey(arguments.getLast(), columns)
-                  .map(estimate -> Expressions.call(DOUBLE, Call.Operator.CASE, List.of(arguments.getFirst(), Expressions.nullOf(DOUBLE), estimate)))
+                  .map(
+                      estimate ->
+                          Expressions.call(
+                              DOUBLE,
+                              Call.Operator.CASE,
+                              List.of(arguments.getFirst(), Expressions.nullOf(DOUBLE), estimate)))
               : Optional.empty();
       case SUM_DIGITS -> {
         if (constant.equals("0.0")) {
           yield ofSortKey(arguments.getFirst(), columns);
         }
-        yield constant.equals(OFFSET) ? of(arguments.getFirst(), columns, MOST_DEPTH) : Optional.empty();
+        yield constant.equals(OFFSET)
+            ? of(arguments.getFirst(), columns, MOST_DEPTH)
+            : Optional.empty();
       }
       default -> Optional.empty();
     };
@@ -56,8 +66,13 @@ public final class Estimates {
     if (depth == 0 || !(divides || call.getOperator() == Call.Operator.PRODUCT_DIGITS)) {
       return Optional.empty();
     }
-    List<Expression> factors = call.getArgumentsList().stream().flatMap(each -> of(each, columns, depth - 1).stream()).toList();
-    return Optional.of(Expressions.call(DOUBLE, divides ? Call.Operator.DIVIDE : Call.Operator.MULTIPLY, factors))
+    List<Expression> factors =
+        call.getArgumentsList().stream()
+            .flatMap(each -> of(each, columns, depth - 1).stream())
+            .toList();
+    return Optional.of(
+            Expressions.call(
+                DOUBLE, divides ? Call.Operator.DIVIDE : Call.Operator.MULTIPLY, factors))
         .filter(_ -> factors.size() == 2);
   }
 }

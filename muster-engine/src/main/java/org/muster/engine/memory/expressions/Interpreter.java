@@ -1,7 +1,5 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.rows.DigitsFunction;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -19,6 +17,7 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
+import org.muster.engine.rows.DigitsFunction;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
@@ -174,7 +173,10 @@ public final class Interpreter {
     }
 
     private Scalar call(Expression expression) {
-      List<Expression> operands = DigitsFunction.of(expression.getCall().getOperator()).isPresent() ? new DigitsFormula(expression).operands() : operands(expression);
+      List<Expression> operands =
+          DigitsFunction.of(expression.getCall().getOperator()).isPresent()
+              ? new DigitsFormula(expression).operands()
+              : operands(expression);
       if (expression.getCall().getOperator() == Call.Operator.CASE
           && isWorthAvoiding(operands.subList(1, operands.size()))) {
         List<Scalar> branches = Lists.newArrayList(scalarOf(operands.getFirst()));

@@ -1,7 +1,5 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.rows.Field;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.muster.core.plan.Type.Kind.BIGINT;
 import static org.muster.core.plan.Type.Kind.BOOLEAN;
@@ -34,10 +32,10 @@ import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.DigitsFunction;
 import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.QueryException;
-import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.ordering.SqlOrder;
 import org.muster.engine.text.TextFunction;
@@ -101,9 +99,7 @@ final class RowKernels {
       case DOUBLE_DIGITS ->
           when(is(TEXT, DOUBLE), in -> Numerics.of(in.floating(0)).toPlainString());
       case INTERVAL_TEXT ->
-          when(
-              is(TEXT, INTERVAL, BIGINT),
-              in -> JsonRows.interval(in.number(0), in.number(1)));
+          when(is(TEXT, INTERVAL, BIGINT), in -> JsonRows.interval(in.number(0), in.number(1)));
       case FORMAT_TIME ->
           is(TEXT, TIMESTAMP, TEXT) && call.getArguments(1).getLiteral().hasText()
               ? Dates.formatter(call.getArguments(1).getLiteral().getText())
@@ -122,7 +118,10 @@ final class RowKernels {
                 DigitsFunction.of(call.getOperator())
                     .filter(function -> function.arguments() == kinds.size())
                     .filter(_ -> kind == TEXT && DIGITS.containsAll(kinds))
-                    .map(_ -> new DigitsFormula(Expression.newBuilder().setCall(call).build())::apply));
+                    .map(
+                        _ ->
+                            new DigitsFormula(Expression.newBuilder().setCall(call).build())
+                                ::apply));
   }
 
   private Optional<OfRow> cast(Type.Kind from) {
@@ -188,14 +187,14 @@ final class RowKernels {
     return (arguments, fields, size) -> {
       Vector result = fields.getFirst();
       long[] values = result.values();
- long characters = 0;
+      long characters = 0;
       for (int row = 0; row < size; row++) {
         operands.turnTo(arguments, row);
         if (operands.hasNull()) {
           values[row] = 0;
         } else {
           values[row] = operands.repeat() ? values[row - 1] : valueOf(function, operands, result);
- characters += result.field() == Field.VARCHAR ? result.text(row).length() : 0;
+          characters += result.field() == Field.VARCHAR ? result.text(row).length() : 0;
         }
         Fallback.unless(characters <= MOST_CHARACTERS_IN_PAGE, Fallback.Reason.TOO_MUCH_TEXT);
       }

@@ -1,13 +1,12 @@
 package org.muster.engine.rows.operators;
 
-import org.muster.engine.kernels.Doubles;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
+import org.muster.engine.kernels.Doubles;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.Rows;
@@ -50,7 +49,8 @@ final class Extreme implements Accumulator {
   public void add(int[] groups, int count, Rows input) {
     Vector first = input.vector(firstField);
     if (kind == Type.Kind.DOUBLE) {
-      Doubles.keepExtremes(groups, count, first.values(), first.nulls(), direction >> 1, numbers[0], present);
+      Doubles.keepExtremes(
+          groups, count, first.values(), first.nulls(), direction >> 1, numbers[0], present);
       return;
     }
     long[][] values = new long[numbers.length][];
