@@ -39,7 +39,7 @@ record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
     return choices.stream()
         .max(
             Comparator.comparing(JoinRanges::areSorted)
-                .thenComparing(each -> each.built.dictionary().size()))
+                .thenComparingInt(each -> each.built.dictionary().size()))
         .filter(best -> best.areSorted() || built.countRows() > ROWS_IF_UNSORTED);
   }
 

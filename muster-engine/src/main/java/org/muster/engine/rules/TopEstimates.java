@@ -1,6 +1,5 @@
 package org.muster.engine.rules;
 
-import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -71,7 +70,7 @@ record TopEstimates(Sort sort) implements Operator.Pruner {
   private Optional<Double> last(Pipeline.Held first) {
     return Optional.of(first)
         .filter(rows -> rows.count() >= Math.max(1, sort.getOffset() + sort.getLimit()))
-        .map(rows -> Iterators.getLast(rows.rows().read()).vector(0))
+        .map(rows -> rows.rows().read().next().vector(0))
         .filter(values -> !values.isNull(values.size() - 1))
         .map(values -> Double.longBitsToDouble(values.value(values.size() - 1)));
   }
