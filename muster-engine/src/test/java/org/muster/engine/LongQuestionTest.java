@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -112,6 +113,20 @@ class LongQuestionTest {
     } finally {
       release.complete(true);
     }
+  }
+
+  @Test
+  void aLoadThatIsStoppedLeavesItsStepsToTheNext() {
+    TableCopy copy = new Memory(MemoryAccount.alone(1 << 20), Ticker.systemTicker()).table(pact.store(0), Table.FLOWS);
+    AtomicInteger reads = new AtomicInteger();
+    Runnable onlyOnce =
+        () -> {
+          if (reads.incrementAndGet() > 1) {
+            throw new CancellationException();
+          }
+        };
+    assertThatThrownBy(() -> covering(copy, 80, onlyOnce)).isInstanceOf(CancellationException.class);
+    assertThat(covering(copy, 2, onlyOnce)).isPresent();
   }
 
   @Test

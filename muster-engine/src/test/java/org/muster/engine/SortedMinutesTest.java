@@ -1,5 +1,6 @@
 package org.muster.engine;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +39,7 @@ class SortedMinutesTest {
   private static final String FEW_VALUES = "«6¦6¦17»,«¦inbound¦outbound»,«¦true¦false»,«¦1000»";
   private static final String WINDOW =
       "ts «>¦>=» «now()¦date_trunc('minute', now())¦date_trunc('second', now())» - INTERVAL '«3¦9¦14» minutes'"
-          + "«¦¦ AND ts «<¦<=» date_trunc('minute', now()) - INTERVAL '«60¦75» seconds'»";
+          + "«¦¦ AND ts «<¦<=» date_trunc('minute', now()) - INTERVAL '«60000¦60001¦60002¦75000» milliseconds'»";
   private static final String FILTER =
       """
       «true¦true¦direction = 'inbound'¦NOT coalesce(reply, src_port < dst_port, false)¦proto <> 6¦reply IS NOT TRUE\
@@ -127,30 +128,50 @@ class SortedMinutesTest {
     assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
   }
 
+  @Test
+  void questionsAndBatchesThatComeDuringALoadNeverReadTheStore() throws IOException {
+    for (int batch = 0; batch < 3; batch++) {
+      appendFlows(batch == 0 ? 2 * MINUTE : 80 * MINUTE, batch == 0 ? 120_000 : 50_000);
+    }
+    String count = "SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '%d minutes'";
+    Query brief = query(count.formatted(13));
+    Query whole = query(count.formatted(85));
+    inMemory.contribute(0, brief);
+    CompletableFuture<Contribution> loading = new CompletableFuture<>();
+    var _ = inMemory.engine(0).contribute(whole, () -> {}, loading::complete);
+    while (!loading.isDone()) {
+      appendFlows(80 * MINUTE, 10);
+      assertThat(inMemory.contribute(0, brief)).isEqualTo(inDuckDb.contribute(0, brief));
+    }
+    Contribution.Rows loaded = loading.join().getRows();
+    assertThat(LocalPact.<Contribution.Rows>value(done -> inDuckDb.engine(0).replay(whole, loaded.getSnapshot(), done))).isEqualTo(loaded);
+    assertThat(inMemory.contribute(0, whole)).isEqualTo(inDuckDb.contribute(0, whole));
+    assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
+  }
+
   private Query query(String sql) {
     return Query.newBuilder().setPlan(new Planner().plan(sql, Instant.ofEpochMilli(now))).build();
   }
 
-  /** In one minute of seven the flags have too many values to be a key of its roll-ups. */
+  /** In one minute of seven the flags have too many values to be a key of its roll-ups. In another they follow from the source, so that it rolls up by source but not by second. */
   private void appendFlows(long spanMillis, int count) throws IOException {
     StringBuilder csv =
         new StringBuilder(
             "ts,src_ip,dst_ip,src_port,dst_port,packets,bytes,tcp_flags,proto,direction,reply,sampling\n");
     for (int row = 0; row < count; row++) {
       long millis = now - random.nextLong(spanMillis);
-      millis -= row % 50 == 0 ? millis % MINUTE : row % 5 == 0 ? millis % 1000 : 0;
-      csv.append(
-              Joiner.on(',')
+      millis -= row % 25 == 0 ? millis % MINUTE + row % 2 : row % 5 == 0 ? millis % 1000 : 0;
+      int host = millis / MINUTE % 7 == 3 ? random.nextInt(200) : -1;
+csv.append( Joiner.on(',')
                   .join(
                       Instant.ofEpochMilli(millis),
-                      address(),
-                      address(),
+                      host >= 0 ? "45.0.0." + host : address(), address(),
                       random.nextInt(1000),
                       Template.fill("«¦1¦22¦443¦65535»", random),
                       random.nextInt(9),
                       random.nextInt(row % 100 == 0 ? 1 << 20 : 1000),
-                      random.nextInt(millis / MINUTE % 7 == 0 ? 200 : 1) + 2,
-                      row % 3 == 0 ? Template.fill(FEW_VALUES, random) : "6,inbound,false,"))
+                      host >= 0 ? host : random.nextInt(millis / MINUTE % 7 == 0 ? 200 : 1) + 2,
+                      host < 0 && row % 3 == 0 ? Template.fill(FEW_VALUES, random) : "6,inbound,false,"))
           .append('\n');
     }
     append(Table.FLOWS, csv.toString());

@@ -1,5 +1,6 @@
 package org.muster.engine.kernels;
 
+import java.util.Arrays;
 /**
  * Loops that test stored numbers, which are unsigned, and write the rows that pass. Each returns
  * how many did. Those named {@code select} read a run of rows, and those named {@code keep} read
@@ -12,6 +13,11 @@ public final class Filters {
     for (int i = 0; i < count; i++) {
       rows[offset + i] = first + i;
     }
+  }
+
+  /** The JDK's own is a plain loop, which the optimising compiler sees only if it is called here. */
+  public static void fill(byte[] flags, int from, int to, byte flag) {
+    Arrays.fill(flags, from, to, flag);
   }
 
   /** The table has a one for each number that passes, and otherwise a zero. */
@@ -30,6 +36,25 @@ public final class Filters {
       int row = rows[i];
       rows[kept] = row;
       kept += table[numbers[row] & 0xff];
+    }
+    return kept;
+  }
+
+  public static int selectListed(char[] numbers, byte[] table, int from, int to, int[] rows) {
+    int kept = 0;
+    for (int row = from; row < to; row++) {
+      rows[kept] = row;
+      kept += table[numbers[row]];
+    }
+    return kept;
+  }
+
+  public static int keepListed(char[] numbers, byte[] table, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      rows[kept] = row;
+      kept += table[numbers[row]];
     }
     return kept;
   }
@@ -130,17 +155,23 @@ public final class Filters {
     return kept;
   }
 
-  /**
-   * Gives each of the rows a flag, which is one or zero. The flags begin with that of {@code base}.
-   */
-  public static void flag(int[] rows, int count, byte[] flags, int base, byte flag) {
+  /** Sets the flag of each of the rows to one. The flags begin with that of {@code base}. */
+  public static void flag(int[] rows, int count, byte[] flags, int base) {
     for (int i = 0; i < count; i++) {
-      flags[rows[i] - base] = flag;
+      flags[rows[i] - base] = 1;
     }
   }
 
-  public static int keepFlagged(
-      byte[] flags, int base, int flag, int[] rows, int count, int[] passing) {
+  public static int selectFlagged(byte[] flags, int base, int flag, int count, int[] passing) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      passing[kept] = base + i;
+      kept += flags[i] ^ flag ^ 1;
+    }
+    return kept;
+  }
+
+  public static int keepFlagged(byte[] flags, int base, int flag, int[] rows, int count, int[] passing) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];

@@ -223,7 +223,7 @@ final class Segment implements Page.Block {
     passing.add(0, combinations.count());
     test.narrow(passing);
     byte[] table = new byte[combinations.count()];
-    Filters.flag(passing.rows(), passing.count(), table, 0, (byte) 1);
+    Filters.flag(passing.rows(), passing.count(), table, 0);
     return picks -> picks.keepListed(combinations.ofRows(), table);
   }
 

@@ -54,13 +54,18 @@ final class SegmentFilter {
   @SuppressWarnings("ArrayRecordComponent")
   private record Compiled(Scalar test, int[] fields) {}
 
-  private final CodedRows rows;
-  private final Page page;
+  /** A test that computes, and so may fail on a row that it need not have seen. */
+private interface Risky extends Picks.Test {}
+
+private final CodedRows rows;
+  private final int sourcePlace;
+private final Page page;
 
   private final IdentityHashMap<IsTrue, Compiled> compiled = new IdentityHashMap<>();
   private final IdentityHashMap<Any, Alternatives> alternatives = new IdentityHashMap<>();
 
-  SegmentFilter(CodedRows rows) {
+  SegmentFilter(CodedRows rows, SegmentFormat format) {
+sourcePlace = format.source().orElse(-1);
     this.rows = rows;
     page = new Page(rows.source().types());
   }
@@ -78,10 +83,8 @@ final class SegmentFilter {
           yield tests.isEmpty() ? Picks.Test.NONE : tests.getFirst();
         }
         Alternatives room = alternatives.computeIfAbsent(any, _ -> new Alternatives());
-        boolean mayFail =
-            !any.parts().stream()
-                .allMatch(part -> part instanceof HasValue || part instanceof HasAddress);
-        yield picks -> room.keepAny(tests, picks, mayFail);
+        boolean mayFail = tests.stream().anyMatch(each -> each instanceof Risky);
+        yield like(tests, picks -> room.keepAny(tests, picks, mayFail));
       }
     };
   }
@@ -116,11 +119,15 @@ final class SegmentFilter {
     if (tests.size() <= 1) {
       return tests.isEmpty() ? Picks.Test.ALL : tests.getFirst();
     }
-    return picks -> {
+    return like(tests, picks -> {
       for (int i = 0; i < tests.size() && picks.count() > 0; i++) {
         tests.get(i).narrow(picks);
       }
-    };
+    });
+  }
+
+  private static Picks.Test like(List<Picks.Test> parts, Picks.Test whole) {
+    return parts.stream().anyMatch(Risky.class::isInstance) ? (Risky) whole::narrow : whole;
   }
 
   private Picks.Test testOfAddress(HasAddress test, Segment segment) {
@@ -129,8 +136,14 @@ final class SegmentFilter {
       return wanted.isEmpty() ? Picks.Test.NONE : Picks.Test.ALL;
     }
     int place = rows.vectorOf(test.column());
-    return wanted
-        .onlySerial()
+    Optional<int[]> ranges = wanted.ranges().filter(ends -> ends.length == 2 && place == sourcePlace);
+    if (ranges.isPresent()) {
+      int[] codes = rows.dictionaryOf(test.column()).codesOfSerials();
+      int from = segment.search(place, codes, ranges.get()[0], 0);
+      int to = segment.search(place, codes, ranges.get()[1], from);
+      return from == to ? Picks.Test.NONE : picks -> picks.keepBetween(from, to);
+    }
+    return wanted.onlySerial()
         .map(serial -> segment.within(place, ValueSet.between(serial, serial)))
         .orElseGet(() -> segment.marked(place, wanted.bitsOfSerials()));
   }
@@ -140,8 +153,7 @@ final class SegmentFilter {
     Combinations combinations = block.combinationsOf(ready.fields);
     Optional<Picks.Test> listed =
         combinations == null ? Optional.empty() : listed(ready.test, combinations);
-    return listed.orElse(
-        picks -> {
+    return listed.orElse((Risky) picks -> {
           int[] picked = picks.rows();
           picks.keepFirst(
               ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
@@ -181,26 +193,29 @@ final class SegmentFilter {
       int base = picks.first();
       int span = picks.last() - base + 1;
       passed = passed.length < span ? new byte[Math.max(span, Page.MOST_ROWS)] : passed;
-      Arrays.fill(passed, 0, span, (byte) 0);
+      Filters.fill(passed, 0, span, (byte) 0);
       int passing = 0;
       for (Picks.Test test : tests) {
         undecided.clear();
         if (span == count && passing <= (mayFail ? 0 : count / 2)) {
           undecided.add(base, count);
         } else {
-          undecided.keepFirst(
-              Filters.keepFlagged(passed, base, 0, picks.rows(), count, undecided.rows()));
+          undecided.takeFlagged(picks, passed, 0);
         }
         if (undecided.count() > 0) {
           test.narrow(undecided);
         }
-        Filters.flag(undecided.rows(), undecided.count(), passed, base, (byte) 1);
+        if (undecided.count() == count) {
+return;
+}
+Filters.flag(undecided.rows(), undecided.count(), passed, base);
         passing += undecided.count();
       }
-      picks.keepFirst(
-          passing == 0
-              ? 0
-              : Filters.keepFlagged(passed, base, 1, picks.rows(), count, picks.rows()));
+      if (passing == 0) {
+picks.clear();
+} else {
+picks.takeFlagged(picks, passed, 1);
+}
     }
   }
 }

@@ -55,7 +55,7 @@ final class StoredPages implements Pages {
             Maps.toMap(source.codedTexts(), recent::textsOf),
             resources);
     sortedBy = source.source();
-    SegmentFilter filter = new SegmentFilter(stored);
+    SegmentFilter filter = new SegmentFilter(stored, recent.format());
     List<StoredCondition> conjuncts = new StoredConditions(stored).of(conditions);
     for (Segment segment : recent.segments(window, source.grain())) {
       int[] chosen = selection.map(some -> some.rows().get(segment)).orElse(null);

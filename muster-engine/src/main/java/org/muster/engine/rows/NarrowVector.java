@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import org.muster.engine.kernels.Filters;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -208,10 +209,7 @@ public final class NarrowVector {
     }
     long[] ends = numbersOf(present);
     if (width == Byte.BYTES) {
-      byte[] table = new byte[(int) lastNumber + 1];
-      for (int i = 0; i < ends.length; i += 2) {
-        Arrays.fill(table, (int) ends[i], (int) ends[i + 1], (byte) 1);
-      }
+      byte[] table = tableOf(ends);
       return picks -> picks.keepListed((byte[]) numbers, table);
     }
     boolean wraps = ends.length == 4 && ends[0] == 0 && ends[3] > lastNumber;
@@ -225,12 +223,16 @@ public final class NarrowVector {
     if (width == Integer.BYTES) {
       return picks -> keepOneByOne(present, picks);
     }
-    BitSet marks = new BitSet();
+    byte[] table = tableOf(ends);
+    return picks -> picks.keepListed((char[]) numbers, table);
+  }
+
+  private byte[] tableOf(long[] ends) {
+    byte[] table = new byte[(int) lastNumber + 1];
     for (int i = 0; i < ends.length; i += 2) {
-      marks.set((int) ends[i], (int) ends[i + 1]);
+      Filters.fill(table, (int) ends[i], (int) ends[i + 1], (byte) 1);
     }
-    long[] bits = Arrays.copyOf(marks.toLongArray(), (int) lastNumber / Long.SIZE + 1);
-    return picks -> picks.keepMarked((char[]) numbers, 0, bits);
+    return table;
   }
 
   /**

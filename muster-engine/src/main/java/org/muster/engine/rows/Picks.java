@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import java.util.Arrays;
 import org.muster.engine.kernels.Filters;
 
 /**
@@ -78,12 +79,37 @@ public final class Picks {
     count += more;
   }
 
+  /** Keeps the rows from one to just before another. */
+  public void keepBetween(int from, int to) {
+    int start = countBefore(from);
+    count = countBefore(to) - start;
+    if (isRun) {
+      first += start;
+    } else {
+      System.arraycopy(rows, start, rows, 0, count);
+    }
+  }
+
+  private int countBefore(int row) {
+    int found = isRun ? Math.clamp((long) row - first, 0, count) : Arrays.binarySearch(rows, 0, count, row);
+    return found < 0 ? ~found : found;
+  }
+
   /** Keeps the rows whose number has a one in the table. */
   public void keepListed(byte[] numbers, byte[] table) {
     keepFirst(
         isRun
             ? Filters.selectListed(numbers, table, first, first + count, rows)
             : Filters.keepListed(numbers, table, rows, count));
+  }
+
+  /** Becomes those of some picks that have this flag. The flags begin with that of their first. */
+  public void takeFlagged(Picks all, byte[] flags, int flag) {
+    keepFirst(all.isRun ? Filters.selectFlagged(flags, all.first, flag, all.count, rows) : Filters.keepFlagged(flags, all.first(), flag, all.rows, all.count, rows));
+  }
+
+  void keepListed(char[] numbers, byte[] table) {
+    keepFirst(isRun ? Filters.selectListed(numbers, table, first, first + count, rows) : Filters.keepListed(numbers, table, rows, count));
   }
 
   void keepMarked(char[] numbers, int base, long[] bits) {

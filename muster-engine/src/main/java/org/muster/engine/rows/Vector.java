@@ -30,7 +30,11 @@ public final class Vector {
   private long[] values = NONE;
   private long @Nullable [] carries;
   private boolean @Nullable [] nulls;
-  private int size;
+  
+/** The marks from before it was last emptied. New ones would miss the cache for every page. */
+private boolean @Nullable [] spareNulls;
+
+private int size;
   private long textBytes;
 
   // Only while it is plain.
@@ -203,7 +207,8 @@ public final class Vector {
     size = 0;
     repeats = false;
     carries = null;
-    nulls = null;
+spareNulls = nulls == null ? spareNulls : nulls;
+nulls = null;
     if (field == Field.VARCHAR) {
       dictionary.clear();
       places.clear();
@@ -298,7 +303,10 @@ public final class Vector {
   }
 
   public boolean[] allNulls() {
-    if (nulls == null) {
+    if (nulls == null && spareNulls != null && spareNulls.length == values().length) {
+      nulls = spareNulls;
+      ValueCopies.clear(nulls);
+    } else if (nulls == null) {
       nulls = new boolean[values().length];
     }
     return nulls;
