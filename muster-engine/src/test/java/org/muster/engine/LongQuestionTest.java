@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -117,7 +117,9 @@ class LongQuestionTest {
 
   @Test
   void aLoadThatIsStoppedLeavesItsStepsToTheNext() {
-    TableCopy copy = new Memory(MemoryAccount.alone(1 << 20), Ticker.systemTicker()).table(pact.store(0), Table.FLOWS);
+    TableCopy copy =
+        new Memory(MemoryAccount.alone(1 << 20), Ticker.systemTicker())
+            .table(pact.store(0), Table.FLOWS);
     AtomicInteger reads = new AtomicInteger();
     Runnable onlyOnce =
         () -> {
@@ -125,7 +127,8 @@ class LongQuestionTest {
             throw new CancellationException();
           }
         };
-    assertThatThrownBy(() -> covering(copy, 80, onlyOnce)).isInstanceOf(CancellationException.class);
+    assertThatThrownBy(() -> covering(copy, 80, onlyOnce))
+        .isInstanceOf(CancellationException.class);
     assertThat(covering(copy, 2, onlyOnce)).isPresent();
   }
 

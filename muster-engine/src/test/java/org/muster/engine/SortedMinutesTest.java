@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,7 +144,10 @@ class SortedMinutesTest {
       assertThat(inMemory.contribute(0, brief)).isEqualTo(inDuckDb.contribute(0, brief));
     }
     Contribution.Rows loaded = loading.join().getRows();
-    assertThat(LocalPact.<Contribution.Rows>value(done -> inDuckDb.engine(0).replay(whole, loaded.getSnapshot(), done))).isEqualTo(loaded);
+    assertThat(
+            LocalPact.<Contribution.Rows>value(
+                done -> inDuckDb.engine(0).replay(whole, loaded.getSnapshot(), done)))
+        .isEqualTo(loaded);
     assertThat(inMemory.contribute(0, whole)).isEqualTo(inDuckDb.contribute(0, whole));
     assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
   }
@@ -153,7 +156,10 @@ class SortedMinutesTest {
     return Query.newBuilder().setPlan(new Planner().plan(sql, Instant.ofEpochMilli(now))).build();
   }
 
-  /** In one minute of seven the flags have too many values to be a key of its roll-ups. In another they follow from the source, so that it rolls up by source but not by second. */
+  /**
+   * In one minute of seven the flags have too many values to be a key of its roll-ups. In another
+   * they follow from the source, so that it rolls up by source but not by second.
+   */
   private void appendFlows(long spanMillis, int count) throws IOException {
     StringBuilder csv =
         new StringBuilder(
@@ -162,16 +168,20 @@ class SortedMinutesTest {
       long millis = now - random.nextLong(spanMillis);
       millis -= row % 25 == 0 ? millis % MINUTE + row % 2 : row % 5 == 0 ? millis % 1000 : 0;
       int host = millis / MINUTE % 7 == 3 ? random.nextInt(200) : -1;
-csv.append( Joiner.on(',')
+      csv.append(
+              Joiner.on(',')
                   .join(
                       Instant.ofEpochMilli(millis),
-                      host >= 0 ? "45.0.0." + host : address(), address(),
+                      host >= 0 ? "45.0.0." + host : address(),
+                      address(),
                       random.nextInt(1000),
                       Template.fill("«¦1¦22¦443¦65535»", random),
                       random.nextInt(9),
                       random.nextInt(row % 100 == 0 ? 1 << 20 : 1000),
                       host >= 0 ? host : random.nextInt(millis / MINUTE % 7 == 0 ? 200 : 1) + 2,
-                      host < 0 && row % 3 == 0 ? Template.fill(FEW_VALUES, random) : "6,inbound,false,"))
+                      host < 0 && row % 3 == 0
+                          ? Template.fill(FEW_VALUES, random)
+                          : "6,inbound,false,"))
           .append('\n');
     }
     append(Table.FLOWS, csv.toString());

@@ -1,6 +1,7 @@
 package org.muster.engine.kernels;
 
 import java.util.Arrays;
+
 /**
  * Loops that test stored numbers, which are unsigned, and write the rows that pass. Each returns
  * how many did. Those named {@code select} read a run of rows, and those named {@code keep} read
@@ -15,7 +16,9 @@ public final class Filters {
     }
   }
 
-  /** The JDK's own is a plain loop, which the optimising compiler sees only if it is called here. */
+  /**
+   * The JDK's own is a plain loop, which the optimising compiler sees only if it is called here.
+   */
   public static void fill(byte[] flags, int from, int to, byte flag) {
     Arrays.fill(flags, from, to, flag);
   }
@@ -171,7 +174,8 @@ public final class Filters {
     return kept;
   }
 
-  public static int keepFlagged(byte[] flags, int base, int flag, int[] rows, int count, int[] passing) {
+  public static int keepFlagged(
+      byte[] flags, int base, int flag, int[] rows, int count, int[] passing) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];

@@ -15,10 +15,10 @@ public final class ValueCopies {
   }
 
   public static void clear(boolean[] marks) {
-Arrays.fill(marks, false);
-}
+    Arrays.fill(marks, false);
+  }
 
-/** The values that {@code picks[from..to)} name go to the target, from its row {@code first}. */
+  /** The values that {@code picks[from..to)} name go to the target, from its row {@code first}. */
   public static void pick(long[] source, int[] picks, int from, int to, long[] target, int first) {
     for (int i = from; i < to; i++) {
       target[first - from + i] = source[picks[i]];

@@ -2,7 +2,6 @@ package org.muster.engine.memory;
 
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -55,17 +54,17 @@ final class SegmentFilter {
   private record Compiled(Scalar test, int[] fields) {}
 
   /** A test that computes, and so may fail on a row that it need not have seen. */
-private interface Risky extends Picks.Test {}
+  private interface Risky extends Picks.Test {}
 
-private final CodedRows rows;
+  private final CodedRows rows;
   private final int sourcePlace;
-private final Page page;
+  private final Page page;
 
   private final IdentityHashMap<IsTrue, Compiled> compiled = new IdentityHashMap<>();
   private final IdentityHashMap<Any, Alternatives> alternatives = new IdentityHashMap<>();
 
   SegmentFilter(CodedRows rows, SegmentFormat format) {
-sourcePlace = format.source().orElse(-1);
+    sourcePlace = format.source().orElse(-1);
     this.rows = rows;
     page = new Page(rows.source().types());
   }
@@ -119,11 +118,13 @@ sourcePlace = format.source().orElse(-1);
     if (tests.size() <= 1) {
       return tests.isEmpty() ? Picks.Test.ALL : tests.getFirst();
     }
-    return like(tests, picks -> {
-      for (int i = 0; i < tests.size() && picks.count() > 0; i++) {
-        tests.get(i).narrow(picks);
-      }
-    });
+    return like(
+        tests,
+        picks -> {
+          for (int i = 0; i < tests.size() && picks.count() > 0; i++) {
+            tests.get(i).narrow(picks);
+          }
+        });
   }
 
   private static Picks.Test like(List<Picks.Test> parts, Picks.Test whole) {
@@ -136,14 +137,16 @@ sourcePlace = format.source().orElse(-1);
       return wanted.isEmpty() ? Picks.Test.NONE : Picks.Test.ALL;
     }
     int place = rows.vectorOf(test.column());
-    Optional<int[]> ranges = wanted.ranges().filter(ends -> ends.length == 2 && place == sourcePlace);
+    Optional<int[]> ranges =
+        wanted.ranges().filter(ends -> ends.length == 2 && place == sourcePlace);
     if (ranges.isPresent()) {
       int[] codes = rows.dictionaryOf(test.column()).codesOfSerials();
       int from = segment.search(place, codes, ranges.get()[0], 0);
       int to = segment.search(place, codes, ranges.get()[1], from);
       return from == to ? Picks.Test.NONE : picks -> picks.keepBetween(from, to);
     }
-    return wanted.onlySerial()
+    return wanted
+        .onlySerial()
         .map(serial -> segment.within(place, ValueSet.between(serial, serial)))
         .orElseGet(() -> segment.marked(place, wanted.bitsOfSerials()));
   }
@@ -153,11 +156,13 @@ sourcePlace = format.source().orElse(-1);
     Combinations combinations = block.combinationsOf(ready.fields);
     Optional<Picks.Test> listed =
         combinations == null ? Optional.empty() : listed(ready.test, combinations);
-    return listed.orElse((Risky) picks -> {
-          int[] picked = picks.rows();
-          picks.keepFirst(
-              ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
-        });
+    return listed.orElse(
+        (Risky)
+            picks -> {
+              int[] picked = picks.rows();
+              picks.keepFirst(
+                  ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
+            });
   }
 
   private Optional<Picks.Test> listed(Scalar test, Combinations combinations) {
@@ -206,16 +211,16 @@ sourcePlace = format.source().orElse(-1);
           test.narrow(undecided);
         }
         if (undecided.count() == count) {
-return;
-}
-Filters.flag(undecided.rows(), undecided.count(), passed, base);
+          return;
+        }
+        Filters.flag(undecided.rows(), undecided.count(), passed, base);
         passing += undecided.count();
       }
       if (passing == 0) {
-picks.clear();
-} else {
-picks.takeFlagged(picks, passed, 1);
-}
+        picks.clear();
+      } else {
+        picks.takeFlagged(picks, passed, 1);
+      }
     }
   }
 }

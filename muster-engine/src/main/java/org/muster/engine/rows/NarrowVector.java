@@ -1,12 +1,11 @@
 package org.muster.engine.rows;
 
-import org.muster.engine.kernels.Filters;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.LongStream;
+import org.muster.engine.kernels.Filters;
 import org.muster.engine.kernels.Narrowing;
 import org.muster.engine.kernels.Widening;
 

@@ -91,7 +91,8 @@ public final class Picks {
   }
 
   private int countBefore(int row) {
-    int found = isRun ? Math.clamp((long) row - first, 0, count) : Arrays.binarySearch(rows, 0, count, row);
+    int found =
+        isRun ? Math.clamp((long) row - first, 0, count) : Arrays.binarySearch(rows, 0, count, row);
     return found < 0 ? ~found : found;
   }
 
@@ -105,11 +106,17 @@ public final class Picks {
 
   /** Becomes those of some picks that have this flag. The flags begin with that of their first. */
   public void takeFlagged(Picks all, byte[] flags, int flag) {
-    keepFirst(all.isRun ? Filters.selectFlagged(flags, all.first, flag, all.count, rows) : Filters.keepFlagged(flags, all.first(), flag, all.rows, all.count, rows));
+    keepFirst(
+        all.isRun
+            ? Filters.selectFlagged(flags, all.first, flag, all.count, rows)
+            : Filters.keepFlagged(flags, all.first(), flag, all.rows, all.count, rows));
   }
 
   void keepListed(char[] numbers, byte[] table) {
-    keepFirst(isRun ? Filters.selectListed(numbers, table, first, first + count, rows) : Filters.keepListed(numbers, table, rows, count));
+    keepFirst(
+        isRun
+            ? Filters.selectListed(numbers, table, first, first + count, rows)
+            : Filters.keepListed(numbers, table, rows, count));
   }
 
   void keepMarked(char[] numbers, int base, long[] bits) {

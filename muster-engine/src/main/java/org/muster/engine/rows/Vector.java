@@ -30,11 +30,11 @@ public final class Vector {
   private long[] values = NONE;
   private long @Nullable [] carries;
   private boolean @Nullable [] nulls;
-  
-/** The marks from before it was last emptied. New ones would miss the cache for every page. */
-private boolean @Nullable [] spareNulls;
 
-private int size;
+  /** The marks from before it was last emptied. New ones would miss the cache for every page. */
+  private boolean @Nullable [] spareNulls;
+
+  private int size;
   private long textBytes;
 
   // Only while it is plain.
@@ -207,8 +207,8 @@ private int size;
     size = 0;
     repeats = false;
     carries = null;
-spareNulls = nulls == null ? spareNulls : nulls;
-nulls = null;
+    spareNulls = nulls == null ? spareNulls : nulls;
+    nulls = null;
     if (field == Field.VARCHAR) {
       dictionary.clear();
       places.clear();
