@@ -79,6 +79,7 @@ class GroupingTest {
         "SELECT site, src_ip, count(*) FROM %s GROUP BY 1, 2 ORDER BY 3 LIMIT 9",
         "SELECT site, src_ip, dst_port, sum(bytes) FROM %s GROUP BY 1, 2, 3 ORDER BY 4 DESC LIMIT 5000",
         "SELECT site, subnet(src_ip, 24), min(tcp_flags) FROM %s GROUP BY 1, 2 ORDER BY 3 DESC, 2 DESC LIMIT 70",
+        "SELECT site, src_ip, proto, count(*) FROM %s GROUP BY 1, 2, 3 HAVING count(*) > 150",
         "SELECT * FROM %s ORDER BY proto, direction DESC NULLS LAST, dst_ip DESC LIMIT 30",
         "SELECT * FROM %s ORDER BY tcp_flags NULLS FIRST, bytes LIMIT 30",
         "SELECT * FROM %s ORDER BY duration_ms DESC NULLS LAST LIMIT 1",

@@ -137,6 +137,27 @@ public final class Accumulators {
     }
   }
 
+  /** Subtracts some groups' totals from a vector, and leaves them zero. */
+  public static void drainFrom(int[] groups, int count, long[] totals, long[] target, int at) {
+    for (int i = 0; i < count; i++) {
+      int group = groups[i];
+      target[at + i] -= totals[group];
+      totals[group] = 0;
+    }
+  }
+
+  /** Makes NULL the results of the groups that have only NULLs, and leaves their counts zero. */
+  public static void drainNulls(
+      int[] groups, int count, long[] nullCounts, long[] counts, long[] values, boolean[] nulls, int at) {
+    for (int i = 0; i < count; i++) {
+      int group = groups[i];
+      long present = (nullCounts[group] - counts[group]) >> 63;
+      nulls[at + i] = present == 0;
+      values[at + i] &= present;
+      nullCounts[group] = 0;
+    }
+  }
+
   public static void copy(int[] groups, int count, long[] totals, long[] target, int at) {
     for (int i = 0; i < count; i++) {
       target[at + i] = totals[groups[i]];

@@ -58,6 +58,38 @@ public final class Probing {
     return next;
   }
 
+  /**
+   * Numbers the rows whose key is the first that their code has had, without hashing: its number replaces
+   * the code. Notes the other rows, and moves their words to the front. Returns the new count of keys in its high half, and the number of those others.
+   */
+  public static long addFirsts(
+      long[] words, int[] codes, int rows, int[] firsts, long[] keys, int count, int[] missed) {
+    int next = count;
+    int others = 0;
+    for (int row = 0; row < rows; row++) {
+      long key = words[row];
+      int code = codes[row];
+      int number = firsts[code];
+      int differs = isNonZero(keys[number] ^ key);
+      int isNew = differs & ((number - 1) >>> 31);
+      number |= next & -isNew;
+      firsts[code] = number;
+      keys[next] = key;
+      next += isNew;
+      codes[row] = number;
+      missed[others] = row;
+      words[others] = key;
+      others += differs - isNew;
+    }
+    return (long) next << Integer.SIZE | others;
+  }
+
+  public static void scatter(int[] numbers, int count, int[] rows, int[] target) {
+    for (int i = 0; i < count; i++) {
+      target[rows[i]] = numbers[i];
+    }
+  }
+
   public static void hash(long[] words, int from, int to, long seed, long[] hashes) {
     for (int row = from; row < to; row++) {
       hashes[row - from] = mix(seed ^ words[row]);

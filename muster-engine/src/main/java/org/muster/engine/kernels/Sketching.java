@@ -41,13 +41,29 @@ public final class Sketching {
     }
   }
 
+  /** Counts up to the greatest byte, which stands for any more. */
+  public static void count(int[] hashes, int shift, byte[] counts) {
+    for (int hash : hashes) {
+      int count = counts[hash >>> shift] + 1;
+      counts[hash >>> shift] = (byte) (count - (count >>> 7));
+    }
+  }
+
+  public static byte[] markAtLeast(long[] weights, long least) {
+    byte[] marks = new byte[weights.length];
+    for (int bucket = 0; bucket < marks.length; bucket++) {
+      marks[bucket] = (byte) (weights[bucket] >= least ? 1 : 0);
+    }
+    return marks;
+  }
+
   /** Writes the rows whose buckets have at least a weight, and counts them. */
   public static int keep(
-      int[] hashes, int shift, long[] weights, long least, int[] rows, int[] kept) {
+      int[] hashes, int shift, byte[] weights, int least, int[] rows, int[] kept) {
     int count = 0;
     for (int i = 0; i < hashes.length; i++) {
       kept[count] = rows[i];
-      count += (int) ((least - 1 - weights[hashes[i] >>> shift]) >>> 63);
+      count += (least - 1 - weights[hashes[i] >>> shift]) >>> 31;
     }
     return count;
   }

@@ -220,6 +220,9 @@ final class Aggregation {
     try {
       keys.turnTo(from, to);
       GroupNumbers numbers = numbersFor(from, to);
+      if (numbers instanceof GroupNumbers.Hashed && hasRanges() && to - from <= CODES_IN_RANGE) {
+        hashed.table().expectCodes(from, to);
+      }
       totals.makeRoom(numbers.count());
       for (Iterator<Page> input = hasRanges() ? pages.read(from, to) : pages.read();
           input.hasNext(); ) {

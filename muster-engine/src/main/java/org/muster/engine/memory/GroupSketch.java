@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.function.BiConsumer;
 import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -37,15 +38,17 @@ final class GroupSketch {
 
   private final Pipeline input;
   private final StoredPages pages;
-  private final long[] weights;
+  private final Scalar keys;
+  private final int buckets;
 
   private final int shift;
   private final List<Hashed> hashed = new ArrayList<>();
 
-  private GroupSketch(Pipeline input, StoredPages pages, int buckets) {
+  private GroupSketch(Pipeline input, StoredPages pages, Scalar keys, int buckets) {
     this.input = input;
     this.pages = pages;
-    weights = new long[buckets];
+    this.keys = keys;
+    this.buckets = buckets;
     shift = Integer.numberOfLeadingZeros(buckets) + 1;
   }
 
@@ -68,12 +71,10 @@ final class GroupSketch {
    * Empty unless the groups are likely to be many, and so are the rows.
    *
    * @param keys expressions over the input's outputs
-   * @param weight another such expression, which is a whole number. Without it, each row weighs one
    */
   static Optional<GroupSketch> of(
       Pipeline input,
       List<Expression> keys,
-      Optional<Expression> weight,
       int mostBuckets,
       Resources resources) {
     if (!suits(input, keys)) {
@@ -85,28 +86,52 @@ final class GroupSketch {
       return Optional.empty();
     }
     int buckets = (int) Math.min(mostBuckets, 2 * Long.highestOneBit(rows));
-    resources.requireHeap(rows + buckets, Long.BYTES);
+    resources.requireHeap(rows + buckets / 2, Long.BYTES);
     CodedRows coded = pages.coded().orElseThrow();
-    GroupSketch sketch = new GroupSketch(input, pages, buckets);
-    sketch.fill(
-        coded
-            .interpreter()
-            .compile(varying(input, keys).stream().map(coded.source()::coded).toList()),
-        weight.map(each -> coded.interpreter().compile(input.project(List.of(each)).outputs())));
-    return Optional.of(sketch);
+    Scalar values =
+        coded.interpreter().compile(varying(input, keys).stream().map(coded.source()::coded).toList());
+    return Optional.of(new GroupSketch(input, pages, values, buckets));
   }
 
-  /** The greatest weight that so many buckets reach. */
-  long weightOfHeaviest(int buckets) {
-    return Rankings.nthGreatest(weights, weights.length, 0, buckets);
+  /** The input with only some of its groups, each whole. All that have so many rows are there. */
+  Pipeline groupsOfAtLeast(long rows) {
+    // A byte for each bucket keeps a million of them in the cache.
+    byte[] counts = new byte[buckets];
+    read((_, hashes) -> Sketching.count(hashes, shift, counts));
+    return keeping(counts, Math.clamp(rows, 0, Byte.MAX_VALUE));
   }
 
   /**
-   * The input with only some of its groups, each of them whole. Among them is every group that has
-   * this weight or more, or that has a NULL for a weight.
+   * The weight of each bucket.
+   *
+   * @param weight a whole number over the input's outputs. Without it, each row weighs one
    */
-  Pipeline groupsOfAtLeast(long weight) {
-    long least = Math.clamp(weight, 0, Sketching.UNBOUNDED);
+  long[] weigh(Optional<Expression> weight) {
+    long[] weights = new long[buckets];
+    if (weight.isEmpty()) {
+      read((_, hashes) -> Sketching.count(hashes, shift, weights));
+      return weights;
+    }
+    Scalar values =
+        pages.coded().orElseThrow().interpreter().compile(input.project(List.of(weight.get())).outputs());
+    read(
+        (page, hashes) -> {
+          Vector added = values.evaluate(page).getFirst();
+          Sketching.add(hashes, shift, added.narrowValues(), weights);
+          boolean[] nulls = added.nulls();
+          if (nulls != null) {
+            Sketching.unbound(hashes, shift, nulls, weights);
+          }
+        });
+    return weights;
+  }
+
+  /** As {@link #groupsOfAtLeast}, for the groups that weigh so much, or that have a NULL for a weight. */
+  Pipeline groupsWeighing(long least, long[] weights) {
+    return keeping(Sketching.markAtLeast(weights, Math.min(least, Sketching.UNBOUNDED)), 1);
+  }
+
+  private Pipeline keeping(byte[] weights, int least) {
     Map<Segment, IntArrayList> chosen = new HashMap<>();
     int[] kept = new int[Page.MOST_ROWS];
     for (Hashed page : hashed) {
@@ -122,7 +147,7 @@ final class GroupSketch {
         input.outputs());
   }
 
-  private void fill(Scalar keys, Optional<Scalar> weight) {
+  private void read(BiConsumer<Page, int[]> reader) {
     pages.forEach(
         (segment, page) -> {
           int[] hashes = new int[page.size()];
@@ -131,17 +156,7 @@ final class GroupSketch {
             boolean isText = field.field() == Field.VARCHAR;
             Sketching.include(isText ? field.placesIn(String::hashCode) : field.values(), hashes);
           }
-          weight.ifPresentOrElse(
-              each -> add(each.evaluate(page).getFirst(), hashes),
-              () -> Sketching.count(hashes, shift, weights));
+          reader.accept(page, hashes);
         });
-  }
-
-  private void add(Vector added, int[] hashes) {
-    Sketching.add(hashes, shift, added.narrowValues(), weights);
-    boolean[] nulls = added.nulls();
-    if (nulls != null) {
-      Sketching.unbound(hashes, shift, nulls, weights);
-    }
   }
 }

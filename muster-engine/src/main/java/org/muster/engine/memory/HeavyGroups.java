@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.kernels.Rankings;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +50,7 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
   /** The input without some of the groups that have fewer rows than this. */
   public Optional<Pipeline> withAtLeast(long rows, Pipeline input, List<Integer> keys) {
     List<Expression> columns = keys.stream().map(Expressions::column).toList();
-    return GroupSketch.of(input, columns, Optional.empty(), BUCKETS_FOR_COUNTS, resources)
+    return GroupSketch.of(input, columns, BUCKETS_FOR_COUNTS, resources)
         .map(sketch -> sketch.groupsOfAtLeast(rows));
   }
 
@@ -64,15 +65,15 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
             .filter(measure -> measure.getFunction() == Measure.Function.SUM)
             .map(sum -> grouping.columns().get(sum.getArguments(0)));
     List<Expression> keys = grouping.columns().subList(0, grouping.keyCount());
-    return GroupSketch.of(input, keys, weight, BUCKETS_FOR_LEADERS, resources)
-        .flatMap(sketch -> leaders(sketch, grouping, sort));
+    return GroupSketch.of(input, keys, BUCKETS_FOR_LEADERS, resources)
+        .flatMap(sketch -> leaders(sketch, sketch.weigh(weight), grouping, sort));
   }
 
-  private Optional<Pipeline> leaders(GroupSketch sketch, Grouping grouping, Sort sort) {
+  private Optional<Pipeline> leaders(GroupSketch sketch, long[] weights, Grouping grouping, Sort sort) {
     Expression ranked = Expressions.column(sort.getKeys(0).getColumn());
     for (int margin : MARGINS) {
-      long least = sketch.weightOfHeaviest(wanted(sort) * margin);
-      Pipeline groups = engine.aggregate(sketch.groupsOfAtLeast(least), grouping);
+      long least = Rankings.nthGreatest(weights, weights.length, 0, wanted(sort) * margin);
+      Pipeline groups = engine.aggregate(sketch.groupsWeighing(least, weights), grouping);
       if (countAtLeast(groups, ranked, least) >= wanted(sort)) {
         return Optional.of(groups);
       }

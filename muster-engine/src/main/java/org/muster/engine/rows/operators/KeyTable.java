@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import org.muster.engine.kernels.KeyWords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,6 +56,9 @@ public final class KeyTable {
   private int count;
   private long rowsToCome;
   private double shareOfNew;
+  private int firstCode;
+  private int codeCount;
+  private int[] firstOfCode = {};
 
   // The rows at hand: their packed words, their hashes, and the places of those that need probing.
   private long[][] words = {};
@@ -62,6 +66,7 @@ public final class KeyTable {
   private long[] differences = {};
   private int[] unresolved = {};
   private int[] found = {};
+  private int[] ofOthers = {};
 
   public KeyTable(List<Field> fields) {
     dictionaries = Rows.empty(fields);
@@ -111,13 +116,38 @@ public final class KeyTable {
       if (keys.length == 1) {
         int before = count;
         makeRoom(count + to - from + 1, shareOfNew);
-        count = Probing.add(words[0], to - from, seed, slots, keys[0], count, found);
+        if (codeCount > 0) {
+          addByCode(lanes.getFirst().values(), to);
+        } else {
+          count = Probing.add(words[0], to - from, seed, slots, keys[0], count, found);
+        }
         shareOfNew = (double) (count - before) / (to - from);
       } else {
+        codeCount = 0;
         addSeveralWords(to - from);
       }
       System.arraycopy(found, 0, numbers, from, to - from);
     }
+  }
+
+  /**
+   * Promises an empty table that, until it is cleared, the first field will be a code within a
+   * range, the rows will come a page at a time, and no key will be sought. The first key of each
+   * code is then kept in an array. In a flood, hardly any has a second.
+   */
+  public void expectCodes(int from, int to) {
+    firstCode = from;
+    codeCount = to - from;
+    firstOfCode = firstOfCode.length < codeCount ? new int[codeCount] : firstOfCode;
+    clear(firstOfCode, codeCount);
+  }
+
+  private void addByCode(long[] codes, int rows) {
+    KeyWords.firstDigit(codes, rows, firstCode, found);
+    long counts = Probing.addFirsts(words[0], found, rows, firstOfCode, keys[0], count, unresolved);
+    int others = (int) counts;
+    count = Probing.add(words[0], others, seed, slots, keys[0], (int) (counts >> 32), ofOthers);
+    Probing.scatter(ofOthers, others, unresolved, found);
   }
 
   private void addSeveralWords(int rows) {
@@ -189,10 +219,15 @@ public final class KeyTable {
 
   /** Forgets all keys, and keeps its room. */
   public void clear() {
-    for (int from = 0; count > 0 && from < slots.length; from += NO_SLOTS.length) {
-      System.arraycopy(NO_SLOTS, 0, slots, from, Math.min(NO_SLOTS.length, slots.length - from));
-    }
+    clear(slots, count == 0 ? 0 : slots.length);
     count = 0;
+    codeCount = 0;
+  }
+
+  private static void clear(int[] numbers, int length) {
+    for (int from = 0; from < length; from += NO_SLOTS.length) {
+      System.arraycopy(NO_SLOTS, 0, numbers, from, Math.min(NO_SLOTS.length, length - from));
+    }
   }
 
   /** As {@link #copyKeys}, but a text is still its place in this table's dictionary. */
@@ -223,6 +258,7 @@ public final class KeyTable {
       differences = new long[room];
       unresolved = new int[room];
       found = new int[room];
+ ofOthers = new int[room];
       words = new long[words.length][room];
     }
   }

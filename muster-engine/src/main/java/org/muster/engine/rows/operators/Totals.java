@@ -275,16 +275,15 @@ public final class Totals {
     private void drainNulls(int[] groups, int count, Vector target, int first) {
       long[] values = target.values();
       long[] counts = nullCounts;
-      for (int i = 0; i < count; i++) {
-        long nulls = counts == null ? 0 : counts[groups[i]];
-        if (step.kind == Kind.COUNT) {
-          values[first + i] -= nulls;
-        } else if (nulls == rowCounts[groups[i]]) {
-          target.setNull(first + i);
+      if (counts == null) {
+        if (step.kind != Kind.COUNT && rowCounts[groups[0]] == 0) {
+          target.setNull(first);
         }
-      }
-      if (counts != null) {
-        Accumulators.clear(groups, count, counts);
+      } else if (step.kind == Kind.COUNT) {
+        Accumulators.drainFrom(groups, count, counts, values, first);
+      } else {
+        Accumulators.drainNulls(groups, count, counts, rowCounts, values, target.allNulls(), first);
+        target.dropUnusedMarks();
       }
     }
   }
