@@ -89,7 +89,7 @@ final class GroupSketch {
     resources.requireHeap(rows + buckets / 2, Long.BYTES);
     CodedRows coded = pages.coded().orElseThrow();
     Scalar values =
-        coded.interpreter().compile(varying(input, keys).stream().map(coded.source()::coded).toList());
+        coded.interpreter().compile(varying(input, keys).stream().map(coded.source()::identity).toList());
     return Optional.of(new GroupSketch(input, pages, values, buckets));
   }
 

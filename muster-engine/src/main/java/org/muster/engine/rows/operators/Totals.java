@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -128,13 +129,13 @@ public final class Totals {
       totals[measure].drain(groups, count, rest.get(measure));
     }
     Accumulators.clear(groups, count, rowCounts);
-    forgetValues();
+    forgetValues(_ -> true);
   }
 
-  /** Says that no group will be given a DISTINCT value again that it has had. */
-  public void forgetValues() {
-    for (Total total : totals) {
-      if (total.firstOccurrences != null) {
+  /** Says that no group will be given a DISTINCT value of some fields again that it has had. */
+  public void forgetValues(IntPredicate ofField) {
+ for (Total total : totals) {
+ if (total.firstOccurrences != null && ofField.test(total.step.field)) {
         total.firstOccurrences.clear();
       }
     }
