@@ -148,7 +148,13 @@ public final class Accumulators {
 
   /** Makes NULL the results of the groups that have only NULLs, and leaves their counts zero. */
   public static void drainNulls(
-      int[] groups, int count, long[] nullCounts, long[] counts, long[] values, boolean[] nulls, int at) {
+      int[] groups,
+      int count,
+      long[] nullCounts,
+      long[] counts,
+      long[] values,
+      boolean[] nulls,
+      int at) {
     for (int i = 0; i < count; i++) {
       int group = groups[i];
       long present = (nullCounts[group] - counts[group]) >> 63;

@@ -59,8 +59,9 @@ public final class Probing {
   }
 
   /**
-   * Numbers the rows whose key is the first that their code has had, without hashing: its number replaces
-   * the code. Notes the other rows, and moves their words to the front. Returns the new count of keys in its high half, and the number of those others.
+   * Numbers the rows whose key is the first that their code has had, without hashing: its number
+   * replaces the code. Notes the other rows, and moves their words to the front. Returns the new
+   * count of keys in its high half, and the number of those others.
    */
   public static long addFirsts(
       long[] words, int[] codes, int rows, int[] firsts, long[] keys, int count, int[] missed) {

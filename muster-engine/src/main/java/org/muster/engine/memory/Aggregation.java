@@ -1,18 +1,18 @@
 package org.muster.engine.memory;
 
-import java.util.BitSet;
-import com.google.common.collect.Iterators;
-import java.util.Optional;
-import java.util.function.Supplier;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
@@ -120,7 +120,10 @@ final class Aggregation {
     combiner = Combiner.forTotals(grouping.aggregate(), readTypes).orElseThrow();
     for (Measure measure : grouping.aggregate().getMeasuresList()) {
       if (measure.getDistinct()
-          && pages.sortedBy().map(Expressions::column).equals(Optional.of(input.outputs().get(measure.getArguments(0))))) {
+          && pages
+              .sortedBy()
+              .map(Expressions::column)
+              .equals(Optional.of(input.outputs().get(measure.getArguments(0))))) {
         distinctSources.set(Field.positions(readTypes, measure.getArgumentsList())[0]);
       }
     }
@@ -150,8 +153,8 @@ final class Aggregation {
   }
 
   int partCount() {
- return keys.parts().size();
- }
+    return keys.parts().size();
+  }
 
   long mostGroups() {
     return Math.max(1, pages.mostRows());
@@ -196,7 +199,7 @@ final class Aggregation {
             partitions.push(new Partition(0, 0));
           }
           Partition next = partitions.pop();
- Rows room = rooms.get();
+          Rows room = rooms.get();
           if (!group(from, to, next, sorted, room)) {
             for (int part = 0; part < 1 << BITS_OF_A_SPLIT; part++) {
               partitions.push(

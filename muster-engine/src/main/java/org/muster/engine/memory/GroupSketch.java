@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import java.util.function.BiConsumer;
 import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -9,9 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
-import org.muster.engine.kernels.Rankings;
 import org.muster.engine.kernels.Sketching;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Page;
@@ -73,10 +72,7 @@ final class GroupSketch {
    * @param keys expressions over the input's outputs
    */
   static Optional<GroupSketch> of(
-      Pipeline input,
-      List<Expression> keys,
-      int mostBuckets,
-      Resources resources) {
+      Pipeline input, List<Expression> keys, int mostBuckets, Resources resources) {
     if (!suits(input, keys)) {
       return Optional.empty();
     }
@@ -89,7 +85,9 @@ final class GroupSketch {
     resources.requireHeap(rows + buckets / 2, Long.BYTES);
     CodedRows coded = pages.coded().orElseThrow();
     Scalar values =
-        coded.interpreter().compile(varying(input, keys).stream().map(coded.source()::identity).toList());
+        coded
+            .interpreter()
+            .compile(varying(input, keys).stream().map(coded.source()::identity).toList());
     return Optional.of(new GroupSketch(input, pages, values, buckets));
   }
 
@@ -113,7 +111,11 @@ final class GroupSketch {
       return weights;
     }
     Scalar values =
-        pages.coded().orElseThrow().interpreter().compile(input.project(List.of(weight.get())).outputs());
+        pages
+            .coded()
+            .orElseThrow()
+            .interpreter()
+            .compile(input.project(List.of(weight.get())).outputs());
     read(
         (page, hashes) -> {
           Vector added = values.evaluate(page).getFirst();
@@ -126,7 +128,10 @@ final class GroupSketch {
     return weights;
   }
 
-  /** As {@link #groupsOfAtLeast}, for the groups that weigh so much, or that have a NULL for a weight. */
+  /**
+   * As {@link #groupsOfAtLeast}, for the groups that weigh so much, or that have a NULL for a
+   * weight.
+   */
   Pipeline groupsWeighing(long least, long[] weights) {
     return keeping(Sketching.markAtLeast(weights, Math.min(least, Sketching.UNBOUNDED)), 1);
   }

@@ -41,7 +41,8 @@ final class Grouped implements Pipeline.Computed {
       int to = aggregation.endOfRange(keptUntil);
       List<Rows> made = new ArrayList<>();
       long bytes = 0;
-      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, aggregation.hasRanges(), () -> Rows.empty(fields));
+      for (Iterator<Rows> runs =
+              aggregation.read(keptUntil, to, aggregation.hasRanges(), () -> Rows.empty(fields));
           runs.hasNext(); ) {
         Rows run = runs.next();
         if (keptBytes + bytes > MOST_KEPT_BYTES
@@ -61,8 +62,8 @@ final class Grouped implements Pipeline.Computed {
 
   /** So many of the first columns tell the groups apart. */
   int keyCount() {
- return aggregation.partCount();
- }
+    return aggregation.partCount();
+  }
 
   Pipeline.Computed heldIfWhole() {
     return isCounted() ? new Pipeline.Held(types, kept) : this;
@@ -133,7 +134,8 @@ final class Grouped implements Pipeline.Computed {
       return Iterators.concat(
           ready.iterator(),
           Iterators.transform(
-              aggregation.read(Math.max(from, keptUntil), to, sorts, () -> room), RunPages.Run::of));
+              aggregation.read(Math.max(from, keptUntil), to, sorts, () -> room),
+              RunPages.Run::of));
     }
 
     private int countBefore(Rows run, int code) {

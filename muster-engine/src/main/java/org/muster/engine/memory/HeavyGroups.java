@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.Rankings;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Sort;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.Rankings;
 import org.muster.engine.memory.expressions.Expressions;
 
 /**
@@ -69,7 +69,8 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
         .flatMap(sketch -> leaders(sketch, sketch.weigh(weight), grouping, sort));
   }
 
-  private Optional<Pipeline> leaders(GroupSketch sketch, long[] weights, Grouping grouping, Sort sort) {
+  private Optional<Pipeline> leaders(
+      GroupSketch sketch, long[] weights, Grouping grouping, Sort sort) {
     Expression ranked = Expressions.column(sort.getKeys(0).getColumn());
     for (int margin : MARGINS) {
       long least = Rankings.nthGreatest(weights, weights.length, 0, wanted(sort) * margin);

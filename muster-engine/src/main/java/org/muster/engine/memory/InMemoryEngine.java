@@ -128,7 +128,8 @@ public final class InMemoryEngine {
       return WeightedGrouping.restored(
           aggregate(weighted.get().input(), weighted.get().grouping()), grouping);
     }
-    return SingleRowGroups.of(input, grouping).orElseGet(() -> new Aggregation(input, grouping, resources).result());
+    return SingleRowGroups.of(input, grouping)
+        .orElseGet(() -> new Aggregation(input, grouping, resources).result());
   }
 
   /**

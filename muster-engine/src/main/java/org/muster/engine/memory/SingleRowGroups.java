@@ -1,15 +1,16 @@
 package org.muster.engine.memory;
 
 import java.util.ArrayList;
-import org.muster.core.plan.Call;
 import java.util.EnumSet;
-import org.muster.core.plan.Expression;
-import org.muster.engine.memory.expressions.Expressions;
 import java.util.List;
+import java.util.Optional;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
-import java.util.Optional;
 import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Expressions;
+
 /** A grouping by keys that tell all of its input's rows apart is only a projection. */
 final class SingleRowGroups {
   private SingleRowGroups() {}

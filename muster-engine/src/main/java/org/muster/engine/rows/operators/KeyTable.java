@@ -1,6 +1,5 @@
 package org.muster.engine.rows.operators;
 
-import org.muster.engine.kernels.KeyWords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.kernels.KeySort;
+import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.kernels.Probing;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Rows;
@@ -258,7 +258,7 @@ public final class KeyTable {
       differences = new long[room];
       unresolved = new int[room];
       found = new int[room];
- ofOthers = new int[room];
+      ofOthers = new int[room];
       words = new long[words.length][room];
     }
   }

@@ -1,9 +1,9 @@
 package org.muster.engine.rows.operators;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Problem;
@@ -134,8 +134,8 @@ public final class Totals {
 
   /** Says that no group will be given a DISTINCT value of some fields again that it has had. */
   public void forgetValues(IntPredicate ofField) {
- for (Total total : totals) {
- if (total.firstOccurrences != null && ofField.test(total.step.field)) {
+    for (Total total : totals) {
+      if (total.firstOccurrences != null && ofField.test(total.step.field)) {
         total.firstOccurrences.clear();
       }
     }
