@@ -22,6 +22,7 @@ import org.muster.core.runtime.Loop;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.physical.PlanCounts;
 import org.muster.engine.physical.QueryLists;
+import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.deltas.DeltaDecoder;
 import org.muster.engine.rows.deltas.DeltaEncoder;
 import org.muster.engine.run.Computation;
@@ -114,7 +115,12 @@ public final class LocalEngine implements Engine {
   public Cancellable finish(Query query, List<Bundle> blocks, Consumer<Computed<ByteString>> done) {
     List<Bundle> copy = List.copyOf(blocks);
     return submit(
-        query, computation -> computation.finish(copy, query.getTerms().getAnnouncedRows()), done);
+        query,
+        computation ->
+            QueryException.requireAtMost(
+                query.getTerms().getAnnouncedBytes(),
+                computation.finish(copy, query.getTerms().getAnnouncedRows())),
+        done);
   }
 
   /**

@@ -2,13 +2,17 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
@@ -45,6 +49,9 @@ final class Aggregation {
   /** Arrays that one range has made larger than this would only slow down the next. */
   private static final long MOST_REUSED_BYTES = 8 << 20;
 
+  /** Most places of a larger array stay empty, and a hash table takes less room. */
+  private static final int MOST_DENSE_VALUES = 1 << 19;
+
   private static final int BITS_OF_A_SPLIT = 2;
   private static final int MOST_PARTITION_BITS = 8;
 
@@ -67,6 +74,9 @@ final class Aggregation {
 
   /** Whether the memory for a range depends on its rows, and not only on its codes. */
   private final boolean growsWithRows;
+
+  /** The fields of DISTINCT measures that are the address by which the input can be read. */
+  private final BitSet distinctSources = new BitSet();
 
   private final int[] groups = new int[Page.MOST_ROWS];
   private final GroupNumbers.Dense dense = new GroupNumbers.Dense();
@@ -101,13 +111,22 @@ final class Aggregation {
     List<Expression> read =
         input.outputs().stream()
             .skip(keyColumns.size())
-            .map(each -> input.source() instanceof CodedSource coded ? coded.coded(each) : each)
+            .map(each -> input.source() instanceof CodedSource coded ? coded.identity(each) : each)
             .toList();
     arguments = interpreter.compile(read);
     List<Type> readTypes = new ArrayList<>(Expressions.typesOf(keyColumns, sourceTypes));
     unreadKeys = Rows.empty(Field.of(readTypes)).vectors();
     readTypes.addAll(Expressions.typesOf(read, sourceTypes));
     combiner = Combiner.forTotals(grouping.aggregate(), readTypes).orElseThrow();
+    for (Measure measure : grouping.aggregate().getMeasuresList()) {
+      if (measure.getDistinct()
+          && pages
+              .sortedBy()
+              .map(Expressions::column)
+              .equals(Optional.of(input.outputs().get(measure.getArguments(0))))) {
+        distinctSources.set(Field.positions(readTypes, measure.getArgumentsList())[0]);
+      }
+    }
     growsWithRows =
         keyFields.size() > 1
             || grouping.aggregate().getMeasuresList().stream().anyMatch(Measure::getDistinct);
@@ -133,6 +152,10 @@ final class Aggregation {
     return keys.leader().isPresent();
   }
 
+  int partCount() {
+    return keys.parts().size();
+  }
+
   long mostGroups() {
     return Math.max(1, pages.mostRows());
   }
@@ -152,15 +175,15 @@ final class Aggregation {
     boolean isDense = keyFields.size() == 1 && keys.mayVisit(end());
     return endOfRange(
         from,
-        isDense ? CODES_IN_RANGE : end(),
+        keys.mayVisit(end()) ? CODES_IN_RANGE : end(),
         growsWithRows || !isDense ? ROWS_IN_RANGE : Integer.MAX_VALUE);
   }
 
   /**
-   * The groups whose first part is from one code to just before another. Each run is sorted by that
-   * part, and is the room that is given, filled anew.
+   * The groups whose first part is from one code to just before another. Each run can be sorted by
+   * that part, and is a room that is given, filled anew.
    */
-  Iterator<Rows> read(int fromCode, int toCode, Rows room) {
+  Iterator<Rows> read(int fromCode, int toCode, boolean sorted, Supplier<Rows> rooms) {
     return new AbstractIterator<>() {
       private final Deque<Partition> partitions = new ArrayDeque<>();
       private final int end = roundUp(toCode);
@@ -176,7 +199,8 @@ final class Aggregation {
             partitions.push(new Partition(0, 0));
           }
           Partition next = partitions.pop();
-          if (!group(from, to, next, room)) {
+          Rows room = rooms.get();
+          if (!group(from, to, next, sorted, room)) {
             for (int part = 0; part < 1 << BITS_OF_A_SPLIT; part++) {
               partitions.push(
                   new Partition(next.bits + BITS_OF_A_SPLIT, next.number | part << next.bits));
@@ -208,13 +232,16 @@ final class Aggregation {
   }
 
   /** Says whether the groups were few enough. However it ends, nothing is left of its rows. */
-  private boolean group(int from, int to, Partition partition, Rows result) {
+  private boolean group(int from, int to, Partition partition, boolean sorted, Rows result) {
     boolean isReusable = false;
     try {
       keys.turnTo(from, to);
       GroupNumbers numbers = numbersFor(from, to);
+      if (numbers instanceof GroupNumbers.Hashed && hasRanges() && to - from <= CODES_IN_RANGE) {
+        hashed.table().expectCodes(from, to);
+      }
       totals.makeRoom(numbers.count());
-      for (Iterator<Page> input = hasRanges() ? pages.read(from, to) : pages.read();
+      for (Iterator<Page> input = hasRanges() ? pages.read(from, to) : readAll();
           input.hasNext(); ) {
         add(within(partition, input.next()), numbers);
         if (!hasRoom(numbers, partition)) {
@@ -227,7 +254,7 @@ final class Aggregation {
       keys.texts()
           .keySet()
           .forEach(part -> keyVectors.set(fieldOf(part), new Vector(Field.INTEGER)));
-      numbers.drain(totals, keyVectors, fields.subList(keyFields.size(), fields.size()));
+      numbers.drain(sorted, totals, keyVectors, fields.subList(keyFields.size(), fields.size()));
       keys.texts()
           .forEach(
               (part, texts) ->
@@ -243,6 +270,29 @@ final class Aggregation {
     }
   }
 
+  /** A source is in only one range, so it need be remembered only until that ends. */
+  private Iterator<Page> readAll() {
+    if (distinctSources.isEmpty()) {
+      return pages.read();
+    }
+    int codes = pages.coded().orElseThrow().dictionaryOf(pages.sortedBy().orElseThrow()).size();
+    return Iterators.concat(
+        new AbstractIterator<Iterator<Page>>() {
+          private int to;
+
+          @Override
+          protected @Nullable Iterator<Page> computeNext() {
+            if (to >= codes) {
+              return endOfData();
+            }
+            totals.forgetValues(distinctSources::get);
+            int from = to;
+            to = pages.endOfRange(from, codes, ROWS_IN_RANGE);
+            return pages.read(from, to);
+          }
+        });
+  }
+
   private GroupNumbers numbersFor(int from, int to) {
     List<Bounds> bounds = new ArrayList<>();
     keys.parts().forEach(part -> part.bounds().ifPresent(bounds::add));
@@ -250,7 +300,13 @@ final class Aggregation {
       bounds.set(0, new Bounds(from, to - 1L, false));
     }
     return bounds.size() == keys.parts().size()
-            && GroupNumbers.Dense.countOf(bounds).filter(keys::mayVisit).isPresent()
+            && GroupNumbers.Dense.countOf(bounds)
+                .filter(
+                    count ->
+                        keys.mayVisit(count)
+                            && (count <= CODES_IN_RANGE
+                                || (long) count * types.size() <= MOST_DENSE_VALUES))
+                .isPresent()
         ? dense.within(bounds)
         : hashed;
   }

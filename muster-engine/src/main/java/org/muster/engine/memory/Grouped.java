@@ -36,26 +36,33 @@ final class Grouped implements Pipeline.Computed {
 
   /** Keeps further ranges while there is room, until it has more than so many groups. */
   void keep(long groups) {
-    Rows room = Rows.empty(Field.of(types));
+    List<Field> fields = Field.of(types);
     while (!isCounted() && !isFull && kept.count() <= groups) {
       int to = aggregation.endOfRange(keptUntil);
-      List<Rows> copies = new ArrayList<>();
+      List<Rows> made = new ArrayList<>();
       long bytes = 0;
-      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, room); runs.hasNext(); ) {
-        Rows copy = Rows.empty(room.fields());
-        copy.append(runs.next());
-        if (keptBytes + bytes > MOST_KEPT_BYTES || !heap.reserveSpareHeap(copy.bytes())) {
+      for (Iterator<Rows> runs =
+              aggregation.read(keptUntil, to, aggregation.hasRanges(), () -> Rows.empty(fields));
+          runs.hasNext(); ) {
+        Rows run = runs.next();
+        if (keptBytes + bytes > MOST_KEPT_BYTES
+            || !heap.reserveSpareHeap(run.bytes(), keptBytes + bytes)) {
           heap.releaseHeap(bytes);
           isFull = true;
           return;
         }
-        bytes += copy.bytes();
-        copies.add(copy);
+        bytes += run.bytes();
+        made.add(run);
       }
-      copies.forEach(kept::accept);
+      made.forEach(kept::accept);
       keptBytes += bytes;
       keptUntil = to;
     }
+  }
+
+  /** So many of the first columns tell the groups apart. */
+  int keyCount() {
+    return aggregation.partCount();
   }
 
   Pipeline.Computed heldIfWhole() {
@@ -79,16 +86,27 @@ final class Grouped implements Pipeline.Computed {
 
   @Override
   public Iterator<RunPages.Run> runs() {
-    return new Reader().runs(0, aggregation.end());
+    return new Reader(false).runs(0, aggregation.end());
   }
 
   @Override
   public Optional<RunPages.Ranges> ranges() {
-    return aggregation.hasRanges() ? Optional.of(new Reader()) : Optional.empty();
+    return aggregation.hasRanges() ? Optional.of(new Reader(true)) : Optional.empty();
   }
 
   private final class Reader implements RunPages.Ranges {
     private final Rows room = Rows.empty(Field.of(types));
+
+    private final boolean sorts;
+
+    Reader(boolean sorts) {
+      this.sorts = sorts;
+    }
+
+    @Override
+    public boolean hasDistinctCodes() {
+      return keyCount() == 1;
+    }
 
     @Override
     public int column() {
@@ -116,13 +134,17 @@ final class Grouped implements Pipeline.Computed {
       return Iterators.concat(
           ready.iterator(),
           Iterators.transform(
-              aggregation.read(Math.max(from, keptUntil), to, room), RunPages.Run::of));
+              aggregation.read(Math.max(from, keptUntil), to, sorts, () -> room),
+              RunPages.Run::of));
     }
 
     private int countBefore(Rows run, int code) {
-      int low = code == aggregation.end() ? run.size() : 0;
-      int high = code == 0 ? 0 : run.size();
       Vector codes = run.vector(0);
+      if (!aggregation.hasRanges() || codes.value(run.size() - 1) < code) {
+        return code == 0 ? 0 : run.size();
+      }
+      int low = 0;
+      int high = codes.value(0) >= code ? 0 : run.size();
       while (low < high) {
         int middle = (low + high) >>> 1;
         if (codes.value(middle) < code) {

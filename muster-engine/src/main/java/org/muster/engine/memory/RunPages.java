@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
+import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -24,6 +25,11 @@ final class RunPages implements Pages {
   /** Reads runs as {@link Pages} reads the rows of a range. */
   interface Ranges {
     int column();
+
+    /** Whether it is known that no two rows have the same code. */
+    default boolean hasDistinctCodes() {
+      return false;
+    }
 
     int endOfRange(int fromCode, int mostCodes, long mostRows);
 
@@ -113,6 +119,10 @@ final class RunPages implements Pages {
     return ranges.map(Ranges::column);
   }
 
+  boolean hasDistinctCodes() {
+    return ranges.filter(Ranges::hasDistinctCodes).isPresent();
+  }
+
   @Override
   public int endOfRange(int fromCode, int mostCodes, long most) {
     return ranges.orElseThrow().endOfRange(fromCode, mostCodes, most);
@@ -145,9 +155,7 @@ final class RunPages implements Pages {
       protected @Nullable Page computeNext() {
         while (next < run.end) {
           int count = Math.min(rows.length, run.end - next);
-          for (int i = 0; i < count; i++) {
-            rows[i] = next + i;
-          }
+          KeyWords.number(next, count, rows);
           next += count;
           for (int i = 0; i < conditions.size() && count > 0; i++) {
             count = conditions.get(i).select(page.turnTo(block, rows, count), rows, rows);

@@ -2,7 +2,6 @@ package org.muster.engine.memory;
 
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -54,13 +53,18 @@ final class SegmentFilter {
   @SuppressWarnings("ArrayRecordComponent")
   private record Compiled(Scalar test, int[] fields) {}
 
+  /** A test that computes, and so may fail on a row that it need not have seen. */
+  private interface Risky extends Picks.Test {}
+
   private final CodedRows rows;
+  private final int sourcePlace;
   private final Page page;
 
   private final IdentityHashMap<IsTrue, Compiled> compiled = new IdentityHashMap<>();
   private final IdentityHashMap<Any, Alternatives> alternatives = new IdentityHashMap<>();
 
-  SegmentFilter(CodedRows rows) {
+  SegmentFilter(CodedRows rows, SegmentFormat format) {
+    sourcePlace = format.source().orElse(-1);
     this.rows = rows;
     page = new Page(rows.source().types());
   }
@@ -78,7 +82,8 @@ final class SegmentFilter {
           yield tests.isEmpty() ? Picks.Test.NONE : tests.getFirst();
         }
         Alternatives room = alternatives.computeIfAbsent(any, _ -> new Alternatives());
-        yield picks -> room.keepAny(tests, picks);
+        boolean mayFail = tests.stream().anyMatch(each -> each instanceof Risky);
+        yield like(tests, picks -> room.keepAny(tests, picks, mayFail));
       }
     };
   }
@@ -113,11 +118,17 @@ final class SegmentFilter {
     if (tests.size() <= 1) {
       return tests.isEmpty() ? Picks.Test.ALL : tests.getFirst();
     }
-    return picks -> {
-      for (int i = 0; i < tests.size() && picks.count() > 0; i++) {
-        tests.get(i).narrow(picks);
-      }
-    };
+    return like(
+        tests,
+        picks -> {
+          for (int i = 0; i < tests.size() && picks.count() > 0; i++) {
+            tests.get(i).narrow(picks);
+          }
+        });
+  }
+
+  private static Picks.Test like(List<Picks.Test> parts, Picks.Test whole) {
+    return parts.stream().anyMatch(Risky.class::isInstance) ? (Risky) whole::narrow : whole;
   }
 
   private Picks.Test testOfAddress(HasAddress test, Segment segment) {
@@ -126,6 +137,14 @@ final class SegmentFilter {
       return wanted.isEmpty() ? Picks.Test.NONE : Picks.Test.ALL;
     }
     int place = rows.vectorOf(test.column());
+    Optional<int[]> ranges =
+        wanted.ranges().filter(ends -> ends.length == 2 && place == sourcePlace);
+    if (ranges.isPresent()) {
+      int[] codes = rows.dictionaryOf(test.column()).codesOfSerials();
+      int from = segment.search(place, codes, ranges.get()[0], 0);
+      int to = segment.search(place, codes, ranges.get()[1], from);
+      return from == to ? Picks.Test.NONE : picks -> picks.keepBetween(from, to);
+    }
     return wanted
         .onlySerial()
         .map(serial -> segment.within(place, ValueSet.between(serial, serial)))
@@ -138,11 +157,12 @@ final class SegmentFilter {
     Optional<Picks.Test> listed =
         combinations == null ? Optional.empty() : listed(ready.test, combinations);
     return listed.orElse(
-        picks -> {
-          int[] picked = picks.rows();
-          picks.keepFirst(
-              ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
-        });
+        (Risky)
+            picks -> {
+              int[] picked = picks.rows();
+              picks.keepFirst(
+                  ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
+            });
   }
 
   private Optional<Picks.Test> listed(Scalar test, Combinations combinations) {
@@ -166,32 +186,41 @@ final class SegmentFilter {
   }
 
   /**
-   * The room in which an OR is tested. Each alternative sees only the rows that none has passed.
+   * The room in which an OR is tested. Once a fair part of the rows has passed, later alternatives
+   * see only the others.
    */
   private static final class Alternatives {
     private final Picks undecided = new Picks(Page.MOST_ROWS);
     private byte[] passed = {};
 
-    void keepAny(List<Picks.Test> tests, Picks picks) {
-      int[] all = picks.rows();
+    void keepAny(List<Picks.Test> tests, Picks picks, boolean mayFail) {
       int count = picks.count();
-      int base = all[0];
-      int span = all[count - 1] - base + 1;
+      int base = picks.first();
+      int span = picks.last() - base + 1;
       passed = passed.length < span ? new byte[Math.max(span, Page.MOST_ROWS)] : passed;
-      Arrays.fill(passed, 0, span, (byte) 0);
+      Filters.fill(passed, 0, span, (byte) 0);
       int passing = 0;
-      for (int i = 0; i < tests.size() && passing < count; i++) {
+      for (Picks.Test test : tests) {
         undecided.clear();
-        if (passing == 0 && span == count) {
+        if (span == count && passing <= (mayFail ? 0 : count / 2)) {
           undecided.add(base, count);
         } else {
-          undecided.keepFirst(Filters.keepFlagged(passed, base, 0, all, count, undecided.rows()));
+          undecided.takeFlagged(picks, passed, 0);
         }
-        tests.get(i).narrow(undecided);
-        Filters.flag(undecided.rows(), undecided.count(), passed, base, (byte) 1);
+        if (undecided.count() > 0) {
+          test.narrow(undecided);
+        }
+        if (undecided.count() == count) {
+          return;
+        }
+        Filters.flag(undecided.rows(), undecided.count(), passed, base);
         passing += undecided.count();
       }
-      picks.keepFirst(passing == 0 ? 0 : Filters.keepFlagged(passed, base, 1, all, count, all));
+      if (passing == 0) {
+        picks.clear();
+      } else {
+        picks.takeFlagged(picks, passed, 1);
+      }
     }
   }
 }

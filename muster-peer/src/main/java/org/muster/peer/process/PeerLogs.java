@@ -2,16 +2,11 @@ package org.muster.peer.process;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Clock;
 import java.time.Duration;
-import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -20,18 +15,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.LogFormat;
-import org.muster.ingest.lines.LineOptions;
-import org.muster.ingest.sources.ListeningAddress;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.ingest.sources.Sources;
 import org.muster.peer.configuration.LogRetention;
-import org.muster.peer.configuration.LogSource;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.health.LogUpkeep;
-import org.muster.runtime.files.FileDisk;
 import org.muster.store.Compaction;
 import org.muster.store.HeldGroup;
 import org.muster.store.Retention;
@@ -73,12 +63,10 @@ final class PeerLogs implements Closeable {
     clock = new RetentionClock(store, maxAge(settings), Ticker.systemTicker());
     compaction = new Compaction(store);
     logKeeping = resources.logKeeping;
-    List<LogSource> configured = requireNonNullElse(configuration.sources(), List.of());
-    List<Path> files = configured.stream().flatMap(each -> Stream.ofNullable(each.path())).toList();
-    sources = closer.register(new Sources(store, files));
+    sources = closer.register(new Sources(store));
     try {
-      startSources(configured, configuration.stateDir());
-      sources.started();
+      new ConfiguredSources(sources, configuration.stateDir())
+          .apply(requireNonNullElse(configuration.sources(), List.of()));
     } catch (IOException failure) {
       closer.close();
       throw failure;
@@ -120,40 +108,13 @@ final class PeerLogs implements Closeable {
     return sources.statuses();
   }
 
+  SourceStatus statusOfShippers(LogFormat format) {
+    return sources.statusOfShippers(format);
+  }
+
   @Override
   public void close() throws IOException {
     closer.close();
-  }
-
-  private void startSources(List<LogSource> configured, Path stateFolder) throws IOException {
-    List<Path> blocklists = new ArrayList<>();
-    for (LogSource source : configured) {
-      LogFormat format = LogFormat.named(source.format());
-      LineOptions options = options(source.timeZone(), source.defaultAction());
-      if (source.listen() != null) {
-        ListeningAddress listener =
-            new ListeningAddress(SiteConfiguration.socket(source.listen()), source.allowed());
-        if (format == LogFormat.NETFLOW) {
-          sources.collectFlows(listener, new FileDisk(stateFolder.resolve("templates")));
-        } else if (format == LogFormat.SFLOW) {
-          sources.collectSamples(listener, options.clock());
-        } else {
-          sources.serveSyslog(listener, format, options);
-        }
-      } else if (source.path() != null && format == LogFormat.BLOCKLIST) {
-        blocklists.add(source.path());
-      } else if (source.path() != null) {
-        sources.follow(source.path(), format, options, Strings.nullToEmpty(source.device()));
-      }
-    }
-    if (!blocklists.isEmpty()) {
-      sources.loadBlocklists(blocklists, options(null, null));
-    }
-  }
-
-  private static LineOptions options(@Nullable String zone, @Nullable String defaultAction) {
-    return new LineOptions(
-        Clock.system(zone == null ? ZoneId.systemDefault() : ZoneId.of(zone)), defaultAction);
   }
 
   private static Duration maxAge(LogRetention settings) {

@@ -3,6 +3,7 @@ package org.muster.runtime.loop;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,10 +16,15 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.spi.SelectorProvider;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +33,10 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_EVENT_LOOPS = 4;
   private static final int MAX_OFFLOAD_THREADS = 16;
 
-  private final EventLoopGroup group;
+  private record LoopThread(EventLoopGroup group, Coalescing coalescing) {}
+
+  private final List<LoopThread> loopThreads = new ArrayList<>();
+  private final AtomicInteger loopsMade = new AtomicInteger();
   private final ThreadPoolExecutor forDisks;
   private final ThreadPoolExecutor forComputing;
 
@@ -38,11 +47,16 @@ public final class EventLoops implements AutoCloseable {
     // The leak detector is off because it takes a stack trace for one buffer in 128.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     int cores = Runtime.getRuntime().availableProcessors();
-    group =
-        new MultiThreadIoEventLoopGroup(
-            Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS)),
-            new DefaultThreadFactory("loop", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    ThreadFactory factory = new DefaultThreadFactory("loop", true);
+    while (loopThreads.size() < Math.clamp(peers, 1, Math.min(cores, MAX_EVENT_LOOPS))) {
+      Coalescing coalescing = new Coalescing();
+      IoHandlerFactory sockets =
+          Epoll.isAvailable()
+              ? EpollIoHandler.newFactory(0, () -> coalescing)
+              : NioIoHandler.newFactory(SelectorProvider.provider(), () -> coalescing);
+      loopThreads.add(
+          new LoopThread(new MultiThreadIoEventLoopGroup(1, factory, sockets), coalescing));
+    }
     int threads = Math.min(2 + peers, MAX_OFFLOAD_THREADS);
     forDisks = newPool("offload", threads);
     forComputing = newPool("compute", threads);
@@ -78,8 +92,10 @@ public final class EventLoops implements AutoCloseable {
   }
 
   NettyLoop newLoop(Clock wallClock) {
+    LoopThread thread = loopThreads.get(loopsMade.getAndIncrement() % loopThreads.size());
     return new NettyLoop(
-        group.next(),
+        thread.group().next(),
+        thread.coalescing(),
         forDisks,
         forComputing,
         wallClock,
@@ -100,7 +116,10 @@ public final class EventLoops implements AutoCloseable {
   public void close() {
     forDisks.shutdown();
     forComputing.shutdown();
-    group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly(3, SECONDS);
+    loopThreads.stream()
+        .map(thread -> thread.group().shutdownGracefully(0, 2, SECONDS))
+        .toList()
+        .forEach(ending -> ending.awaitUninterruptibly(3, SECONDS));
     try {
       forDisks.awaitTermination(2, SECONDS);
     } catch (InterruptedException e) {
