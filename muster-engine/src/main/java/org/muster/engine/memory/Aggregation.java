@@ -2,13 +2,17 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
@@ -71,6 +75,9 @@ final class Aggregation {
   /** Whether the memory for a range depends on its rows, and not only on its codes. */
   private final boolean growsWithRows;
 
+  /** The fields of DISTINCT measures that are the address by which the input can be read. */
+  private final BitSet distinctSources = new BitSet();
+
   private final int[] groups = new int[Page.MOST_ROWS];
   private final GroupNumbers.Dense dense = new GroupNumbers.Dense();
   private GroupNumbers.Hashed hashed;
@@ -111,6 +118,15 @@ final class Aggregation {
     unreadKeys = Rows.empty(Field.of(readTypes)).vectors();
     readTypes.addAll(Expressions.typesOf(read, sourceTypes));
     combiner = Combiner.forTotals(grouping.aggregate(), readTypes).orElseThrow();
+    for (Measure measure : grouping.aggregate().getMeasuresList()) {
+      if (measure.getDistinct()
+          && pages
+              .sortedBy()
+              .map(Expressions::column)
+              .equals(Optional.of(input.outputs().get(measure.getArguments(0))))) {
+        distinctSources.set(Field.positions(readTypes, measure.getArgumentsList())[0]);
+      }
+    }
     growsWithRows =
         keyFields.size() > 1
             || grouping.aggregate().getMeasuresList().stream().anyMatch(Measure::getDistinct);
@@ -136,8 +152,8 @@ final class Aggregation {
     return keys.leader().isPresent();
   }
 
-  boolean hasOnePart() {
-    return keys.parts().size() == 1;
+  int partCount() {
+    return keys.parts().size();
   }
 
   long mostGroups() {
@@ -165,9 +181,9 @@ final class Aggregation {
 
   /**
    * The groups whose first part is from one code to just before another. Each run can be sorted by
-   * that part, and is the room that is given, filled anew.
+   * that part, and is a room that is given, filled anew.
    */
-  Iterator<Rows> read(int fromCode, int toCode, boolean sorted, Rows room) {
+  Iterator<Rows> read(int fromCode, int toCode, boolean sorted, Supplier<Rows> rooms) {
     return new AbstractIterator<>() {
       private final Deque<Partition> partitions = new ArrayDeque<>();
       private final int end = roundUp(toCode);
@@ -183,6 +199,7 @@ final class Aggregation {
             partitions.push(new Partition(0, 0));
           }
           Partition next = partitions.pop();
+          Rows room = rooms.get();
           if (!group(from, to, next, sorted, room)) {
             for (int part = 0; part < 1 << BITS_OF_A_SPLIT; part++) {
               partitions.push(
@@ -220,8 +237,11 @@ final class Aggregation {
     try {
       keys.turnTo(from, to);
       GroupNumbers numbers = numbersFor(from, to);
+      if (numbers instanceof GroupNumbers.Hashed && hasRanges() && to - from <= CODES_IN_RANGE) {
+        hashed.table().expectCodes(from, to);
+      }
       totals.makeRoom(numbers.count());
-      for (Iterator<Page> input = hasRanges() ? pages.read(from, to) : pages.read();
+      for (Iterator<Page> input = hasRanges() ? pages.read(from, to) : readAll();
           input.hasNext(); ) {
         add(within(partition, input.next()), numbers);
         if (!hasRoom(numbers, partition)) {
@@ -248,6 +268,29 @@ final class Aggregation {
         startAfresh();
       }
     }
+  }
+
+  /** A source is in only one range, so it need be remembered only until that ends. */
+  private Iterator<Page> readAll() {
+    if (distinctSources.isEmpty()) {
+      return pages.read();
+    }
+    int codes = pages.coded().orElseThrow().dictionaryOf(pages.sortedBy().orElseThrow()).size();
+    return Iterators.concat(
+        new AbstractIterator<Iterator<Page>>() {
+          private int to;
+
+          @Override
+          protected @Nullable Iterator<Page> computeNext() {
+            if (to >= codes) {
+              return endOfData();
+            }
+            totals.forgetValues(distinctSources::get);
+            int from = to;
+            to = pages.endOfRange(from, codes, ROWS_IN_RANGE);
+            return pages.read(from, to);
+          }
+        });
   }
 
   private GroupNumbers numbersFor(int from, int to) {

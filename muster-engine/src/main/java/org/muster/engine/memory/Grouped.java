@@ -36,28 +36,33 @@ final class Grouped implements Pipeline.Computed {
 
   /** Keeps further ranges while there is room, until it has more than so many groups. */
   void keep(long groups) {
-    Rows room = Rows.empty(Field.of(types));
+    List<Field> fields = Field.of(types);
     while (!isCounted() && !isFull && kept.count() <= groups) {
       int to = aggregation.endOfRange(keptUntil);
-      List<Rows> copies = new ArrayList<>();
+      List<Rows> made = new ArrayList<>();
       long bytes = 0;
-      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, aggregation.hasRanges(), room);
+      for (Iterator<Rows> runs =
+              aggregation.read(keptUntil, to, aggregation.hasRanges(), () -> Rows.empty(fields));
           runs.hasNext(); ) {
-        Rows copy = Rows.empty(room.fields());
-        copy.append(runs.next());
+        Rows run = runs.next();
         if (keptBytes + bytes > MOST_KEPT_BYTES
-            || !heap.reserveSpareHeap(copy.bytes(), keptBytes + bytes)) {
+            || !heap.reserveSpareHeap(run.bytes(), keptBytes + bytes)) {
           heap.releaseHeap(bytes);
           isFull = true;
           return;
         }
-        bytes += copy.bytes();
-        copies.add(copy);
+        bytes += run.bytes();
+        made.add(run);
       }
-      copies.forEach(kept::accept);
+      made.forEach(kept::accept);
       keptBytes += bytes;
       keptUntil = to;
     }
+  }
+
+  /** So many of the first columns tell the groups apart. */
+  int keyCount() {
+    return aggregation.partCount();
   }
 
   Pipeline.Computed heldIfWhole() {
@@ -100,7 +105,7 @@ final class Grouped implements Pipeline.Computed {
 
     @Override
     public boolean hasDistinctCodes() {
-      return aggregation.hasOnePart();
+      return keyCount() == 1;
     }
 
     @Override
@@ -129,7 +134,8 @@ final class Grouped implements Pipeline.Computed {
       return Iterators.concat(
           ready.iterator(),
           Iterators.transform(
-              aggregation.read(Math.max(from, keptUntil), to, sorts, room), RunPages.Run::of));
+              aggregation.read(Math.max(from, keptUntil), to, sorts, () -> room),
+              RunPages.Run::of));
     }
 
     private int countBefore(Rows run, int code) {

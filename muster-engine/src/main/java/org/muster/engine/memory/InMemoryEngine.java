@@ -128,7 +128,8 @@ public final class InMemoryEngine {
       return WeightedGrouping.restored(
           aggregate(weighted.get().input(), weighted.get().grouping()), grouping);
     }
-    return new Aggregation(input, grouping, resources).result();
+    return SingleRowGroups.of(input, grouping)
+        .orElseGet(() -> new Aggregation(input, grouping, resources).result());
   }
 
   /**
@@ -234,8 +235,8 @@ public final class InMemoryEngine {
     return new TopRows(rows, sort, resources).run();
   }
 
-  public Pipeline leading(Pipeline input, GroupLeaders leaders) {
-    return leaders.run(toReadTwice(input), resources);
+  public Optional<Pipeline> leading(Pipeline input, GroupLeaders leaders) {
+    return leaders.run(input, resources);
   }
 
   /** Unpacking received rows again would cost more than holding them does. */
