@@ -178,10 +178,15 @@ public final class MusterClient {
     call("PUT", path("/v1/saved-questions", name), BodyPublishers.ofString(body.toString()));
   }
 
-  /** Asks a saved question, on the terms that were saved with it. The values are for $1 and so on. */ public Answer askSaved(String name, String... values) throws IOException {
+  /**
+   * Asks a saved question, on the terms that were saved with it. The values are for $1 and so on.
+   */
+  public Answer askSaved(String name, String... values) throws IOException {
     JsonNode question = get(path("/v1/saved-questions", name)).path("question");
-    if (values.length > 0) { ((ObjectNode) question).set("parameters", Json.MAPPER.valueToTree(values)); }
-long deadline = question.path("deadline_ms").asLong(Question.of("").deadline().toMillis());
+    if (values.length > 0) {
+      ((ObjectNode) question).set("parameters", Json.MAPPER.valueToTree(values));
+    }
+    long deadline = question.path("deadline_ms").asLong(Question.of("").deadline().toMillis());
     return Answer.parse(
         send(
             request("POST", "/v1/queries", BodyPublishers.ofString(question.toString())),

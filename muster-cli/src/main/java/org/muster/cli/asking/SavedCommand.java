@@ -1,10 +1,11 @@
 package org.muster.cli.asking;
 
 import static java.util.Objects.requireNonNullElse;
-import org.jspecify.annotations.Nullable;
+
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.ListOptions;
 import org.muster.cli.options.Listing;
 import org.muster.cli.options.PeerOptions;
@@ -79,12 +80,20 @@ public final class SavedCommand {
               paramLabel = "<format>",
               defaultValue = "table",
               description = "table (the default), vertical, csv or json.")
-          Format format, @Parameters(index = "0", paramLabel = "NAME") String name, @Parameters(index = "1..*", paramLabel = "VALUE", description = "For $1, $2 and so on.") String @Nullable [] values)
+          Format format,
+      @Parameters(index = "0", paramLabel = "NAME") String name,
+      @Parameters(index = "1..*", paramLabel = "VALUE", description = "For $1, $2 and so on.")
+          String @Nullable [] values)
       throws IOException {
     MusterClient client = peer.client();
     try {
       AnswerPrinter.printAll(
-          spec.commandLine(), client, client.askSaved(name, requireNonNullElse(values, new String[0])), format, false, false);
+          spec.commandLine(),
+          client,
+          client.askSaved(name, requireNonNullElse(values, new String[0])),
+          format,
+          false,
+          false);
       return ExitCode.OK;
     } catch (PeerException error) {
       return QueryCommand.report(spec.commandLine(), error, sqlOf(client, name), format);

@@ -48,7 +48,10 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
    * Throws {@link IllegalArgumentException}, with a sentence for the analyst, if the text is
    * unusable.
    */
-  public static IndicatorFile parse(String text) { if (StixIndicators.isBundle(text)) { return StixIndicators.parse(text); }
+  public static IndicatorFile parse(String text) {
+    if (StixIndicators.isBundle(text)) {
+      return StixIndicators.parse(text);
+    }
     FileRecords file = new FileRecords(text.replace(TextInput.UNREADABLE, UNREADABLE));
     List<Line> all = file.records();
     checkArgument(!all.isEmpty(), "The file has no rows.");

@@ -1,6 +1,5 @@
 package org.muster.peer.api;
 
-import java.sql.PreparedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -141,40 +141,76 @@ class ScopedQuestionsIT {
   }
 
   @Test
-void anAnswerIsATableOnEveryPortButOnlyForTheSitesThatItWasFor() throws Exception {
-Question question = Question.of("SELECT site, now() AS seen, avg(length(site)) / 7 AS mean, array_agg(region) AS regions, NULL::inet AS ip FROM sites GROUP BY 1").addressedTo(HOSPITALS);
-String sql = "SELECT s.region FROM muster_answer('" + client.ask(question).id() + "') a JOIN sites s USING (site) WHERE a.ip IS NULL AND a.site <> ";
-assertThat(client.ask(question.withSql(sql + "'site-0001'")).rows()).hasToString("[[\"af\"]]");
-assertThatThrownBy(() -> client.ask(Question.of(sql + "''"))).hasMessageContaining("would show it to others");
-assertThatThrownBy(() -> client.ask(Question.of("SELECT 1 FROM muster_answer('" + "0".repeat(40) + "')"))).hasMessageContaining("No copy");
-try (Connection connection = RunningPact.connect(pact.site(0), pact.site(0).token()); Statement settings = connection.createStatement(); PreparedStatement statement = connection.prepareStatement(sql + "?")) {
-settings.execute("SET muster.kinds = hospital");
-statement.setString(1, "site-0004");
-assertThat(statement.getMetaData().getColumnName(1)).isEqualTo("region");
-ResultSet rows = statement.executeQuery();
-assertThat(rows.next()).isTrue();
-assertThat(rows.getString(1)).isEqualTo("na");
-}
-}
+  void anAnswerIsATableOnEveryPortButOnlyForTheSitesThatItWasFor() throws Exception {
+    Question question =
+        Question.of(
+                "SELECT site, now() AS seen, avg(length(site)) / 7 AS mean, array_agg(region) AS regions, NULL::inet AS ip FROM sites GROUP BY 1")
+            .addressedTo(HOSPITALS);
+    String sql =
+        "SELECT s.region FROM muster_answer('"
+            + client.ask(question).id()
+            + "') a JOIN sites s USING (site) WHERE a.ip IS NULL AND a.site <> ";
+    assertThat(client.ask(question.withSql(sql + "'site-0001'")).rows()).hasToString("[[\"af\"]]");
+    assertThatThrownBy(() -> client.ask(Question.of(sql + "''")))
+        .hasMessageContaining("would show it to others");
+    assertThatThrownBy(
+            () -> client.ask(Question.of("SELECT 1 FROM muster_answer('" + "0".repeat(40) + "')")))
+        .hasMessageContaining("No copy");
+    try (Connection connection = RunningPact.connect(pact.site(0), pact.site(0).token());
+        Statement settings = connection.createStatement();
+        PreparedStatement statement = connection.prepareStatement(sql + "?")) {
+      settings.execute("SET muster.kinds = hospital");
+      statement.setString(1, "site-0004");
+      assertThat(statement.getMetaData().getColumnName(1)).isEqualTo("region");
+      ResultSet rows = statement.executeQuery();
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getString(1)).isEqualTo("na");
+    }
+  }
 
-@Test
-void aSavedQuestionKeepsItsSitesAndTakesValuesAsText() throws Exception {
-client.save("echo", "", Question.of("SELECT $1 AS word, '$1' AS kept, count(*) + $2 AS n FROM sites").addressedTo(HOSPITALS));
-Launcher.Result result = Launcher.muster("saved", "ask", "--url", pact.site(0).url(), "--token", pact.site(0).token(), "--format=csv", "echo", "it's \\' $2 --", "40");
-assertThat(result.out()).as(result.err()).isEqualTo("word,kept,n\nit's \\' $2 --,$1,42\n");
-}
+  @Test
+  void aSavedQuestionKeepsItsSitesAndTakesValuesAsText() throws Exception {
+    client.save(
+        "echo",
+        "",
+        Question.of("SELECT $1 AS word, '$1' AS kept, count(*) + $2 AS n FROM sites")
+            .addressedTo(HOSPITALS));
+    Launcher.Result result =
+        Launcher.muster(
+            "saved",
+            "ask",
+            "--url",
+            pact.site(0).url(),
+            "--token",
+            pact.site(0).token(),
+            "--format=csv",
+            "echo",
+            "it's \\' $2 --",
+            "40");
+    assertThat(result.out()).as(result.err()).isEqualTo("word,kept,n\nit's \\' $2 --,$1,42\n");
+  }
 
-@Test
-void anAskerThatAddressesItselfAndOneOtherIsSentNoRows() throws IOException {
-for (PactSite other : pact.sites().subList(1, 6)) {
-Answer answer = client.ask(Question.of(WHO).addressedTo(Addressees.Sites.named(List.of("site-0000", other.site()))));
-assertThat(answer.rows()).hasSize(2);
-assertThat(new ObjectMapper().readTree(answer.json()).at("/manifest/steps").findValuesAsText("site")).containsOnly(other.site());
-assertThat(other.client().get("/v1/audit").findValues("recipients").toString()).contains(other.site()).doesNotContain("site-0000");
-}
-}
+  @Test
+  void anAskerThatAddressesItselfAndOneOtherIsSentNoRows() throws IOException {
+    for (PactSite other : pact.sites().subList(1, 6)) {
+      Answer answer =
+          client.ask(
+              Question.of(WHO)
+                  .addressedTo(Addressees.Sites.named(List.of("site-0000", other.site()))));
+      assertThat(answer.rows()).hasSize(2);
+      assertThat(
+              new ObjectMapper()
+                  .readTree(answer.json())
+                  .at("/manifest/steps")
+                  .findValuesAsText("site"))
+          .containsOnly(other.site());
+      assertThat(other.client().get("/v1/audit").findValues("recipients").toString())
+          .contains(other.site())
+          .doesNotContain("site-0000");
+    }
+  }
 
-private JsonNode post(String body) throws IOException {
+  private JsonNode post(String body) throws IOException {
     return client.call("POST", "/v1/queries", BodyPublishers.ofString(body));
   }
 

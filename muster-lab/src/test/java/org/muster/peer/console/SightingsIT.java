@@ -117,8 +117,10 @@ class SightingsIT {
     browser.click("#tab-audit");
     browser.see("#dialog tbody", "<b>curious");
     browser.screenshot("audit");
-    browser.click("#tab-sources"); browser.see("#dialog", "Records held in doubt: 0"); browser.screenshot("sources");
-browser.click("#tab-grants");
+    browser.click("#tab-sources");
+    browser.see("#dialog", "Records held in doubt: 0");
+    browser.screenshot("sources");
+    browser.click("#tab-grants");
     browser.fill("#grant-names", "site-0000");
     browser.click("#grant");
     browser.see("#grants", "10 times the limits for site-0000");
@@ -128,16 +130,16 @@ browser.click("#tab-grants");
   }
 
   @Test
-void aParameterIsAskedForAndTheFilterFindsANumberAsItIsShown() {
-browser.ask("SELECT n * $1 AS total FROM generate_series(1, 20) AS t(n)");
-browser.fill("#parameter-1", "1001");
-browser.click("#confirm");
-browser.see("#view tbody", "20,020");
-browser.fill("#view input", "13,013");
-browser.see("#view", "1 of 20 rows match");
-}
+  void aParameterIsAskedForAndTheFilterFindsANumberAsItIsShown() {
+    browser.ask("SELECT n * $1 AS total FROM generate_series(1, 20) AS t(n)");
+    browser.fill("#parameter-1", "1001");
+    browser.click("#confirm");
+    browser.see("#view tbody", "20,020");
+    browser.fill("#view input", "13,013");
+    browser.see("#view", "1 of 20 rows match");
+  }
 
-@Test
+  @Test
   void anAnswerThatReachesItsLimitSaysSo() {
     browser.ask("SELECT DISTINCT src_ip FROM flows ORDER BY 1 LIMIT 100");
     browser.see("#verdict", "LIMIT of 100 was reached");

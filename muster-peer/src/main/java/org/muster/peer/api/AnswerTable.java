@@ -1,25 +1,25 @@
 package org.muster.peer.api;
 
-import org.muster.core.query.Warnings;
-import java.util.stream.Stream;
-import org.muster.sql.tree.SqlType;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Lists;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
-import org.muster.sql.InvalidQueryException;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import org.muster.client.display.CoverageText;
-import java.util.stream.Collectors;
-import com.google.protobuf.ByteString;
-import org.muster.sql.lists.AttachedList;
-import java.util.ArrayList;
-import org.muster.sql.lists.AnswerReferences;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.client.display.CoverageText;
 import org.muster.core.query.Warning;
+import org.muster.core.query.Warnings;
+import org.muster.sql.InvalidQueryException;
+import org.muster.sql.lists.AnswerReferences;
+import org.muster.sql.lists.AttachedList;
+import org.muster.sql.tree.SqlType;
 
 /**
  * A stored answer as a table of another question.
@@ -36,18 +36,29 @@ public record AnswerTable(AttachedList list, Set<String> readers, List<Warning> 
     try {
       Preconditions.checkArgument(json.size() <= MOST_BYTES, "It has more than 4 MB.");
       Answer answer = Answer.parse(json.toStringUtf8());
-      List<AttachedList.Column> columns = IntStream.range(0, answer.columns().size()).mapToObj(at -> new AttachedList.Column(answer.columns().get(at).name(), typeOf(answer, at))).toList();
+      List<AttachedList.Column> columns =
+          IntStream.range(0, answer.columns().size())
+              .mapToObj(
+                  at ->
+                      new AttachedList.Column(answer.columns().get(at).name(), typeOf(answer, at)))
+              .toList();
       List<List<@Nullable String>> rows = new ArrayList<>();
       answer.rows().forEach(row -> rows.add(texts(row)));
-      return new AnswerTable(AttachedList.of(AnswerReferences.listName(answer.id()), columns, rows), readersOf(answer), warningsOf(answer));
+      return new AnswerTable(
+          AttachedList.of(AnswerReferences.listName(answer.id()), columns, rows),
+          readersOf(answer),
+          warningsOf(answer));
     } catch (IOException | IllegalArgumentException unusable) {
-      throw new InvalidQueryException("That answer cannot be read as a table. " + unusable.getMessage());
+      throw new InvalidQueryException(
+          "That answer cannot be read as a table. " + unusable.getMessage());
     }
   }
 
   private static String typeOf(Answer answer, int column) {
     String type = answer.columns().get(column).type();
-    if (type.equals("numeric") && answer.rows().stream().anyMatch(row -> row.get(column).decimalValue().scale() > SqlType.MAX_SCALE)) {
+    if (type.equals("numeric")
+        && answer.rows().stream()
+            .anyMatch(row -> row.get(column).decimalValue().scale() > SqlType.MAX_SCALE)) {
       return "double precision";
     }
     return type.endsWith("[]") || type.equals("interval") ? "text" : type;
@@ -55,17 +66,31 @@ public record AnswerTable(AttachedList list, Set<String> readers, List<Warning> 
 
   private static List<@Nullable String> texts(List<JsonNode> row) {
     List<@Nullable String> texts = new ArrayList<>();
-    for (JsonNode value : row) { texts.add(value.isArray() ? value.toString() : value.asText(null)); }
+    for (JsonNode value : row) {
+      texts.add(value.isArray() ? value.toString() : value.asText(null));
+    }
     return texts;
   }
 
   private static Set<String> readersOf(Answer answer) {
-    return answer.sites() == null ? Set.of()
-        : Stream.concat(answer.manifest().covered().stream().map(Answer.Covered::site), answer.manifest().missing().stream().map(Answer.Missing::site)).collect(Collectors.toSet());
+    return answer.sites() == null
+        ? Set.of()
+        : Stream.concat(
+                answer.manifest().covered().stream().map(Answer.Covered::site),
+                answer.manifest().missing().stream().map(Answer.Missing::site))
+            .collect(Collectors.toSet());
   }
 
   private static List<Warning> warningsOf(Answer answer) {
-    return answer.manifest().missing().isEmpty() && answer.warnings().isEmpty() ? List.of()
-        : List.of(Warnings.of("earlier_answer", "It reads answer %s, which covers %s, and has the warnings %s.".formatted(answer.id(), CoverageText.share(answer), Lists.transform(answer.warnings(), Answer.Warning::code))));
+    return answer.manifest().missing().isEmpty() && answer.warnings().isEmpty()
+        ? List.of()
+        : List.of(
+            Warnings.of(
+                "earlier_answer",
+                "It reads answer %s, which covers %s, and has the warnings %s."
+                    .formatted(
+                        answer.id(),
+                        CoverageText.share(answer),
+                        Lists.transform(answer.warnings(), Answer.Warning::code))));
   }
 }

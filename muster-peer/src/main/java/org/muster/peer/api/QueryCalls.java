@@ -63,8 +63,10 @@ public final class QueryCalls {
             throw new HttpException(403, "forbidden", Caller.MAY_NOT_ASK_LOCALLY);
           }
           // The time that it took to read a question's lists counts against its deadline.
-Duration taken = Duration.ofNanos(System.nanoTime() - arrivedAt);
-ask(call.exchange(), question.lists().isEmpty() ? question : question.after(taken)); }); }
+          Duration taken = Duration.ofNanos(System.nanoTime() - arrivedAt);
+          ask(call.exchange(), question.lists().isEmpty() ? question : question.after(taken));
+        });
+  }
 
   private void ask(Exchange exchange, Question question) {
     if (exchange.header("Accept").orElse("").contains("text/event-stream")) {

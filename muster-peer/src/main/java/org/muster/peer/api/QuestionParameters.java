@@ -1,18 +1,26 @@
 package org.muster.peer.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
-import org.muster.sql.syntax.Lexeme;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Ints;
-import static com.google.common.base.Preconditions.checkArgument;
+import org.muster.sql.syntax.Lexeme;
 
-/** Puts values in place of $1, $2 and so on. Each becomes a string literal, whose use gives it its type. */
+/**
+ * Puts values in place of $1, $2 and so on. Each becomes a string literal, whose use gives it its
+ * type.
+ */
 final class QuestionParameters {
   private QuestionParameters() {}
 
   /** Throws {@link IllegalArgumentException}, with a sentence for the analyst. */
   static String bind(String sql, JsonNode values) {
-    checkArgument(values.isArray() && values.valueStream().noneMatch(value -> value.isContainerNode() || value.isFloatingPointNumber()),
+    checkArgument(
+        values.isArray()
+            && values
+                .valueStream()
+                .noneMatch(value -> value.isContainerNode() || value.isFloatingPointNumber()),
         "parameters must be an array of texts, whole numbers, booleans and nulls. Give a fraction as a text.");
     StringBuilder bound = new StringBuilder();
     int highest = 0;
@@ -24,9 +32,15 @@ final class QuestionParameters {
         highest = Math.max(highest, number);
         text = literal(values.get(number - 1));
       }
-      checkArgument(bound.append(text).length() <= QuestionReader.MAX_QUESTION_BYTES, "With its parameters, the question is too long.");
+      checkArgument(
+          bound.append(text).length() <= QuestionReader.MAX_QUESTION_BYTES,
+          "With its parameters, the question is too long.");
     }
-    checkArgument(highest == values.size(), "The question has %s parameters, but %s values are given.", highest, values.size());
+    checkArgument(
+        highest == values.size(),
+        "The question has %s parameters, but %s values are given.",
+        highest,
+        values.size());
     return bound.toString();
   }
 

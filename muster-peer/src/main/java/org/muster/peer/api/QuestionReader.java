@@ -34,7 +34,8 @@ public final class QuestionReader {
           "max_lag_ms",
           "tables",
           "local",
-          "sites", "parameters");
+          "sites",
+          "parameters");
 
   /**
    * Of a request without its tables. Like the parser's limit, it has room for 10,000 IPv6
@@ -130,7 +131,10 @@ public final class QuestionReader {
     if (body.hasNonNull("max_lag_ms")) {
       terms.setMaxLagMillis(millis("max_lag_ms", 0, 1L << 53));
     }
-    String sql = body.path("sql").asText(); return new Question(analyst, body.hasNonNull("parameters") ? QuestionParameters.bind(sql, body.path("parameters")) : sql,
+    String sql = body.path("sql").asText();
+    return new Question(
+        analyst,
+        body.hasNonNull("parameters") ? QuestionParameters.bind(sql, body.path("parameters")) : sql,
         asOfMillis(),
         audience().address(terms.build()),
         lists,

@@ -1,16 +1,16 @@
 package org.muster.peer.api;
 
-import java.util.stream.Stream;
-import java.time.Duration;
-import org.muster.core.query.Warning;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
+import org.muster.core.query.Warning;
 import org.muster.sql.lists.AttachedList;
 
 /** Asks the pact, on behalf of this site's analysts. Thread-safe; no method blocks. */
@@ -34,22 +34,45 @@ public interface Questions {
       long asOfMillis,
       Terms terms,
       List<AttachedList> lists,
-      boolean isLocal, List<Warning> warnings) {
-public Question(String analyst, String sql, long asOfMillis, Terms terms, List<AttachedList> lists, boolean isLocal) { this(analyst, sql, asOfMillis, terms, lists, isLocal, List.of()); }
+      boolean isLocal,
+      List<Warning> warnings) {
+    public Question(
+        String analyst,
+        String sql,
+        long asOfMillis,
+        Terms terms,
+        List<AttachedList> lists,
+        boolean isLocal) {
+      this(analyst, sql, asOfMillis, terms, lists, isLocal, List.of());
+    }
 
     public Question(String analyst, String sql, long asOfMillis, Terms terms) {
       this(analyst, sql, asOfMillis, terms, List.of(), false);
     }
 
-/** The same question, once so much of its time has gone. */
-public Question after(Duration taken) {
-long left = Math.max(1, terms.getDeadlineMillis() - taken.toMillis());
-return new Question(analyst, sql, asOfMillis, terms.toBuilder().setDeadlineMillis(left).build(), lists, isLocal, warnings);
-}
+    /** The same question, once so much of its time has gone. */
+    public Question after(Duration taken) {
+      long left = Math.max(1, terms.getDeadlineMillis() - taken.toMillis());
+      return new Question(
+          analyst,
+          sql,
+          asOfMillis,
+          terms.toBuilder().setDeadlineMillis(left).build(),
+          lists,
+          isLocal,
+          warnings);
+    }
 
-public Question reading(AnswerTable table) {
-return new Question(analyst, sql, asOfMillis, terms, Stream.concat(lists.stream(), Stream.of(table.list())).toList(), isLocal, Stream.concat(warnings.stream(), table.warnings().stream()).toList());
-}
+    public Question reading(AnswerTable table) {
+      return new Question(
+          analyst,
+          sql,
+          asOfMillis,
+          terms,
+          Stream.concat(lists.stream(), Stream.of(table.list())).toList(),
+          isLocal,
+          Stream.concat(warnings.stream(), table.warnings().stream()).toList());
+    }
   }
 
   /**

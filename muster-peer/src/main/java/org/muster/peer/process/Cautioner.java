@@ -25,7 +25,8 @@ final class Cautioner {
   /** The query that an EXPLAIN is about, as it would be put in one pass. */
   private volatile @Nullable Query explained;
 
-  void read(Questions.Question question, QueryTree tree, List<Member> asked) { ofText = DoubtfulTests.in(tree, asked).toBuilder().addAllWarnings(question.warnings()).build();
+  void read(Questions.Question question, QueryTree tree, List<Member> asked) {
+    ofText = DoubtfulTests.in(tree, asked).toBuilder().addAllWarnings(question.warnings()).build();
   }
 
   /** Adds the times that the plan reads. */

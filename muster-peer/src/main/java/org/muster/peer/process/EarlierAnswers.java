@@ -1,72 +1,100 @@
 package org.muster.peer.process;
 
-import org.muster.peer.api.Verdict;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import com.google.common.base.Stopwatch;
-import org.muster.core.roster.Roster;
-import org.muster.core.plan.ListEncoding;
-import java.util.List;
-import com.google.common.collect.Iterables;
-import org.muster.sql.InvalidQueryException;
-import java.util.function.Function;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import org.muster.core.query.Audience;
-import org.muster.sql.lists.Attachments;
-import org.muster.peer.api.AnswerTable;
-import org.muster.sql.lists.AnswerReferences;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.muster.core.plan.ListEncoding;
+import org.muster.core.query.Audience;
+import org.muster.core.roster.Member;
+import org.muster.core.roster.Roster;
+import org.muster.peer.api.AnswerTable;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
-import org.muster.core.roster.Member;
+import org.muster.peer.api.Verdict;
+import org.muster.sql.InvalidQueryException;
+import org.muster.sql.lists.AnswerReferences;
+import org.muster.sql.lists.Attachments;
 
 /** Fetches the stored answers that a question reads, before the question is asked. */
 record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads) {
   /** The time that fetching takes counts against the question's deadline. */
-  CompletableFuture<Verdict> attachAndAsk(Question question, Function<Question, CompletableFuture<Verdict>> ask) {
+  CompletableFuture<Verdict> attachAndAsk(
+      Question question, Function<Question, CompletableFuture<Verdict>> ask) {
     List<String> ids = AnswerReferences.idsIn(question.sql());
-    if (ids.isEmpty()) { return ask.apply(question); }
+    if (ids.isEmpty()) {
+      return ask.apply(question);
+    }
     Stopwatch taken = Stopwatch.createStarted();
     CompletableFuture<Question> whole = CompletableFuture.completedFuture(question);
     // One more than a question may have is enough for it to be turned down.
-    for (String id : Iterables.limit(ids, ListEncoding.MOST_LISTS + 1)) { whole = whole.thenCompose(partial -> attach(id, partial)); }
+    for (String id : Iterables.limit(ids, ListEncoding.MOST_LISTS + 1)) {
+      whole = whole.thenCompose(partial -> attach(id, partial));
+    }
     CompletableFuture<Verdict> verdict = new CompletableFuture<>();
-    var _ = whole.orTimeout(question.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
-        .thenCompose(attached -> {
-          CompletableFuture<Verdict> asked = verdict.isDone() ? verdict : ask.apply(attached.after(taken.elapsed()));
-          var _ = verdict.whenComplete((_, _) -> asked.cancel(false));
-          return asked;
-        })
-        .handle((ending, trouble) -> trouble == null ? verdict.complete(ending) : fail(verdict, trouble));
+    var _ =
+        whole
+            .orTimeout(question.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
+            .thenCompose(
+                attached -> {
+                  CompletableFuture<Verdict> asked =
+                      verdict.isDone() ? verdict : ask.apply(attached.after(taken.elapsed()));
+                  var _ = verdict.whenComplete((_, _) -> asked.cancel(false));
+                  return asked;
+                })
+            .handle(
+                (ending, trouble) ->
+                    trouble == null ? verdict.complete(ending) : fail(verdict, trouble));
     return verdict;
   }
 
   private CompletableFuture<Question> attach(String id, Question question) {
-    if (!pact.isAnswerId(id)) { throw new InvalidQueryException("'" + id + "' is not an answer's ID."); }
-    return pact.fetch(id).thenApplyAsync(json -> {
-      AnswerTable table = AnswerTable.of(json.orElseThrow(() -> new CompletionException(new TimeoutException())));
-      checkReaders(table, question);
-      Question attached = question.reading(table);
-      Attachments.check(attached.lists());
-      return attached;
-    }, threads);
+    if (!pact.isAnswerId(id)) {
+      throw new InvalidQueryException("'" + id + "' is not an answer's ID.");
+    }
+    return pact.fetch(id)
+        .thenApplyAsync(
+            json -> {
+              AnswerTable table =
+                  AnswerTable.of(
+                      json.orElseThrow(() -> new CompletionException(new TimeoutException())));
+              checkReaders(table, question);
+              Question attached = question.reading(table);
+              Attachments.check(attached.lists());
+              return attached;
+            },
+            threads);
   }
 
   /** The question's text holds the ID, so every site that is asked could fetch that answer. */
   private void checkReaders(AnswerTable table, Question question) {
-    if (!question.isLocal() && !table.readers().isEmpty() && !Audience.of(question.terms()).among(roster.get().members()).stream().map(Member::site).allMatch(table.readers()::contains)) {
-      throw new InvalidQueryException("That answer was for only some sites, and this question would show it to others. Ask the same sites, or ask locally.");
+    if (!question.isLocal()
+        && !table.readers().isEmpty()
+        && !Audience.of(question.terms()).among(roster.get().members()).stream()
+            .map(Member::site)
+            .allMatch(table.readers()::contains)) {
+      throw new InvalidQueryException(
+          "That answer was for only some sites, and this question would show it to others. Ask the same sites, or ask locally.");
     }
   }
 
   private static boolean fail(CompletableFuture<Verdict> verdict, Throwable trouble) {
     return switch (Throwables.getRootCause(trouble)) {
       case InvalidQueryException problem -> verdict.complete(new Verdict.Invalid(problem));
-      case IllegalArgumentException tooMany -> verdict.complete(new Verdict.Invalid(new InvalidQueryException(String.valueOf(tooMany.getMessage()))));
-      case TimeoutException _ -> verdict.complete(new Verdict.Failed("No copy of an answer that the question reads can be reached just now. Check its ID."));
+      case IllegalArgumentException tooMany ->
+          verdict.complete(
+              new Verdict.Invalid(new InvalidQueryException(String.valueOf(tooMany.getMessage()))));
+      case TimeoutException _ ->
+          verdict.complete(
+              new Verdict.Failed(
+                  "No copy of an answer that the question reads can be reached just now. Check its ID."));
       default -> verdict.completeExceptionally(trouble);
     };
   }

@@ -109,8 +109,8 @@ final class LocalInquiry implements Lanes.Work {
                   Instant.ofEpochMilli(question.asOfMillis()),
                   new CostEstimator(site.statistics().get(), 1),
                   tree ->
-                      cautioner.read(question, 
-                          tree, site.roster().get().find(site.name()).stream().toList()));
+                      cautioner.read(
+                          question, tree, site.roster().get().find(site.name()).stream().toList()));
       Query planned =
           query
               .clone()

@@ -191,7 +191,11 @@ final class Peer implements Closeable {
       showPolicy(routes, stack, questions);
       AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
       history.addTo(routes);
-      Questions routed = new RoutedQuestions(ownLogs(stack, statistics), questions, new EarlierAnswers(questions, stack.overlay()::roster, resources.listThreads));
+      Questions routed =
+          new RoutedQuestions(
+              ownLogs(stack, statistics),
+              questions,
+              new EarlierAnswers(questions, stack.overlay()::roster, resources.listThreads));
       Questions logged =
           new RecordedQuestions(metrics.measure(routed, configuration.site()), history);
       LargeRequests large = new LargeRequests(resources.listThreads);

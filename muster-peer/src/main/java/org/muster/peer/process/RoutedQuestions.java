@@ -1,6 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.sql.lists.AnswerReferences;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +9,11 @@ import org.muster.core.query.Progress;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.muster.sql.InvalidQueryException;
+import org.muster.sql.lists.AnswerReferences;
 
 /** Keeps a local question at this site, and sends any other to the pact. */
-record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers earlier) implements Questions {
+record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers earlier)
+    implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question) {
     return earlier.attachAndAsk(question, question.isLocal() ? site::ask : pact::ask);
@@ -20,16 +21,20 @@ record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers ea
 
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
-    return earlier.attachAndAsk(question, question.isLocal() ? site::ask : whole -> pact.ask(whole, watcher));
+    return earlier.attachAndAsk(
+        question, question.isLocal() ? site::ask : whole -> pact.ask(whole, watcher));
   }
 
   @Override
   public CompletableFuture<Verdict> askAndStoreIf(Question question, Predicate<ByteString> test) {
     if (question.isLocal() || !AnswerReferences.idsIn(question.sql()).isEmpty()) {
-String why = question.isLocal() ? LOCAL_CANNOT_STAND : "A standing question cannot read an earlier answer. Export that, and attach the file.";
-return CompletableFuture.completedFuture(new Verdict.Invalid(new InvalidQueryException(why)));
-}
-return pact.askAndStoreIf(question, test);
+      String why =
+          question.isLocal()
+              ? LOCAL_CANNOT_STAND
+              : "A standing question cannot read an earlier answer. Export that, and attach the file.";
+      return CompletableFuture.completedFuture(new Verdict.Invalid(new InvalidQueryException(why)));
+    }
+    return pact.askAndStoreIf(question, test);
   }
 
   @Override

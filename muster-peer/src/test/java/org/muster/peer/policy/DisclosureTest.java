@@ -313,12 +313,17 @@ class DisclosureTest {
     return bundle.build();
   }
 
-@Test
-void totalsForWidespreadAddressesAreChargedInFullIfTheAskerPicksTheSites() throws Declined {
-Plan plan = new Planner().plan("SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT 1000", SampleQuestions.NOW);
-Query.Builder query = Query.newBuilder().setPlan(plan);
-assertThat(new Disclosure(query.build()).atMost()).containsOnlyKeys(Resource.STATISTICS_BYTES);
-query.getTermsBuilder().getSitesBuilder().addKinds("hospital");
-assertThat(new Disclosure(query.build()).atMost().get(Resource.DISCLOSED_ROWS)).isGreaterThan(500);
-}
+  @Test
+  void totalsForWidespreadAddressesAreChargedInFullIfTheAskerPicksTheSites() throws Declined {
+    Plan plan =
+        new Planner()
+            .plan(
+                "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT 1000",
+                SampleQuestions.NOW);
+    Query.Builder query = Query.newBuilder().setPlan(plan);
+    assertThat(new Disclosure(query.build()).atMost()).containsOnlyKeys(Resource.STATISTICS_BYTES);
+    query.getTermsBuilder().getSitesBuilder().addKinds("hospital");
+    assertThat(new Disclosure(query.build()).atMost().get(Resource.DISCLOSED_ROWS))
+        .isGreaterThan(500);
+  }
 }

@@ -1,11 +1,11 @@
 package org.muster.sql.bind;
 
-import org.muster.sql.lists.AnswerReferences;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Constant;
@@ -59,8 +59,10 @@ final class ConstantTables {
     if (function.equals("generate_series") && (arguments.size() == 2 || arguments.size() == 3)) {
       return series(arguments, scope, name);
     }
-    if (function.equals(AnswerReferences.FUNCTION)) { return ListTables.storedAnswer(arguments, scope); }
-return ListTables.networks(function, arguments, scope)
+    if (function.equals(AnswerReferences.FUNCTION)) {
+      return ListTables.storedAnswer(arguments, scope);
+    }
+    return ListTables.networks(function, arguments, scope)
         .orElseThrow(
             () ->
                 new Rejection(

@@ -1,7 +1,5 @@
 package org.muster.sql.bind;
 
-import org.muster.sql.syntax.Rejection;
-import org.muster.sql.lists.AnswerReferences;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Arrays;
@@ -9,8 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.NetworkDirectory;
+import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
@@ -37,11 +37,19 @@ final class ListTables {
   }
 
   static QueryTree storedAnswer(List<Syntax> arguments, NameScope scope) {
-Object id = arguments.size() == 1 ? TermBinder.constant(arguments.getFirst(), scope, SqlType.TEXT).value() : null;
-return scan(scope.statement().attachments().find(AnswerReferences.listName(String.valueOf(id))).orElseThrow(() -> new Rejection("write muster_answer('ID'), with the ID in quotes")));
-}
+    Object id =
+        arguments.size() == 1
+            ? TermBinder.constant(arguments.getFirst(), scope, SqlType.TEXT).value()
+            : null;
+    return scan(
+        scope
+            .statement()
+            .attachments()
+            .find(AnswerReferences.listName(String.valueOf(id)))
+            .orElseThrow(() -> new Rejection("write muster_answer('ID'), with the ID in quotes")));
+  }
 
-/** The table, if the function is one of those that select networks. */
+  /** The table, if the function is one of those that select networks. */
   static Optional<QueryTree> networks(String name, List<Syntax> arguments, NameScope scope) {
     return Arrays.stream(NetworkDirectory.Function.values())
         .filter(function -> function.sqlName.equals(name))

@@ -1,6 +1,5 @@
 package org.muster.peer.postgres.statement;
 
-import org.muster.sql.lists.AnswerReferences;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.syntax.Lexeme;
 import org.muster.sql.tree.SqlType;
@@ -144,14 +144,17 @@ public final class Interpreter {
     pact.cancel();
   }
 
-  /** Such a statement shows the answer as it is, with its own manifest. Any other is a new question. */
-private static boolean isBareAnswer(SqlText statement) throws SqlError {
-return statement.has(0, "select", "*", "from", ANSWER, "(") && Call.in(statement, ANSWER).end() == statement.size();
-}
+  /**
+   * Such a statement shows the answer as it is, with its own manifest. Any other is a new question.
+   */
+  private static boolean isBareAnswer(SqlText statement) throws SqlError {
+    return statement.has(0, "select", "*", "from", ANSWER, "(")
+        && Call.in(statement, ANSWER).end() == statement.size();
+  }
 
-private Result storedAnswer(SqlText statement) throws SqlError {
+  private Result storedAnswer(SqlText statement) throws SqlError {
     Call call = Call.in(statement, ANSWER);
-    
+
     return AnswerRows.of(pact.fetch(call.id()), List.of(), List.of());
   }
 

@@ -1,7 +1,5 @@
 package org.muster.peer.postgres.statement;
 
-import org.muster.peer.api.AnswerTable;
-import org.muster.sql.lists.AnswerReferences;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
@@ -20,6 +18,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Interruption;
+import org.muster.peer.api.AnswerTable;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.LocalAnswer;
 import org.muster.peer.api.Questions;
@@ -35,6 +34,7 @@ import org.muster.sql.Planner;
 import org.muster.sql.PlannerBusyException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
@@ -63,8 +63,7 @@ final class PactQuestions {
     CoverageColumns coverage = new CoverageColumns(unqualified(statement));
     String sql = coverage.question().toString();
     try {
-      List<ResultColumn> fields =
-          new ArrayList<>(fieldsOf(plan(sql, attachmentsOf(sql, lists))));
+      List<ResultColumn> fields = new ArrayList<>(fieldsOf(plan(sql, attachmentsOf(sql, lists))));
       fields.addAll(coverage.fields());
       return fields;
     } catch (InvalidQueryException problem) {
@@ -85,15 +84,20 @@ final class PactQuestions {
   }
 
   /** Enough to find a question's types. */
-private Attachments attachmentsOf(String sql, List<AttachedList> lists) throws SqlError {
-List<AttachedList> all = new ArrayList<>(lists);
-try {
-for (String id : AnswerReferences.idsIn(sql)) { all.add(AnswerTable.of(fetch(Optional.of(id)).json()).list()); Attachments.check(all); }
-} catch (InvalidQueryException | IllegalArgumentException unusable) { throw new SqlError(State.INVALID_VALUE, String.valueOf(unusable.getMessage())); }
-return new Attachments(all, NetworkDirectory.EMPTY);
-}
+  private Attachments attachmentsOf(String sql, List<AttachedList> lists) throws SqlError {
+    List<AttachedList> all = new ArrayList<>(lists);
+    try {
+      for (String id : AnswerReferences.idsIn(sql)) {
+        all.add(AnswerTable.of(fetch(Optional.of(id)).json()).list());
+        Attachments.check(all);
+      }
+    } catch (InvalidQueryException | IllegalArgumentException unusable) {
+      throw new SqlError(State.INVALID_VALUE, String.valueOf(unusable.getMessage()));
+    }
+    return new Attachments(all, NetworkDirectory.EMPTY);
+  }
 
-private Plan plan(String sql, Attachments attachments) throws InvalidQueryException, SqlError {
+  private Plan plan(String sql, Attachments attachments) throws InvalidQueryException, SqlError {
     return planning(
         asOf ->
             new Planner()
