@@ -35,6 +35,10 @@ SELECT id FROM t ORDER BY d DESC, id LIMIT 70;
 SELECT id FROM t ORDER BY subnet(a, 30), ts, id OFFSET 100;
 SELECT id FROM t ORDER BY b::numeric * i DESC, id;
 SELECT id FROM t ORDER BY k, id DESC LIMIT 7;
+SELECT id FROM t ORDER BY (b / 4 + i) * 1 / 3::numeric DESC NULLS LAST, id LIMIT 9 OFFSET 2;
+SELECT id FROM t ORDER BY (4000000000000000000 + id % 7 * 300)::numeric * (1 + id % 2) / (3 + id % 2 * 3), id LIMIT 20;
+SELECT a, avg(i) FROM t GROUP BY a ORDER BY 2 DESC, 1 LIMIT 4;
+SELECT id FROM t ORDER BY round(d / 3, 1) DESC, id LIMIT 40;
 SELECT id FROM t ORDER BY id LIMIT 5 OFFSET 500;
 SELECT t.id, u.id FROM t, t u ORDER BY u.s DESC NULLS LAST, t.x, u.a, 1, 2 LIMIT 300 OFFSET 2;
 

@@ -1,5 +1,6 @@
 package org.muster.engine.rules;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
 import org.muster.core.plan.Call;
@@ -9,6 +10,8 @@ import org.muster.core.plan.Relation;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.InMemoryEngine;
 import org.muster.engine.memory.Pipeline;
+import org.muster.engine.memory.expressions.Constants;
+import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.physical.Operator;
 import org.muster.engine.physical.PlanExecutor;
 import org.muster.engine.physical.Step;
@@ -33,6 +36,7 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
   private static final int LEAST_ROWS_PER_KEY = 4;
 
   private static final int MOST_LISTED = 100_000;
+  private static final int MOST_CONSTANTS = 500;
 
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Join join = step.relation().getJoin();
@@ -73,10 +77,11 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
     Relation relation = step.relation();
     if (relation.hasScan() || relation.hasShared() || step.operator() instanceof MergeAggregate) {
       Type.Kind kind = byContainment ? Type.Kind.INET : keys.types().get(keyColumn).getKind();
-      // Only addresses are looked up in the logs, and equal decimals may be spelled differently.
+      // Only addresses and ports are looked up in the logs, and equal decimals may be spelled
+      // differently.
       boolean suits =
           relation.hasScan()
-              ? kind == Type.Kind.INET
+              ? kind == Type.Kind.INET || kind == Type.Kind.INTEGER
               : !byContainment && kind != Type.Kind.DECIMAL && !step.readsLogs();
       return suits && step.inMemory() && step.types().get(column).getKind() == kind
           ? Optional.of(step.prunedBy(this))
@@ -141,14 +146,30 @@ record DynamicFilter(int column, Step keys, int keyColumn, boolean byContainment
     return Optional.of(Pipeline.of(new Pipeline.Held(input.types(), rows)));
   }
 
-  /** A scan of a site's logs that searches for the keys, which are addresses or networks. */
+  /**
+   * A scan of a site's logs that searches for the keys, which are addresses, networks or integers.
+   */
   private Optional<Pipeline> lookUp(Pipeline scan, Pipeline.Held wanted, InMemoryEngine engine) {
     if (!scan.readsLogs() || wanted.count() > MOST_LISTED) {
       return Optional.empty();
+    }
+    Type type = wanted.types().get(keyColumn);
+    if (type.getKind() == Type.Kind.INTEGER) {
+      return wanted.count() > MOST_CONSTANTS
+          ? Optional.empty()
+          : amongConstants(scan, wanted.columns(List.of(keyColumn)).rows(), type);
     }
     NetworkSet networks = new NetworkSet();
     wanted.columns(List.of(keyColumn)).rows().read().forEachRemaining(networks::accept);
     networks.finish();
     return Optional.of(engine.search(scan, column, networks, Join.Kind.SEMI));
+  }
+
+  private Optional<Pipeline> amongConstants(Pipeline scan, HeldRows wanted, Type type) {
+    List<Expression> operands = Lists.newArrayList(Expressions.column(column));
+    wanted.read().forEachRemaining(run -> operands.addAll(Constants.valuesOf(run, type)));
+    return Optional.of(Expressions.condition(Call.Operator.IN, operands.toArray(Expression[]::new)))
+        .filter(scan::supportsCondition)
+        .map(listed -> scan.filter(List.of(listed)));
   }
 }

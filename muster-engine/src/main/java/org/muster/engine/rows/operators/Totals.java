@@ -3,6 +3,7 @@ package org.muster.engine.rows.operators;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Problem;
@@ -128,13 +129,13 @@ public final class Totals {
       totals[measure].drain(groups, count, rest.get(measure));
     }
     Accumulators.clear(groups, count, rowCounts);
-    forgetValues();
+    forgetValues(_ -> true);
   }
 
-  /** Says that no group will be given a DISTINCT value again that it has had. */
-  public void forgetValues() {
+  /** Says that no group will be given a DISTINCT value of some fields again that it has had. */
+  public void forgetValues(IntPredicate ofField) {
     for (Total total : totals) {
-      if (total.firstOccurrences != null) {
+      if (total.firstOccurrences != null && ofField.test(total.step.field)) {
         total.firstOccurrences.clear();
       }
     }
@@ -275,16 +276,15 @@ public final class Totals {
     private void drainNulls(int[] groups, int count, Vector target, int first) {
       long[] values = target.values();
       long[] counts = nullCounts;
-      for (int i = 0; i < count; i++) {
-        long nulls = counts == null ? 0 : counts[groups[i]];
-        if (step.kind == Kind.COUNT) {
-          values[first + i] -= nulls;
-        } else if (nulls == rowCounts[groups[i]]) {
-          target.setNull(first + i);
+      if (counts == null) {
+        if (step.kind != Kind.COUNT && rowCounts[groups[0]] == 0) {
+          target.setNull(first);
         }
-      }
-      if (counts != null) {
-        Accumulators.clear(groups, count, counts);
+      } else if (step.kind == Kind.COUNT) {
+        Accumulators.drainFrom(groups, count, counts, values, first);
+      } else {
+        Accumulators.drainNulls(groups, count, counts, rowCounts, values, target.allNulls(), first);
+        target.dropUnusedMarks();
       }
     }
   }
