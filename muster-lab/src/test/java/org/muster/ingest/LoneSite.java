@@ -27,8 +27,7 @@ final class LoneSite implements AutoCloseable {
   }
 
   static void configure(PactSite site, String sections) throws IOException {
-    Files.writeString(
-        configurationOf(site), sections, APPEND);
+    Files.writeString(configurationOf(site), sections, APPEND);
   }
 
   static Path configurationOf(PactSite site) {

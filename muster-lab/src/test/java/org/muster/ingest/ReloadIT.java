@@ -1,31 +1,34 @@
 package org.muster.ingest;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.InetAddress;
-import java.time.Duration;
-import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.net.DatagramSocket;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.nio.file.Files;
-import org.muster.lab.testpact.SiteProcess;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import java.net.DatagramPacket;
-import java.nio.file.Path;
-import java.util.concurrent.ScheduledExecutorService;
-import java.io.IOException;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.lab.testpact.SiteProcess;
+
 class ReloadIT {
-  private static final String SOURCE = "\n[[sources]]\nformat = 'netfilter'\nlisten = '127.0.0.1:%d'\n";
+  private static final String SOURCE =
+      "\n[[sources]]\nformat = 'netfilter'\nlisten = '127.0.0.1:%d'\n";
   private static final String RELOADED = "has reloaded";
-  private static final String PACKET = "kernel: IN=eth0 OUT= SRC=192.0.2.1 DST=192.0.2.2 PROTO=TCP SPT=9 DPT=22 SYN";
+  private static final String PACKET =
+      "kernel: IN=eth0 OUT= SRC=192.0.2.1 DST=192.0.2.2 PROTO=TCP SPT=9 DPT=22 SYN";
 
   @TempDir Path folder;
 
@@ -38,9 +41,14 @@ class ReloadIT {
         DatagramSocket exporter = new DatagramSocket();
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       String first = Files.readString(LoneSite.configurationOf(peer.site()));
-      String second = first.replace("= 'drop'", "= 'allow'") + SOURCE.formatted(added) + "default_action = 'allow'\n";
+      String second =
+          first.replace("= 'drop'", "= 'allow'")
+              + SOURCE.formatted(added)
+              + "default_action = 'allow'\n";
       AtomicInteger sent = new AtomicInteger();
-      Future<?> sending = timer.scheduleWithFixedDelay(() -> send(exporter, port, sent), 0, 2, TimeUnit.MILLISECONDS);
+      Future<?> sending =
+          timer.scheduleWithFixedDelay(
+              () -> send(exporter, port, sent), 0, 2, TimeUnit.MILLISECONDS);
 
       reload(peer, second + "nonsense = 1", "nonsense");
       reload(peer, second + SOURCE.formatted(exporter.getLocalPort()), "Cannot listen");
@@ -57,30 +65,42 @@ class ReloadIT {
       int total = timer.submit(sent::get).get();
       awaitAnswer(peer, "SELECT count(*) FROM firewall", Integer.toString(total));
 
-      reload(peer, first.replace("[policy]", "[policy]\ncolumns = { 'firewall.action' = 'never' }"), RELOADED);
-      assertThatThrownBy(() -> peer.ask("SELECT DISTINCT action FROM firewall")).hasMessageContaining("0 of 1");
+      reload(
+          peer,
+          first.replace("[policy]", "[policy]\ncolumns = { 'firewall.action' = 'never' }"),
+          RELOADED);
+      assertThatThrownBy(() -> peer.ask("SELECT DISTINCT action FROM firewall"))
+          .hasMessageContaining("0 of 1");
     }
   }
 
   private static void send(DatagramSocket exporter, int port, AtomicInteger sent) {
     byte[] bytes = PACKET.getBytes(UTF_8);
     try {
-      exporter.send(new DatagramPacket(bytes, bytes.length, InetAddress.getLoopbackAddress(), port));
+      exporter.send(
+          new DatagramPacket(bytes, bytes.length, InetAddress.getLoopbackAddress(), port));
       sent.incrementAndGet();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
-  private static void reload(LoneSite peer, String configuration, String logged) throws IOException {
+  private static void reload(LoneSite peer, String configuration, String logged)
+      throws IOException {
     SiteProcess process = peer.site().process();
     int before = Files.readString(process.logFile()).length();
     Files.writeString(LoneSite.configurationOf(peer.site()), configuration);
     SiteProcess.signal("HUP", List.of(process.handle().orElseThrow()));
-    await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertThat(Files.readString(process.logFile()).substring(before)).contains(logged));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () ->
+                assertThat(Files.readString(process.logFile()).substring(before)).contains(logged));
   }
 
   private static void awaitAnswer(LoneSite peer, String sql, String rows) {
-    await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertThat(peer.ask(sql)).isEqualTo(rows));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(peer.ask(sql)).isEqualTo(rows));
   }
 }

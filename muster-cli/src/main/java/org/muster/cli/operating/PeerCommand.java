@@ -1,7 +1,5 @@
 package org.muster.cli.operating;
 
-import java.util.concurrent.CompletableFuture;
-import org.jline.utils.Signals;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jline.utils.Signals;
 import org.muster.core.identity.Signatures;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
@@ -19,7 +19,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "peer", description = "Run a site in the foreground. SIGTERM is a graceful leave, and SIGHUP reloads the sources and the policy.")
+@Command(
+    name = "peer",
+    description =
+        "Run a site in the foreground. SIGTERM is a graceful leave, and SIGHUP reloads the sources and the policy.")
 public class PeerCommand implements Callable<Integer> {
   /**
    * The longest that leaving may take. Everything that was acknowledged is on disk already, so it
@@ -70,7 +73,8 @@ public class PeerCommand implements Callable<Integer> {
     try {
       process.reload(read(files));
     } catch (IOException wrong) {
-      LoggerFactory.getLogger(PeerCommand.class).error("The peer keeps its old configuration. {}", wrong.getMessage());
+      LoggerFactory.getLogger(PeerCommand.class)
+          .error("The peer keeps its old configuration. {}", wrong.getMessage());
     }
   }
 

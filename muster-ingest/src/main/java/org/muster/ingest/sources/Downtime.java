@@ -25,7 +25,7 @@ final class Downtime implements Closeable {
   private final SiteStore store;
   private final List<RowQueue> queues = new CopyOnWriteArrayList<>();
   private Optional<Gap> leftByLastRun = Optional.empty();
-private boolean hasStarted;
+  private boolean hasStarted;
 
   /** It has its own thread, since a listener's may be stuck in a commit. */
   private @Nullable Poller noting;
@@ -37,7 +37,7 @@ private boolean hasStarted;
   /** Call it once the queue's listener is listening. */
   void endsFor(RowQueue queue) throws IOException {
     if (noting == null && !hasStarted) {
-leftByLastRun = store.unstoredGaps().lastNote();
+      leftByLastRun = store.unstoredGaps().lastNote();
     }
     leftByLastRun.map(Downtime::untilNow).ifPresent(queue::remark);
     queues.add(queue);
@@ -58,8 +58,8 @@ leftByLastRun = store.unstoredGaps().lastNote();
 
   /** Records what the last run's listeners lost, if this run has none to do so. */
   void settleIfNoneListens() throws IOException {
-hasStarted = true;
-leftByLastRun = Optional.empty();
+    hasStarted = true;
+    leftByLastRun = Optional.empty();
     Optional<Gap> left = queues.isEmpty() ? store.unstoredGaps().lastNote() : Optional.empty();
     if (left.isPresent()) {
       List<Gap> gaps = List.of(untilNow(left.get()));

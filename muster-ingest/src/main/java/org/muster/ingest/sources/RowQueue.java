@@ -82,7 +82,7 @@ final class RowQueue implements RecordSink, Closeable {
   private final Poller committer;
   private Supplier<List<Work>> followUps = List::of;
   private volatile boolean isRetired;
-private long committedAtNanos = System.nanoTime();
+  private long committedAtNanos = System.nanoTime();
 
   RowQueue(SiteStore store, SourceStatus status) {
     this.store = store;
@@ -250,7 +250,9 @@ private long committedAtNanos = System.nanoTime();
    * older disk would be recovering once it had its newest back.
    */
   private boolean isDue(Gap gap) {
-    return isRetired || gap.cause() != GapCause.NOT_LISTENING || store.head().sequence() > sequenceAtStart;
+    return isRetired
+        || gap.cause() != GapCause.NOT_LISTENING
+        || store.head().sequence() > sequenceAtStart;
   }
 
   private void enqueueBatch(LogBatch batch) {

@@ -4,7 +4,6 @@ import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.BindException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -45,8 +44,8 @@ public final class Sources implements Closeable {
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
 
-/** The listeners and the blocklists' threads, with the oldest first. */
-private final List<Closeable> running = new CopyOnWriteArrayList<>();
+  /** The listeners and the blocklists' threads, with the oldest first. */
+  private final List<Closeable> running = new CopyOnWriteArrayList<>();
 
   private final List<SourceStatus> statuses = new CopyOnWriteArrayList<>();
 
@@ -86,7 +85,9 @@ private final List<Closeable> running = new CopyOnWriteArrayList<>();
    */
   public Closeable loadBlocklists(List<Path> files, LineOptions options) throws IOException {
     SourceStatus status = add("blocklist", false);
-    return removable(status, new Poller(status, LOOK_EVERY, new BlocklistLoader(files, options, store, status)::step));
+    return removable(
+        status,
+        new Poller(status, LOOK_EVERY, new BlocklistLoader(files, options, store, status)::step));
   }
 
   /** Collects NetFlow v5, v9 and IPFIX over UDP. */
@@ -94,7 +95,8 @@ private final List<Closeable> running = new CopyOnWriteArrayList<>();
     NetflowCollector collector =
         collectors.computeIfAbsent(
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
-    return listen("netflow " + listener,
+    return listen(
+        "netflow " + listener,
         (queue, name) -> {
           DatagramReceiver.Handler handler = collector.handlerFor(queue);
           try {
@@ -103,7 +105,8 @@ private final List<Closeable> running = new CopyOnWriteArrayList<>();
             handler.stopped();
             throw unbound;
           }
-        }, (receiver, address, _) -> receiver.allow(address));
+        },
+        (receiver, address, _) -> receiver.allow(address));
   }
 
   /** Collects sFlow v5 over UDP. The clock gives each sample its time. */
@@ -111,12 +114,16 @@ private final List<Closeable> running = new CopyOnWriteArrayList<>();
     return listen(
         "sflow " + listener,
         (queue, name) ->
-            new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)), (receiver, address, _) -> receiver.allow(address));
+            new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)),
+        (receiver, address, _) -> receiver.allow(address));
   }
 
   public Listener serveSyslog(ListeningAddress listener, LogFormat format, LineOptions options)
       throws IOException {
-    return listen(format + " " + listener, (queue, name) -> new SyslogServer(listener, name, format, options, queue), SyslogServer::reconfigure);
+    return listen(
+        format + " " + listener,
+        (queue, name) -> new SyslogServer(listener, name, format, options, queue),
+        SyslogServer::reconfigure);
   }
 
   /** Call it once all of the site's sources have been added. */
@@ -132,11 +139,12 @@ private final List<Closeable> running = new CopyOnWriteArrayList<>();
   @Override
   public void close() throws IOException {
     running.forEach(closer::register);
-running.clear();
-closer.close();
+    running.clear();
+    closer.close();
   }
 
-  private <T extends Closeable> Listener listen(String name, Binding<T> binding, Change<T> change) throws IOException {
+  private <T extends Closeable> Listener listen(String name, Binding<T> binding, Change<T> change)
+      throws IOException {
     SourceStatus status = add(name, true);
     Closer parts = Closer.create();
     Closeable removal = removable(status, parts);

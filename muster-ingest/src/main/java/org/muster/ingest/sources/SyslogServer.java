@@ -1,8 +1,5 @@
 package org.muster.ingest.sources;
 
-import org.muster.ingest.files.LogFormat;
-import org.muster.ingest.lines.LineOptions;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.Entry.comparingByValue;
@@ -21,13 +18,15 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
 
@@ -68,7 +67,8 @@ final class SyslogServer implements Closeable {
   /** The open connections, with the {@link System#nanoTime} of each one's last message. */
   private final Map<Socket, Long> connections = new ConcurrentHashMap<>();
 
-  SyslogServer(ListeningAddress listener, String name, LogFormat format, LineOptions options, RowQueue queue)
+  SyslogServer(
+      ListeningAddress listener, String name, LogFormat format, LineOptions options, RowQueue queue)
       throws IOException {
     this.listener = listener;
     this.options = options;
@@ -76,7 +76,10 @@ final class SyslogServer implements Closeable {
     parsers = parsersFor.apply(options);
     this.queue = queue;
     try {
-      datagrams = listener.tls() != null ? null : closer.register(new DatagramReceiver(listener, name, queue, this::read));
+      datagrams =
+          listener.tls() != null
+              ? null
+              : closer.register(new DatagramReceiver(listener, name, queue, this::read));
       ServerSocket server = closer.register(new ServerSocket());
       server.bind(listener.address(), MOST_CONNECTIONS);
       Thread.ofVirtual().name(name).start(() -> acceptAll(server));
@@ -92,7 +95,8 @@ final class SyslogServer implements Closeable {
     if (datagrams != null) {
       datagrams.allow(address);
     }
-    // New parsers would not know the headers that senders have sent, and such formats have no options.
+    // New parsers would not know the headers that senders have sent, and such formats have no
+    // options.
     if (!chosen.equals(options) && !parsers.forConnection().readsHeaders()) {
       options = chosen;
       parsers = parsersFor.apply(chosen);

@@ -192,7 +192,7 @@ final class Budgets {
     return new BigDecimal(amount).round(new MathContext(2, mode)).longValue();
   }
 
-void enforce(Policy changed) {
-policy = changed;
-}
+  void enforce(Policy changed) {
+    policy = changed;
+  }
 }

@@ -98,7 +98,7 @@ public final class Meters {
     return Math.min(1, largest);
   }
 
-void enforce(Policy changed) {
-policy = changed;
-}
+  void enforce(Policy changed) {
+    policy = changed;
+  }
 }

@@ -1,15 +1,12 @@
 package org.muster.peer.process;
 
-import java.util.Set;
-import com.google.common.net.HostAndPort;
-import com.google.common.io.Closer;
-import com.google.common.collect.Sets;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Sets;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -17,7 +14,10 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
@@ -37,7 +37,10 @@ final class ConfiguredSources {
   /** What a listener cannot change while its sockets are open. */
   private record Port(HostAndPort address, LogFormat format, boolean hasTls) {
     Port(LogSource source) {
-      this(requireNonNull(source.listen()), LogFormat.named(source.format()), source.tlsKey() != null);
+      this(
+          requireNonNull(source.listen()),
+          LogFormat.named(source.format()),
+          source.tlsKey() != null);
     }
   }
 
@@ -68,14 +71,19 @@ final class ConfiguredSources {
     }
     changes.forEach(Runnable::run);
     listeners.putAll(wanted);
-    followed = configured.stream().filter(source -> source.path() != null).map(ConfiguredSources::followed).toList();
+    followed =
+        configured.stream()
+            .filter(source -> source.path() != null)
+            .map(ConfiguredSources::followed)
+            .toList();
     sources.follow(followed);
     loadBlocklists(configured.stream().filter(ConfiguredSources::isBlocklist).toList());
     closeAllBut(wanted.keySet(), listeners);
   }
 
   /** Does all that may fail for one source, and disturbs none that is running. */
-  private void prepare(LogSource source, Map<Port, Sources.Listener> wanted, List<Runnable> changes) throws IOException {
+  private void prepare(LogSource source, Map<Port, Sources.Listener> wanted, List<Runnable> changes)
+      throws IOException {
     if (source.listen() != null) {
       Port port = new Port(source);
       Sources.Listener running = wanted.containsKey(port) ? null : listeners.get(port);
@@ -89,7 +97,8 @@ final class ConfiguredSources {
     }
   }
 
-  private static void closeAllBut(Set<Port> kept, Map<Port, Sources.Listener> all) throws IOException {
+  private static void closeAllBut(Set<Port> kept, Map<Port, Sources.Listener> all)
+      throws IOException {
     try (Closer closer = Closer.create()) {
       for (Port port : Sets.difference(all.keySet(), kept).immutableCopy()) {
         closer.register(all.remove(port));
@@ -127,9 +136,11 @@ final class ConfiguredSources {
       }
     }
     if (!files.isEmpty()) {
-      blocklistThreads.register(sources.loadBlocklists(files, new LineOptions(Clock.system(ZoneId.systemDefault()), null)));
-}
-blocklists = lists;
+      blocklistThreads.register(
+          sources.loadBlocklists(
+              files, new LineOptions(Clock.system(ZoneId.systemDefault()), null)));
+    }
+    blocklists = lists;
   }
 
   private static boolean isBlocklist(LogSource source) {

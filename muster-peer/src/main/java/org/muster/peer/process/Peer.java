@@ -1,6 +1,5 @@
 package org.muster.peer.process;
 
-import org.muster.peer.policy.Policy;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -54,6 +53,7 @@ import org.muster.peer.policy.AuditedPolicy;
 import org.muster.peer.policy.BudgetCalls;
 import org.muster.peer.policy.DeclineForecast;
 import org.muster.peer.policy.Grants;
+import org.muster.peer.policy.Policy;
 import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
@@ -434,15 +434,19 @@ final class Peer implements Closeable {
   void reload(List<SiteConfiguration> sites) {
     String site = configuration.site();
     try {
-      SiteConfiguration wanted = sites.stream().filter(each -> each.site().equals(site)).findFirst()
-          .orElseThrow(() -> new IOException("No file configures it any more."));
+      SiteConfiguration wanted =
+          sites.stream()
+              .filter(each -> each.site().equals(site))
+              .findFirst()
+              .orElseThrow(() -> new IOException("No file configures it any more."));
       List<String> fixed = SiteRules.needingARestart(configuration, wanted);
       if (!fixed.isEmpty()) {
         throw new IOException("Only a restart can change " + String.join(", ", fixed) + ".");
       }
       Policy policy = SiteRules.policy(wanted);
       logs.runSourcesOf(wanted);
-      loop.execute(() -> {
+      loop.execute(
+          () -> {
             ledger.enforce(policy);
             LOG.info("{} has reloaded its sources and its policy", site);
           });

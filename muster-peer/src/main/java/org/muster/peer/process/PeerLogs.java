@@ -44,7 +44,7 @@ final class PeerLogs implements Closeable {
   private final Compaction compaction;
   private final ScheduledExecutorService logKeeping;
   private final Sources sources;
-private final ConfiguredSources configured;
+  private final ConfiguredSources configured;
 
   /** Whether a step of compaction is waiting for the thread. Only that thread touches it. */
   private boolean compacting;
@@ -66,9 +66,9 @@ private final ConfiguredSources configured;
     logKeeping = resources.logKeeping;
     sources = closer.register(new Sources(store));
     configured = new ConfiguredSources(sources, configuration.stateDir());
-try {
-runSourcesOf(configuration);
-sources.started();
+    try {
+      runSourcesOf(configuration);
+      sources.started();
     } catch (IOException failure) {
       closer.close();
       throw failure;

@@ -131,7 +131,9 @@ public final class PeerProcess implements Closeable {
     }
   }
 
-  /** Has each peer take its new sources and policy. One whose configuration is wrong keeps the old. */
+  /**
+   * Has each peer take its new sources and policy. One whose configuration is wrong keeps the old.
+   */
   public void reload(List<SiteConfiguration> sites) {
     peers.forEach(peer -> peer.reload(sites));
   }

@@ -1,16 +1,16 @@
 package org.muster.peer.process;
 
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.memory.PeerMemory;
@@ -127,7 +127,9 @@ final class SiteRules {
     fixed.put("policy.memory_megabytes", site -> rules(site).memoryMegabytes());
     fixed.put("policy.scan_cores", site -> rules(site).scanCores());
     fixed.put("policy.audit_megabytes", SiteConfiguration::auditBytes);
-    fixed.values().removeIf(setting -> Objects.equals(setting.apply(running), setting.apply(wanted)));
+    fixed
+        .values()
+        .removeIf(setting -> Objects.equals(setting.apply(running), setting.apply(wanted)));
     return List.copyOf(fixed.keySet());
   }
 
