@@ -34,7 +34,7 @@ final class Attack {
     return trial.healAndFinish();
   }
 
-  private static void measure(Trial trial, String phase, Runnable load) {
+  static void measure(Trial trial, String phase, Runnable load) {
     Tally tally = new Tally(trial);
     Costs costs = new Costs(trial);
     load.run();

@@ -29,13 +29,20 @@ final class Corner {
     Trial trial = found(run);
     Load load = new Load(trial);
     long millis = run.millis(60);
-    measure(trial, "steady", () -> load.openLoop(Attack.QUERIES_PER_SECOND, millis));
-    measure(trial, "burst", () -> load.openLoop(ANALYSTS, 1_000));
-    measure(trial, "surge", () -> load.closedLoop(ANALYSTS, millis));
+    Attack.measure(trial, "steady", () -> load.openLoop(Attack.QUERIES_PER_SECOND, millis));
+    Site flooded = trial.pact.sites().get(LogDesign.FIRST_FLOODED_SITE);
+long before = rolesOf(flooded);
+Attack.measure(trial, "burst", () -> load.openLoop(ANALYSTS, 1_000));
+    BrokenPromise.unless(rolesOf(flooded) == before, "corner", "the flooded site took %d more roles", rolesOf(flooded) - before);
+Attack.measure(trial, "surge", () -> load.closedLoop(ANALYSTS, millis));
     return trial.healAndFinish();
   }
 
-  static Trial found(Run run) {
+  private static long rolesOf(Site site) {
+return site.counters().getOrDefault("cells_collected", 0L);
+}
+
+private static Trial found(Run run) {
     int sites = run.sites(72);
     var enrolment = new Enrolment(sites, Enrolment.withFewFounders(sites).founders(), CELL_SIZE);
     return run.found(
@@ -52,13 +59,5 @@ final class Corner {
         });
   }
 
-  private static void measure(Trial trial, String phase, Runnable load) {
-    Tally tally = new Tally(trial);
-    Costs costs = new Costs(trial);
-    load.run();
-    tally.close();
-    tally.report(phase);
-    tally.reportShapes();
-    costs.report();
-  }
+  
 }

@@ -44,7 +44,15 @@ final class Tally implements Auditor {
     trial.clients.reportTo(this);
   }
 
-  /** Runs the world until all its questions have ended. */
+  /** Of the questions that are asked meanwhile, once they have ended. */
+static Tally of(Trial trial, Runnable asking) {
+Tally tally = new Tally(trial);
+asking.run();
+tally.close();
+return tally;
+}
+
+/** Runs the world until all its questions have ended. */
   void close() {
     until = trial.world.now();
     trial.awaitReplies();

@@ -76,6 +76,8 @@ class ScenariosTest {
     "DURABILITY, 40, 900",
     "OVERLOAD, 12, 60",
     "ATTACK, 40, 10",
+"CORNER, 24, 8",
+"SLOWEST_SITE, 16, 20",
     "GROWTH, 40, 5",
     "OUTBOUND_ONLY, 32, 15",
     "GROUP_LOSSES, 60, 10",

@@ -22,8 +22,7 @@ class SlowestSiteTest {
   private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(16, 0.001);
   private final Load load = new Load(trial, List.of(Shape.HISTOGRAM));
 
-  /** They hold no roles, so each has one job for a question. */
-  private final List<Site> thin = List.of(2, 7, 12).stream().map(trial.pact.sites()::get).toList();
+  
 
   @ParameterizedTest
   @CsvSource({"1, 12, 0", "3, 12, 0", "3, 12, 6000", "3, 15, 10000"})
@@ -37,10 +36,9 @@ class SlowestSiteTest {
     assertThat(tally.coverage()).isEqualTo(1);
   }
 
-  @Test
-  void aColdPactTurnsNothingOfTheSteadyLoadAway() {
+  @Test void aColdPactTurnsNothingOfTheSteadyLoadAway() {
     slowDown(3, 15);
-    List<ModelSite> cold = thin.stream().map(Site::model).toList();
+    List<ModelSite> cold = SlowestSite.SLOW_SITES.stream().map(trial.pact.sites()::get).map(Site::model).toList();
     new Machine(cold, 3, 1 / 15.0).moveIn();
     trial.world.schedule(8_000, new Machine(cold, 3, 1 / 3.0)::moveIn);
     trial.world.schedule(12_000, new Machine(cold, 3, 1)::moveIn);
@@ -113,13 +111,10 @@ class SlowestSiteTest {
   }
 
   private void slowDown(int sites, int perSecond) {
-    thin.stream().limit(sites).forEach(site -> site.model().delayEachJob(1_000 / perSecond - 1));
+    SlowestSite.slowDown(trial, sites, perSecond);
   }
 
   private Tally tally(Runnable asking) {
-    Tally tally = new Tally(trial);
-    asking.run();
-    tally.close();
-    return tally;
+    return Tally.of(trial, asking);
   }
 }

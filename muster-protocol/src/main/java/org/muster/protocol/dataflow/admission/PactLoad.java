@@ -28,7 +28,10 @@ final class PactLoad {
   /** After this long, a question that was being planned is more likely in the queue. */
   private static final long FLEETING_MILLIS = 1_000;
 
-  private record Heard(LoadReport report, long at, boolean isMate) {}
+  /** The rate allows for the look-ups that keep passing, so only a pile of them counts. */
+private static final int FREE_LOOK_UPS = 25;
+
+private record Heard(LoadReport report, long at, boolean isMate) {}
 
   private final Loop loop;
   private final Supplier<LoadReport> own;
@@ -58,7 +61,8 @@ final class PactLoad {
 
   /** How many open queries go before one in that place. */
   double ahead(long place) {
-    return sum(heard -> ahead(place, heard), false);
+    double lookUps = sum(heard -> isFresh(heard) ? heard.report().getLookUps() : 0, false);
+return sum(heard -> ahead(place, heard), false) + Math.max(0, lookUps - FREE_LOOK_UPS);
   }
 
   double open() {
@@ -97,14 +101,14 @@ final class PactLoad {
       return 0;
     }
     LoadReport report = heard.report();
-    double ahead = report.getLookUps();
+    double ahead = 0;
     long sample = 0;
     for (int index = 0; index < report.getPlacesCount(); index++) {
       sample += report.getPlaces(index);
       ahead += sample < place ? (double) report.getQueued() / report.getPlacesCount() : 0;
     }
     // Each new query brings a report, but an end does not.
-    double endedSince = (double) report.getRecentEnds() * ageOf(heard) / RECENT_MILLIS;
+    double endedSince = (double) Math.min(report.getRecentEnds(), report.getServed()) * ageOf(heard) / RECENT_MILLIS;
     return ahead - endedSince;
   }
 
