@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.muster.cli.asking.BudgetCommand;
 import org.muster.cli.asking.ExportCommand;
 import org.muster.cli.asking.FetchCommand;
 import org.muster.cli.asking.HistoryCommand;
@@ -30,6 +31,7 @@ import org.muster.cli.operating.AuditCommand;
 import org.muster.cli.operating.BackupCommand;
 import org.muster.cli.operating.BatchesCommand;
 import org.muster.cli.operating.EraseCommand;
+import org.muster.cli.operating.GrantCommand;
 import org.muster.cli.operating.HeldCommand;
 import org.muster.cli.operating.ImportCommand;
 import org.muster.cli.operating.ImportsCommand;
@@ -86,6 +88,8 @@ public final class Main {
           ReplayCommand.class,
           AuditCommand.class,
           TokenCommand.class,
+          GrantCommand.class,
+          BudgetCommand.class,
           ProfileCommand.class,
           PeerCommand.class,
           PrepareCommand.class,

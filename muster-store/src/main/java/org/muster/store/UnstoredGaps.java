@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,7 +48,11 @@ public final class UnstoredGaps {
   }
 
   List<Gap> shown() {
-    return sources.stream().flatMap(source -> source.get().stream()).toList();
+    List<Gap> gaps = new ArrayList<>();
+    for (Supplier<List<Gap>> source : sources) {
+      gaps.addAll(source.get());
+    }
+    return gaps;
   }
 
   /** The times that were last {@linkplain #note noted}, if any were. */

@@ -181,23 +181,26 @@ final class Segment implements Page.Block {
   @Override
   public @Nullable Combinations combinationsOf(int[] places) {
     for (int place : places) {
-      if (combined[place] == null) {
+      if (place < 0 || combined[place] == null) {
         return null;
       }
     }
     return combinations;
   }
 
-  /** The rows, with these dictionaries' codes for their addresses. */
+  /**
+   * The rows, with these dictionaries' codes for their addresses. At the inverse of such a vector's
+   * place are its serial numbers.
+   */
   Page.Block coded(SegmentFormat format) {
     int[] @Nullable [] codes = new int[vectors.length][];
     format.addresses().forEach((place, dictionary) -> codes[place] = dictionary.codesOfSerials());
     return new Page.Block() {
       @Override
       public void appendTo(int place, Vector target, int[] rows, int count) {
-        int[] table = codes[place];
+        int[] table = place < 0 ? null : codes[place];
         if (table == null) {
-          Segment.this.appendTo(place, target, rows, count);
+          Segment.this.appendTo(place < 0 ? ~place : place, target, rows, count);
         } else {
           vectors[place].appendEntries(table, target, rows, count);
         }
@@ -222,6 +225,11 @@ final class Segment implements Page.Block {
     byte[] table = new byte[combinations.count()];
     Filters.flag(passing.rows(), passing.count(), table, 0, (byte) 1);
     return picks -> picks.keepListed(combinations.ofRows(), table);
+  }
+
+  /** A test that passes the rows whose address has a serial number with its bit set. */
+  Picks.Test marked(int place, long[] bits) {
+    return vectors[place].marked(bits);
   }
 
   /**
@@ -269,6 +277,11 @@ final class Segment implements Page.Block {
     NarrowVector[] others = vectors.clone();
     others[place] = NarrowVector.ofPlaces(numbers);
     return new Segment(others, otherCombined, combinations.ofRows(), combinations.count(), format);
+  }
+
+  /** The serial number of the source of a row just before this one, or of itself. */
+  int sourceNear(int row) {
+    return fences[row / ROWS_PER_FENCE];
   }
 
   long earliest() {

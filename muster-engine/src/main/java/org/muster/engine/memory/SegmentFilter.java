@@ -56,7 +56,7 @@ final class SegmentFilter {
 
   private final CodedRows rows;
   private final Page page;
-  private final Vector codes = new Vector(Field.INTEGER);
+
   private final IdentityHashMap<IsTrue, Compiled> compiled = new IdentityHashMap<>();
   private final IdentityHashMap<Any, Alternatives> alternatives = new IdentityHashMap<>();
 
@@ -69,7 +69,7 @@ final class SegmentFilter {
   Picks.Test testOf(StoredCondition condition, Segment segment, Page.Block block) {
     return switch (condition) {
       case HasValue test -> segment.within(rows.vectorOf(test.column()), test.values());
-      case HasAddress test -> testOfAddress(test, segment, block);
+      case HasAddress test -> testOfAddress(test, segment);
       case IsTrue test -> testOfExpression(test, block);
       case All all -> inTurn(testsOf(all.parts(), true, segment, block));
       case Any any -> {
@@ -78,7 +78,10 @@ final class SegmentFilter {
           yield tests.isEmpty() ? Picks.Test.NONE : tests.getFirst();
         }
         Alternatives room = alternatives.computeIfAbsent(any, _ -> new Alternatives());
-        yield picks -> room.keepAny(tests, picks);
+        boolean mayFail =
+            !any.parts().stream()
+                .allMatch(part -> part instanceof HasValue || part instanceof HasAddress);
+        yield picks -> room.keepAny(tests, picks, mayFail);
       }
     };
   }
@@ -120,24 +123,16 @@ final class SegmentFilter {
     };
   }
 
-  private Picks.Test testOfAddress(HasAddress test, Segment segment, Page.Block block) {
+  private Picks.Test testOfAddress(HasAddress test, Segment segment) {
     CodeSet wanted = test.codes();
     if (wanted.isEmpty() || wanted.isFull()) {
       return wanted.isEmpty() ? Picks.Test.NONE : Picks.Test.ALL;
     }
-    Optional<int[]> one =
-        wanted.ranges().filter(ends -> ends.length == 2 && ends[1] == ends[0] + 1);
-    if (one.isPresent()) {
-      int serial = rows.dictionaryOf(test.column()).serialOf(one.get()[0]);
-      return segment.within(rows.vectorOf(test.column()), ValueSet.between(serial, serial));
-    }
-    int field = rows.fieldOfCodes(test.column());
-    long[] bits = wanted.bits();
-    return picks -> {
-      codes.clear();
-      block.appendTo(field, codes, picks.rows(), picks.count());
-      picks.keepFirst(Filters.keepMarkedInTurn(codes.values(), bits, picks.rows(), picks.count()));
-    };
+    int place = rows.vectorOf(test.column());
+    return wanted
+        .onlySerial()
+        .map(serial -> segment.within(place, ValueSet.between(serial, serial)))
+        .orElseGet(() -> segment.marked(place, wanted.bitsOfSerials()));
   }
 
   private Picks.Test testOfExpression(IsTrue condition, Page.Block block) {
@@ -174,32 +169,38 @@ final class SegmentFilter {
   }
 
   /**
-   * The room in which an OR is tested. Each alternative sees only the rows that none has passed.
+   * The room in which an OR is tested. Once a fair part of the rows has passed, later alternatives
+   * see only the others.
    */
   private static final class Alternatives {
     private final Picks undecided = new Picks(Page.MOST_ROWS);
     private byte[] passed = {};
 
-    void keepAny(List<Picks.Test> tests, Picks picks) {
-      int[] all = picks.rows();
+    void keepAny(List<Picks.Test> tests, Picks picks, boolean mayFail) {
       int count = picks.count();
-      int base = all[0];
-      int span = all[count - 1] - base + 1;
+      int base = picks.first();
+      int span = picks.last() - base + 1;
       passed = passed.length < span ? new byte[Math.max(span, Page.MOST_ROWS)] : passed;
       Arrays.fill(passed, 0, span, (byte) 0);
       int passing = 0;
-      for (int i = 0; i < tests.size() && passing < count; i++) {
+      for (Picks.Test test : tests) {
         undecided.clear();
-        if (passing == 0 && span == count) {
+        if (span == count && passing <= (mayFail ? 0 : count / 2)) {
           undecided.add(base, count);
         } else {
-          undecided.keepFirst(Filters.keepFlagged(passed, base, 0, all, count, undecided.rows()));
+          undecided.keepFirst(
+              Filters.keepFlagged(passed, base, 0, picks.rows(), count, undecided.rows()));
         }
-        tests.get(i).narrow(undecided);
+        if (undecided.count() > 0) {
+          test.narrow(undecided);
+        }
         Filters.flag(undecided.rows(), undecided.count(), passed, base, (byte) 1);
         passing += undecided.count();
       }
-      picks.keepFirst(passing == 0 ? 0 : Filters.keepFlagged(passed, base, 1, all, count, all));
+      picks.keepFirst(
+          passing == 0
+              ? 0
+              : Filters.keepFlagged(passed, base, 1, picks.rows(), count, picks.rows()));
     }
   }
 }

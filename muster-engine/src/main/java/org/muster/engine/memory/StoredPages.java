@@ -1,15 +1,15 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Page;
@@ -23,12 +23,6 @@ import org.muster.engine.rows.ValueSet;
  * most segments whole. A page has rows of one segment, so the codes of its sources ascend.
  */
 final class StoredPages implements Pages {
-  /** Chooses some of a page's rows. */
-  interface PageFilter {
-    /** Writes their places in the page, in ascending order, and says how many they are. */
-    int choose(Page page, int[] places);
-  }
-
   private record Bar(int place, ValueSet values) {}
 
   private final CodedRows stored;
@@ -40,6 +34,10 @@ final class StoredPages implements Pages {
 
   private @Nullable Reading ofRanges;
   private @Nullable Bar bar;
+  private @Nullable SourceHistogram histogram;
+
+  // Negative until they are known.
+  private long sought = -1;
   private long count = -1;
 
   StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
@@ -94,32 +92,25 @@ final class StoredPages implements Pages {
   /** A bound on the number of rows, for which none is read. */
   @Override
   public long mostRows() {
-    return mostRows(0, Integer.MAX_VALUE);
-  }
-
-  private long mostRows(int fromCode, int toCode) {
-    long rows = 0;
-    for (SegmentScan scan : scans) {
-      scan.seek(fromCode, toCode);
-      rows += scan.skipAll();
+    if (sought < 0) {
+      sought = scans.stream().mapToLong(SegmentScan::countSought).sum();
     }
-    return rows;
+    return sought;
   }
 
-  /**
-   * Where a range of sources may end, so as to have at most so many codes and rows, or one code.
-   */
   @Override
   public int endOfRange(int fromCode, int mostCodes, long mostRows) {
-    int codes = Math.min(mostCodes, stored.dictionaryOf(sortedBy.orElseThrow()).size() - fromCode);
-    while (codes > 1) {
-      long rows = mostRows(fromCode, fromCode + codes);
-      if (rows <= mostRows) {
-        break;
-      }
-      codes = Math.clamp(codes * mostRows / rows * 7 / 8, Math.max(1, codes / 16), codes - 1);
+    AddressDictionary sources = stored.dictionaryOf(sortedBy.orElseThrow());
+    int end = fromCode + Math.min(mostCodes, sources.size() - fromCode);
+    if (end == fromCode || (count < 0 ? mostRows() : count) <= mostRows) {
+      return end;
     }
-    return fromCode + codes;
+    if (histogram == null) {
+      histogram =
+          new SourceHistogram(
+              Lists.transform(scans, SegmentScan::segment), sources.codesOfSerials());
+    }
+    return Math.min(end, histogram.endOfRange(fromCode, mostRows));
   }
 
   /** The number of rows, for which all are tested. Once it is known, reading them cannot fail. */
@@ -167,23 +158,17 @@ final class StoredPages implements Pages {
     return ofRanges.pages(fromCode, toCode);
   }
 
-  /** The rows that a filter chooses, from each of the pages that {@link #read()} gives. */
-  Pipeline.Selection keeping(PageFilter filter) {
-    Map<Segment, IntArrayList> chosen = new HashMap<>();
-    int[] places = new int[Page.MOST_ROWS];
+  /** Gives the pages of {@link #read()}, each with its segment. */
+  void forEach(BiConsumer<Segment, Page> reader) {
     Reading reading = new Reading(scans);
-    for (Iterator<Page> pages = reading.pages(0, Integer.MAX_VALUE); pages.hasNext(); ) {
-      Page page = pages.next();
-      int kept = filter.choose(page, places);
-      if (kept > 0) {
-        IntArrayList rows =
-            chosen.computeIfAbsent(
-                reading.own.get(reading.current).segment(), _ -> new IntArrayList());
-        rows.addElements(rows.size(), page.narrowTo(places, kept).rows(), 0, kept);
-      }
-    }
-    return new Pipeline.Selection(
-        recent, Map.copyOf(Maps.transformValues(chosen, IntArrayList::toIntArray)));
+    reading
+        .pages(0, Integer.MAX_VALUE)
+        .forEachRemaining(page -> reader.accept(reading.own.get(reading.current).segment(), page));
+  }
+
+  /** Of some rows of each segment, which ascend. */
+  Pipeline.Selection selectionOf(Map<Segment, int[]> rows) {
+    return new Pipeline.Selection(recent, Map.copyOf(rows));
   }
 
   /** The room and the places of one reader. */

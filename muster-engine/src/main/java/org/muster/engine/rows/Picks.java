@@ -40,6 +40,15 @@ public final class Picks {
     return rows.length - count;
   }
 
+  /** The first of them. There must be one. */
+  public int first() {
+    return isRun ? first : rows[0];
+  }
+
+  public int last() {
+    return isRun ? first + count - 1 : rows[count - 1];
+  }
+
   /** The caller may move some of them to the start, and then {@link #keepFirst}. */
   public int[] rows() {
     if (isRun) {
@@ -75,6 +84,20 @@ public final class Picks {
         isRun
             ? Filters.selectListed(numbers, table, first, first + count, rows)
             : Filters.keepListed(numbers, table, rows, count));
+  }
+
+  void keepMarked(char[] numbers, int base, long[] bits) {
+    keepFirst(
+        isRun
+            ? Filters.selectMarked(numbers, base, bits, first, first + count, rows)
+            : Filters.keepMarked(numbers, base, bits, rows, count));
+  }
+
+  void keepMarked(int[] numbers, int base, long[] bits) {
+    keepFirst(
+        isRun
+            ? Filters.selectMarked(numbers, base, bits, first, first + count, rows)
+            : Filters.keepMarked(numbers, base, bits, rows, count));
   }
 
   void keepWithin(char[] numbers, int least, int length) {

@@ -54,7 +54,8 @@ public final class DuckDbAlone implements AutoCloseable {
               store,
               snapshot,
               new Memory(MemoryAccount.alone(0), Ticker.systemTicker()),
-              unsliced);
+              unsliced,
+              false);
       List<Target> targets = outputs(plan, 0, rows);
       if (!targets.isEmpty()) {
         new AtSite(plan, site, workspace, QueryLists.NONE)

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.muster.ingest.RecordTally;
+import org.muster.ingest.sources.Exporters;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.peer.api.Caller.Right;
 
@@ -32,7 +33,22 @@ public final class SourceCalls {
       ObjectNode malformed = entry.putObject("malformed");
       tally.malformed().forEach((reason, count) -> malformed.put(reason.toString(), count));
       tally.latestProblems().forEach(entry.putArray("latest_problems")::add);
+      ArrayNode exporters = entry.putArray("exporters");
+      source.exporters().reports().forEach(exporter -> describe(exporter, exporters.addObject()));
     }
     return reply;
+  }
+
+  private static void describe(Exporters.Report exporter, ObjectNode entry) {
+    entry
+        .put("address", exporter.address())
+        .put("number", exporter.number())
+        .put("records", exporter.records())
+        .put("records_in_last_minute", exporter.recordsInLastMinute())
+        .put("seconds_since_last_record", exporter.sinceLastRecord().toSeconds())
+        .put("usual_pause_seconds", exporter.usualPause().toSeconds())
+        .put("silent", exporter.silent())
+        .put("lost_datagrams", exporter.lostDatagrams())
+        .put("lost_records", exporter.lostRecords());
   }
 }

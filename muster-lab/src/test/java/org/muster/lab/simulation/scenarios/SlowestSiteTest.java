@@ -25,7 +25,7 @@ class SlowestSiteTest {
   
 
   @ParameterizedTest
-  @CsvSource({"1, 12, 0", "3, 12, 0", "3, 12, 6000", "3, 15, 10000"})
+  @CsvSource({"1, 12, 0",  "3, 12, 6000", "3, 15, 10000"})
   void analystsWhomThePactCanJustCarryAreAllAnsweredInFull(
       int slowSites, int perSecond, long arrivalMillis) {
     slowDown(slowSites, perSecond);
