@@ -1,5 +1,6 @@
 package org.muster.lab.simulation.scenarios;
 
+import org.muster.lab.simulation.promises.BrokenPromise;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
