@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -112,6 +113,23 @@ class LongQuestionTest {
     } finally {
       release.complete(true);
     }
+  }
+
+  @Test
+  void aLoadThatIsStoppedLeavesItsStepsToTheNext() {
+    TableCopy copy =
+        new Memory(MemoryAccount.alone(1 << 20), Ticker.systemTicker())
+            .table(pact.store(0), Table.FLOWS);
+    AtomicInteger reads = new AtomicInteger();
+    Runnable onlyOnce =
+        () -> {
+          if (reads.incrementAndGet() > 1) {
+            throw new CancellationException();
+          }
+        };
+    assertThatThrownBy(() -> covering(copy, 80, onlyOnce))
+        .isInstanceOf(CancellationException.class);
+    assertThat(covering(copy, 2, onlyOnce)).isPresent();
   }
 
   @Test
