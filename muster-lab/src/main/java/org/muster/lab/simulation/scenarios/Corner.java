@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.scenarios;
 
-import org.muster.lab.simulation.promises.BrokenPromise;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +8,7 @@ import org.muster.lab.simulation.model.Machine;
 import org.muster.lab.simulation.model.ModelSite;
 import org.muster.lab.simulation.pact.PactSize;
 import org.muster.lab.simulation.pact.Site;
+import org.muster.lab.simulation.promises.BrokenPromise;
 import org.muster.lab.testpact.Enrolment;
 import org.muster.testkit.synthetic.LogDesign;
 import org.muster.testkit.synthetic.SiteLogs;
@@ -32,18 +32,22 @@ final class Corner {
     long millis = run.millis(60);
     Attack.measure(trial, "steady", () -> load.openLoop(Attack.QUERIES_PER_SECOND, millis));
     Site flooded = trial.pact.sites().get(LogDesign.FIRST_FLOODED_SITE);
-long before = rolesOf(flooded);
-Attack.measure(trial, "burst", () -> load.openLoop(ANALYSTS, 1_000));
-    BrokenPromise.unless(rolesOf(flooded) == before, "corner", "the flooded site took %d more roles", rolesOf(flooded) - before);
-Attack.measure(trial, "surge", () -> load.closedLoop(ANALYSTS, millis));
+    long before = rolesOf(flooded);
+    Attack.measure(trial, "burst", () -> load.openLoop(ANALYSTS, 1_000));
+    BrokenPromise.unless(
+        rolesOf(flooded) == before,
+        "corner",
+        "the flooded site took %d more roles",
+        rolesOf(flooded) - before);
+    Attack.measure(trial, "surge", () -> load.closedLoop(ANALYSTS, millis));
     return trial.healAndFinish();
   }
 
   private static long rolesOf(Site site) {
-return site.counters().getOrDefault("cells_collected", 0L);
-}
+    return site.counters().getOrDefault("cells_collected", 0L);
+  }
 
-private static Trial found(Run run) {
+  private static Trial found(Run run) {
     int sites = run.sites(72);
     var enrolment = new Enrolment(sites, Enrolment.withFewFounders(sites).founders(), CELL_SIZE);
     return run.found(
@@ -59,6 +63,4 @@ private static Trial found(Run run) {
           }
         });
   }
-
-  
 }

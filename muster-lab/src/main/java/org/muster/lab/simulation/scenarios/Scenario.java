@@ -15,7 +15,7 @@ public enum Scenario {
   OVERLOAD(Overload::run),
   ATTACK(Attack::run),
   CORNER(Corner::run),
-SLOWEST_SITE(SlowestSite::run),
+  SLOWEST_SITE(SlowestSite::run),
   GROWTH(Growth::run),
   GROUP_LOSSES(GroupLosses::run),
   LOST_WITNESSES(LostDisks::ofWitnesses),

@@ -4,7 +4,9 @@ import java.util.List;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.promises.BrokenPromise;
 
-/** A few sites set the pact's rate. It must carry what they can, and leave them out of no answer. */
+/**
+ * A few sites set the pact's rate. It must carry what they can, and leave them out of no answer.
+ */
 final class SlowestSite {
   /** Their thin links keep roles from them, so each has one job for a question. */
   static final List<Integer> SLOW_SITES = List.of(2, 7, 12);
@@ -36,6 +38,12 @@ final class SlowestSite {
 
   private static void check(String phase, Tally tally, int faults) {
     tally.report(phase);
-    BrokenPromise.unless(faults == 0 && tally.coverage() == 1, NAME, "in the %s: %s %s", phase, tally.reasonsForMisses(), tally.worstAnswer());
+    BrokenPromise.unless(
+        faults == 0 && tally.coverage() == 1,
+        NAME,
+        "in the %s: %s %s",
+        phase,
+        tally.reasonsForMisses(),
+        tally.worstAnswer());
   }
 }

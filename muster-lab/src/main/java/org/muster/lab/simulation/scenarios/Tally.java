@@ -45,14 +45,14 @@ final class Tally implements Auditor {
   }
 
   /** Of the questions that are asked meanwhile, once they have ended. */
-static Tally of(Trial trial, Runnable asking) {
-Tally tally = new Tally(trial);
-asking.run();
-tally.close();
-return tally;
-}
+  static Tally of(Trial trial, Runnable asking) {
+    Tally tally = new Tally(trial);
+    asking.run();
+    tally.close();
+    return tally;
+  }
 
-/** Runs the world until all its questions have ended. */
+  /** Runs the world until all its questions have ended. */
   void close() {
     until = trial.world.now();
     trial.awaitReplies();

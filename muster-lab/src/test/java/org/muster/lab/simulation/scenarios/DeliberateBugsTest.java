@@ -189,9 +189,27 @@ first -> job.<List<Bundle>>compute(
                 "layouts.addHotKeys(exchange, layout);",
                 "")
             .under(Scenario.JOIN_KEY_SKEW),
-Bug.of("a site that has stepped down keeps its roles", "corner", "dht/Dht.java", "reputation.hasSteppedDown().test(site)", "false").under(Scenario.CORNER),
-Bug.of("a long queue does not wait for its slowest sites", "slowest site", "dataflow/aggregator/Aggregator.java", "job.hasReached(queuedUntil)", "true").under(Scenario.SLOWEST_SITE),
-Bug.of("only the measured rate counts", "slowest site", "dataflow/admission/Window.java", "UNDER_WAY, presumedRate,", "UNDER_WAY, 0,").under(Scenario.SLOWEST_SITE));
+        Bug.of(
+                "a site that has stepped down keeps its roles",
+                "corner",
+                "dht/Dht.java",
+                "reputation.hasSteppedDown().test(site)",
+                "false")
+            .under(Scenario.CORNER),
+        Bug.of(
+                "a long queue does not wait for its slowest sites",
+                "slowest site",
+                "dataflow/aggregator/Aggregator.java",
+                "job.hasReached(queuedUntil)",
+                "true")
+            .under(Scenario.SLOWEST_SITE),
+        Bug.of(
+                "only the measured rate counts",
+                "slowest site",
+                "dataflow/admission/Window.java",
+                "UNDER_WAY, presumedRate,",
+                "UNDER_WAY, 0,")
+            .under(Scenario.SLOWEST_SITE));
   }
 
   /**
@@ -336,8 +354,8 @@ Bug.of("only the measured rate counts", "slowest site", "dataflow/admission/Wind
       try {
         switch (scenario) {
           case CORNER -> scenario.run(Setup.of(1).withSites(24).withSeconds(8), _ -> {});
-case SLOWEST_SITE -> scenario.run(Setup.of(1), _ -> {});
-case DURABILITY -> scenario.run(Setup.of(1).withSites(20), _ -> {});
+          case SLOWEST_SITE -> scenario.run(Setup.of(1), _ -> {});
+          case DURABILITY -> scenario.run(Setup.of(1).withSites(20), _ -> {});
           case JOIN_KEY_SKEW -> scenario.run(Setup.of(1).withSites(200), _ -> {});
           case LOST_WITNESSES, LOST_REPLICAS -> scenario.run(Setup.of(1), _ -> {});
           default -> {

@@ -22,10 +22,8 @@ class SlowestSiteTest {
   private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(16, 0.001);
   private final Load load = new Load(trial, List.of(Shape.HISTOGRAM));
 
-  
-
   @ParameterizedTest
-  @CsvSource({"1, 12, 0",  "3, 12, 6000", "3, 15, 10000"})
+  @CsvSource({"1, 12, 0", "3, 12, 6000", "3, 15, 10000"})
   void analystsWhomThePactCanJustCarryAreAllAnsweredInFull(
       int slowSites, int perSecond, long arrivalMillis) {
     slowDown(slowSites, perSecond);
@@ -36,9 +34,11 @@ class SlowestSiteTest {
     assertThat(tally.coverage()).isEqualTo(1);
   }
 
-  @Test void aColdPactTurnsNothingOfTheSteadyLoadAway() {
+  @Test
+  void aColdPactTurnsNothingOfTheSteadyLoadAway() {
     slowDown(3, 15);
-    List<ModelSite> cold = SlowestSite.SLOW_SITES.stream().map(trial.pact.sites()::get).map(Site::model).toList();
+    List<ModelSite> cold =
+        SlowestSite.SLOW_SITES.stream().map(trial.pact.sites()::get).map(Site::model).toList();
     new Machine(cold, 3, 1 / 15.0).moveIn();
     trial.world.schedule(8_000, new Machine(cold, 3, 1 / 3.0)::moveIn);
     trial.world.schedule(12_000, new Machine(cold, 3, 1)::moveIn);

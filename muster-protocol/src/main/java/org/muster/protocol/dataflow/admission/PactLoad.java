@@ -29,9 +29,9 @@ final class PactLoad {
   private static final long FLEETING_MILLIS = 1_000;
 
   /** The rate allows for the look-ups that keep passing, so only a pile of them counts. */
-private static final int FREE_LOOK_UPS = 25;
+  private static final int FREE_LOOK_UPS = 25;
 
-private record Heard(LoadReport report, long at, boolean isMate) {}
+  private record Heard(LoadReport report, long at, boolean isMate) {}
 
   private final Loop loop;
   private final Supplier<LoadReport> own;
@@ -62,7 +62,7 @@ private record Heard(LoadReport report, long at, boolean isMate) {}
   /** How many open queries go before one in that place. */
   double ahead(long place) {
     double lookUps = sum(heard -> isFresh(heard) ? heard.report().getLookUps() : 0, false);
-return sum(heard -> ahead(place, heard), false) + Math.max(0, lookUps - FREE_LOOK_UPS);
+    return sum(heard -> ahead(place, heard), false) + Math.max(0, lookUps - FREE_LOOK_UPS);
   }
 
   double open() {
@@ -108,7 +108,10 @@ return sum(heard -> ahead(place, heard), false) + Math.max(0, lookUps - FREE_LOO
       ahead += sample < place ? (double) report.getQueued() / report.getPlacesCount() : 0;
     }
     // Each new query brings a report, but an end does not.
-    double endedSince = (double) Math.min(report.getRecentEnds(), report.getServed()) * ageOf(heard) / RECENT_MILLIS;
+    double endedSince =
+        (double) Math.min(report.getRecentEnds(), report.getServed())
+            * ageOf(heard)
+            / RECENT_MILLIS;
     return ahead - endedSince;
   }
 

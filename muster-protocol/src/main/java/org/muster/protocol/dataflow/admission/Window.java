@@ -37,7 +37,7 @@ final class Window {
   /** At this rate the 200 analysts are all answered just in time. */
   private static final double SUFFICIENT_RATE = 0.012;
 
-private static final double NEARLY_SUFFICIENT_RATE = 0.008;
+  private static final double NEARLY_SUFFICIENT_RATE = 0.008;
 
   /** A lowered presumption doubles in this time, so that no member can hold it down. */
   private static final double DOUBLING_MILLIS = 300_000;
@@ -61,9 +61,9 @@ private static final double NEARLY_SUFFICIENT_RATE = 0.008;
   private static final double MOST_GAIN = 2;
 
   /** A cold pact has no rate at all for its first seconds, and is hoped to reach this. */
-private static final double COLD_RATE = 0.003;
+  private static final double COLD_RATE = 0.003;
 
-private static final long USUAL_STORING_MILLIS = 1_000;
+  private static final long USUAL_STORING_MILLIS = 1_000;
 
   /** While the disks fall behind, a new copy will wait several times as long as the oldest has. */
   private static final int STORING_GROWTH = 4;
@@ -123,7 +123,7 @@ private static final long USUAL_STORING_MILLIS = 1_000;
   /** Whether a new question fits in behind so many, with time to spare. */
   boolean admits(double ahead, long remainingMillis) {
     // As many again are being stored, or have ended since they were reported.
-double share = loop.random().nextDouble(QUEUEING_SHARE, QUEUEING_SHARE + TAPER_SHARE);
+    double share = loop.random().nextDouble(QUEUEING_SHARE, QUEUEING_SHARE + TAPER_SHARE);
     long storingMillis =
         STORING_GROWTH
             * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
@@ -133,17 +133,22 @@ double share = loop.random().nextDouble(QUEUEING_SHARE, QUEUEING_SHARE + TAPER_S
   /** Whether a query that is in the queue already could still fit, if all goes well. */
   boolean keeps(double ahead, long waitedMillis, long leftMillis, boolean areManyLate) {
     double recentRate = pact.count(LoadReport::getRecentEnds) / OwnLoad.RECENT_MILLIS;
-    // The analysts can then miss only narrowly, and an answer that lacks a few sites beats a late 429.
-if (pact.open() <= CROWD && (!areManyLate || Math.max(recentRate, peakRate) >= NEARLY_SUFFICIENT_RATE)) {
-return true;
-}
-double hope = (double) leftMillis / Math.max(1, waitedMillis + leftMillis);
+    // The analysts can then miss only narrowly, and an answer that lacks a few sites beats a late
+    // 429.
+    if (pact.open() <= CROWD
+        && (!areManyLate || Math.max(recentRate, peakRate) >= NEARLY_SUFFICIENT_RATE)) {
+      return true;
+    }
+    double hope = (double) leftMillis / Math.max(1, waitedMillis + leftMillis);
     // What the pact has lately served was only what it was asked, so it can probably do more.
     double hopedRate =
         areManyLate
             ? Math.clamp(Math.min(presumedRate, 2 * peakRate), LEAST_RATE, DESPITE_FEW_RATE)
             : DESPITE_FEW_RATE;
-    return fits(ahead, Doubles.max(recentRate, peakRate, hopedRate, hope * COLD_RATE), (1 + hope * MOST_GAIN) * leftMillis);
+    return fits(
+        ahead,
+        Doubles.max(recentRate, peakRate, hopedRate, hope * COLD_RATE),
+        (1 + hope * MOST_GAIN) * leftMillis);
   }
 
   private boolean fits(double ahead, double leastRate, double millis) {

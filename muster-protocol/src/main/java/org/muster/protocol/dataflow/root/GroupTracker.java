@@ -77,7 +77,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void review() {
     put.review();
     // Such a peer holds the role only for want of a better, and would leave even the asker out.
-    if (put.isHeld() && workers().stream().allMatch(this::isStarved) && !job.context().admission().isBusy()) {
+    if (put.isHeld()
+        && workers().stream().allMatch(this::isStarved)
+        && !job.context().admission().isBusy()) {
       var _ = put.backUp();
     }
     boolean hasEarlier = false;
