@@ -49,6 +49,9 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
    * unusable.
    */
   public static IndicatorFile parse(String text) {
+    if (StixIndicators.isBundle(text)) {
+      return StixIndicators.parse(text);
+    }
     FileRecords file = new FileRecords(text.replace(TextInput.UNREADABLE, UNREADABLE));
     List<Line> all = file.records();
     checkArgument(!all.isEmpty(), "The file has no rows.");
