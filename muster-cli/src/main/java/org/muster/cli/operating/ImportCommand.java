@@ -63,8 +63,8 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--format",
       required = true,
       description =
-          "zeek, suricata, netfilter (also ufw), pf, asa, fortigate, mikrotik, proxmox, netflow"
-              + " (also ipfix), sflow, nfdump, aws-vpc, csv, jsonl, parquet, or"
+          "zeek, suricata, netfilter (also ufw), pf, asa, fortigate, mikrotik, proxmox, paloalto,"
++ " netflow (also ipfix), sflow, nfdump, aws-vpc, csv, jsonl, parquet, or"
               + " blocklist, which replaces the site's list with the union of the files.")
   private String format;
 

@@ -72,7 +72,7 @@ public final class LogFiles {
         case PARQUET -> readParquet(in, options);
         case AWS_VPC ->
             readVpcFlowLog(in, options.withColumns(options.columns().over(ColumnMapping.AWS_VPC)));
-        case ZEEK, SURICATA, NETFILTER, PF, ASA, FORTIGATE, MIKROTIK, PROXMOX ->
+        case ZEEK, SURICATA, NETFILTER, PF, ASA, FORTIGATE, MIKROTIK, PROXMOX, PALOALTO ->
             readLines(new LineReader(TextInput.asUtf8(in)), file, options);
         case NFDUMP, JSONL ->
             readLines(LineReader.ofSavedText(TextInput.asUtf8(in)), file, options);

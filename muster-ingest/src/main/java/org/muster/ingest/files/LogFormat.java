@@ -1,5 +1,6 @@
 package org.muster.ingest.files;
 
+import org.muster.ingest.lines.PaloAltoParser;
 import com.google.common.base.Ascii;
 import java.util.List;
 import org.muster.ingest.lines.AsaParser;
@@ -26,7 +27,8 @@ public enum LogFormat {
   FORTIGATE,
   MIKROTIK,
   PROXMOX,
-  BLOCKLIST,
+PALOALTO,
+BLOCKLIST,
   /** NetFlow v5, v9 or IPFIX messages, raw or in a pcap file. */
   NETFLOW,
   /** sFlow v5 datagrams, raw or in a pcap file. */
@@ -51,6 +53,7 @@ public enum LogFormat {
       case "fortigate" -> FORTIGATE;
       case "mikrotik", "routeros" -> MIKROTIK;
       case "proxmox" -> PROXMOX;
+case "paloalto", "panos" -> PALOALTO;
       case "blocklist", "netset", "drop" -> BLOCKLIST;
       case "netflow", "ipfix" -> NETFLOW;
       case "sflow" -> SFLOW;
@@ -68,7 +71,7 @@ public enum LogFormat {
   /** Whether it is a log of lines, which can be followed as it grows or be sent by syslog. */
   public boolean isLineLog() {
     return switch (this) {
-      case ZEEK, SURICATA, NETFILTER, PF, ASA, FORTIGATE, MIKROTIK, PROXMOX -> true;
+      case ZEEK, SURICATA, NETFILTER, PF, ASA, FORTIGATE, MIKROTIK, PROXMOX, PALOALTO -> true;
       case BLOCKLIST, NETFLOW, SFLOW, NFDUMP, CSV, PARQUET, JSONL, AWS_VPC -> false;
     };
   }
@@ -116,7 +119,8 @@ public enum LogFormat {
       case FORTIGATE -> new FortiGateParser(options);
       case MIKROTIK -> new MikroTikParser(options);
       case PROXMOX -> new ProxmoxParser(options);
-      case NFDUMP -> new NfdumpParser(options);
+      case PALOALTO -> new PaloAltoParser(options);
+case NFDUMP -> new NfdumpParser(options);
       case JSONL -> new JsonLinesParser(options);
       case NETFLOW, SFLOW, CSV, PARQUET, AWS_VPC ->
           throw new IllegalStateException(this + " is not in lines");

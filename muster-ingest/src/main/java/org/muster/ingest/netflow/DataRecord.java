@@ -1,5 +1,6 @@
 package org.muster.ingest.netflow;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,12 @@ final class DataRecord {
   private final long[] highHalves = new long[ELEMENTS];
   private final boolean[] present = new boolean[ELEMENTS];
   private int templateId;
+private @Nullable ByteBuffer section;
 
   /** Begins a record of this template. */
   void clear(int template) {
     templateId = template;
+section = null;
     Arrays.fill(present, false);
   }
 
@@ -39,6 +42,18 @@ final class DataRecord {
       highHalves[element.ordinal()] = high;
       set(element, low);
     }
+  }
+
+  /** Sets the first bytes of a sampled frame or packet. Of several, the first counts. */
+  void setSection(Element element, ByteBuffer bytes) {
+    if (section == null) {
+      section = bytes;
+      set(element, bytes.remaining());
+    }
+  }
+
+  @Nullable ByteBuffer section() {
+    return section;
   }
 
   boolean has(Element element) {

@@ -98,9 +98,11 @@ record Template(
     into.clear(id);
     for (Field field : fields) {
       Element element = field.element();
+      int length = field.length() == VARIABLE_LENGTH ? variableLength(set) : field.length();
       if (element == null) {
-        CheckedReads.skip(
-            set, field.length() == VARIABLE_LENGTH ? variableLength(set) : field.length());
+        CheckedReads.skip(set, length);
+      } else if (element == Element.FRAME_SECTION || element == Element.IP_SECTION) {
+        into.setSection(element, CheckedReads.take(set, length));
       } else if (field.length() > Long.BYTES) {
         into.setWide(element, CheckedReads.unsigned(set, 8), CheckedReads.unsigned(set, 8));
       } else {

@@ -65,7 +65,8 @@ class FollowedFormatsTest {
       case ASA -> "asa.log";
       case FORTIGATE -> "fortigate.log";
       case MIKROTIK -> "mikrotik.log";
-      case PROXMOX -> "proxmox.log";
+      case PALOALTO -> "paloalto.log";
+case PROXMOX -> "proxmox.log";
       default -> throw new AssertionError("Name a sample of " + format);
     };
   }

@@ -19,7 +19,7 @@ import org.muster.ingest.sources.FollowedPath;
 /** One place that logs come from. See docs/ingest.md. */
 public record LogSource(
     @Comment(
-            "zeek, suricata, netfilter, pf, asa, fortigate, mikrotik, proxmox, jsonl, blocklist, netflow or sflow.")
+            "zeek, suricata, netfilter, pf, asa, fortigate, mikrotik, proxmox, paloalto, jsonl, blocklist, netflow or sflow.")
         String format,
     @Comment(
             "A file to follow, a pattern such as /var/log/fw/*.log, or a blocklist to reload when it changes ...")

@@ -460,7 +460,7 @@ paths:
       summary: Store a log shipper's batch, in the format that the devices wrote.
       description: A batch with the token, format, Idempotency-Key and content of an earlier one is not stored again. If some records are malformed, the others are stored, and the reply is a 400 with the code bad_record.
       parameters:
-        - {name: format, in: path, required: true, schema: {type: string}, description: "jsonl, zeek, suricata, netfilter, pf, asa, fortigate, mikrotik or proxmox."}
+        - {name: format, in: path, required: true, schema: {type: string}, description: "jsonl, zeek, suricata, netfilter, pf, asa, fortigate, mikrotik, proxmox or paloalto."}
         - {name: field, in: query, schema: {type: string}, description: The member of each JSON object that holds the log's line.}
         - {name: map, in: query, schema: {type: string}, description: "For jsonl, as in ts=time,src_ip=source.ip."}
         - {name: time_zone, in: query, schema: {type: string}, description: For times that have none.}
