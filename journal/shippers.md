@@ -18,3 +18,22 @@ A packed body is unpacked twice: once to count it, keeping nothing, and once to 
 
 **Patterns.** Each follower must know every followed file, or it may take one for its own rotation. Sharing a list that changes would let a follower judge one file by two different sets.
 So all followers start again when the set changes, by the same path as after a crash.
+
+## Speed
+
+One peer with the options that ship, on two cores of a busy machine, in one run. The figures are records for each second of the whole process's CPU.
+
+| way in | records a second |
+| --- | --- |
+| Gzipped JSON lines with eight mapped fields, in batches of 1 | 60 |
+| of 100 | 7,700 |
+| of 5,000 | 41,000 |
+| of 50,000 | 44,000 |
+| Packet logs by syslog over TLS, in two runs | 43,000 and 50,000 |
+| The same over plain TCP | 51,000 |
+
+The aim of 100,000 is missed. TLS costs nothing that shows once the code is warm. Parsing bounds both: it has 81% of a profile's Java samples, and storing 14%. A small batch is bound by its commit, of
+13 to 17 ms. A body of 4 GB once unpacked was refused in 60 ms.
+
+**Tried, and dropped.** Seeking fields by their dotted paths has two fifths of the samples of a JSON batch. Splitting each path once, and remembering the last field that was sought, gave 33,000 and 45,000 for the two largest
+sizes, which is no gain. What is left to try is to read the tokens straight into the mapped columns, without a tree, and to let the optimising compiler at the parsers.

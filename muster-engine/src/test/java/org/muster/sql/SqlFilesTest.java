@@ -1,5 +1,6 @@
 package org.muster.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -91,6 +92,15 @@ final class SqlFilesTest {
     return SqlFile.tests(
         SqlFile.Case::hasRows,
         each -> each.expecting(oneSiteReference.ask(each.sql())).check(oneSite.ask(each.sql(), 1)));
+  }
+
+  /** PostgreSQL has no such function, so the files cannot hold it. */
+  @Test
+  void theMedianIsTheMiddlePercentile() throws SQLException {
+    String sql = "SELECT proto, median(packets) a, median(duration_ms) FILTER (WHERE dst_port > 22) b FROM flows GROUP BY 1 ORDER BY 1";
+    ResultRows expected = reference.ask(sql.replace("median(", "percentile_cont(0.5) WITHIN GROUP (ORDER BY "));
+    assertThat(pact.ask(sql, 3).differenceFrom(expected, true)).isEmpty();
+assertThatThrownBy(() -> pact.ask("SELECT median(bytes) OVER () FROM flows", 3)).isInstanceOf(InvalidQueryException.class);
   }
 
   /** These logs have NULLs and extreme values, and something for every recipe to find. */

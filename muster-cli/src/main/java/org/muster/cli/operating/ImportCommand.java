@@ -1,5 +1,6 @@
 package org.muster.cli.operating;
 
+import picocli.CommandLine.ITypeConverter;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -127,8 +128,15 @@ public final class ImportCommand implements Callable<Integer> {
               + " kept apart from those of others. Use it for all of a router's files, or for none.")
   private @Nullable String exporter;
 
-  @Parameters(paramLabel = "FILE", arity = "1..*")
+  @Parameters(paramLabel = "FILE", arity = "1..*", converter = FileOrInput.class, description = "A file, or - for standard input.")
   private List<Path> files;
+
+  private static final class FileOrInput implements ITypeConverter<Path> {
+    @Override
+    public Path convert(String name) {
+      return Path.of(name.equals("-") ? "/dev/stdin" : name);
+    }
+  }
 
   private record RemoteSite(MusterClient client) implements Importer.Site {
     @Override

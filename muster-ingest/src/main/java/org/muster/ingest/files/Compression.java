@@ -1,5 +1,6 @@
 package org.muster.ingest.files;
 
+import com.github.luben.zstd.util.Native;
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.BZIP2;
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.GZIP;
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.XZ;
@@ -36,6 +37,9 @@ public final class Compression {
   public static InputStream undo(InputStream raw) throws IOException {
     BufferedInputStream in = new BufferedInputStream(raw, 1 << 16);
     Optional<String> kind = detect(in);
+if (kind.equals(Optional.of(ZSTANDARD))) {
+loadZstd();
+}
     return kind.isEmpty()
         ? in
         : new CompressorStreamFactory(true, MEMORY_LIMIT_KILOBYTES)
@@ -52,6 +56,20 @@ public final class Compression {
         InputStream in = undo(raw)) {
       if (in instanceof CompressorInputStream) {
         ByteStreams.exhaust(in);
+      }
+    }
+  }
+
+  /** Its native library is unpacked to be run, and hardened hosts mount /tmp with noexec. */
+  private static void loadZstd() throws IOException {
+    try {
+      Native.load();
+    } catch (UnsatisfiedLinkError notFromTheTemporaryFolder) {
+      Path cache = Path.of(System.getProperty("user.home"), ".cache", "muster");
+      try {
+        Native.load(Files.createDirectories(cache).toFile());
+      } catch (UnsatisfiedLinkError | IOException norFromThere) {
+        throw new IOException("zstd's library can be run neither from the temporary folder nor from " + cache + "; unpack the file first", norFromThere);
       }
     }
   }

@@ -1,5 +1,7 @@
 package org.muster.peer.api;
 
+import java.util.Map;
+import org.muster.lab.testpact.Launcher;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -32,6 +34,24 @@ class HttpApiIT {
   private static final String ASK = "POST /v1/queries";
 
   @RegisterExtension static final RunningPact pact = new RunningPact(PactDesign.of(5));
+
+  @Test
+  void headAndProxiedRequestsAreServedAndAWrongMethodNamesTheRightOnes() throws Exception {
+    String script =
+        """
+        curl -sI "$0/healthz"
+        curl -s --request-target "$0/v1/status" --oauth2-bearer "$1" "$0"
+        curl -si -X DELETE --oauth2-bearer "$1" "$0/v1/status"
+        """;
+    String replies = Launcher.run(Map.of(), List.of("sh", "-c", script, pact.site(0).url().toString(), pact.site(0).token())).out();
+    assertThat(replies).containsSubsequence("200 OK", "site-0000", "405", "Allow: GET, HEAD");
+  }
+
+  @Test
+  void aQuestionWithAParameterIsNotSaved() throws Exception {
+    Reply reply = api(0).call("PUT /v1/saved-questions/who", "{\"question\": {\"sql\": \"SELECT $1\"}}");
+    assertThat(reply.text()).contains("takes no parameters");
+  }
 
   @Test
   void theDescriptionNamesJustTheCallsThatAreServed() throws Exception {

@@ -1,5 +1,8 @@
 package org.muster.peer.api;
 
+import static java.util.stream.Collectors.joining;
+import java.util.regex.Pattern;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -21,6 +24,9 @@ import org.muster.peer.http.RequestRouter;
 public final class Routes implements RequestRouter {
   private static final String BEARER = "Bearer ";
   private static final long SMALL_BODY_BYTES = 256 << 10;
+
+/** A proxy may send the whole URL. */
+private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   /**
    * A request that has found its route.
@@ -99,8 +105,10 @@ public final class Routes implements RequestRouter {
 
   @Override
   public Action route(HttpRequest head) throws HttpException {
+    head.setUri(SCHEME_AND_HOST.matcher(head.uri()).replaceFirst("/"));
     String path = new QueryStringDecoder(head.uri()).rawPath();
-    String method = head.method().name();
+    // The server's codec leaves the body out of a reply to HEAD.
+    String method = head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
     String folder = path.substring(0, path.indexOf('/', 1) + 1);
     Handler page = open.getOrDefault(path, openFolders.get(folder));
     if (page != null && method.equals("GET")) {
@@ -151,7 +159,7 @@ public final class Routes implements RequestRouter {
                 new HttpException(
                     405,
                     "wrong_method",
-                    "Use " + atPath.getFirst().method() + " for " + path + "."));
+                    "Use " + atPath.getFirst().method() + " for " + path + ".").withHeader("Allow", atPath.stream().map(route -> route.method().replace("GET", "GET, HEAD")).distinct().collect(joining(", "))));
   }
 
   private HttpException notFound(String path) {

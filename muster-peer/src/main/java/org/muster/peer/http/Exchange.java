@@ -148,7 +148,9 @@ public final class Exchange {
     if (streaming) {
       endEvents("error", json);
     } else {
-      reply(error.status(), JSON, json);
+      HttpResponse response = response(error.status(), JSON, json);
+error.headers().forEach(response.headers()::set);
+end(response, json, json.size());
     }
   }
 

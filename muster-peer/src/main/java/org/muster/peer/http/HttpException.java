@@ -1,5 +1,7 @@
 package org.muster.peer.http;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
@@ -9,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
  */
 public final class HttpException extends Exception {
   private final int status;
+private final Map<String, String> headers = new HashMap<>();
   private final ObjectNode body = JsonNodeFactory.instance.objectNode();
   private final ObjectNode error = body.putObject("error");
 
@@ -20,6 +23,15 @@ public final class HttpException extends Exception {
 
   public static HttpException badRequest(String message) {
     return new HttpException(400, "bad_request", message);
+  }
+
+  public HttpException withHeader(String name, String value) {
+    headers.put(name, value);
+    return this;
+  }
+
+  Map<String, String> headers() {
+    return headers;
   }
 
   int status() {

@@ -1,5 +1,7 @@
 package org.muster.peer.saved;
 
+import org.muster.sql.syntax.Lexeme;
+import com.google.common.collect.Streams;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -69,8 +71,10 @@ public final class SavedQuestionCalls {
     String analyst = call.caller().name();
     String now = Timestamps.format(System.currentTimeMillis());
     SavedQuestion entry = new SavedQuestion(call.name(), description, analyst, now, question);
-    // Reading it checks its terms. Its SQL is not checked, so that a draft can be saved.
-    entry.askedBy(analyst);
+    // Reading it checks its terms. Its SQL is not planned, so that a draft can be saved.
+    if (Streams.stream(Lexeme.iterate(entry.askedBy(analyst).sql())).anyMatch(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)) {
+      throw HttpException.badRequest("A saved question takes no parameters. Write the value in the place of $1.");
+    }
     saved.save(call.caller(), entry);
     return JSON.valueToTree(entry.withoutTables());
   }

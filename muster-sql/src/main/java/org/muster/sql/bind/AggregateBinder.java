@@ -51,8 +51,7 @@ final class AggregateBinder {
           "stddev_pop",
           "percentile_cont",
           "percentile_disc",
-          "mode",
-          "corr",
+          "mode", "median", "corr",
           "covar_pop",
           "covar_samp",
           "regr_slope",
@@ -97,8 +96,7 @@ final class AggregateBinder {
             : Terms.and(written, Terms.isNotNull(tableRow.getFirst()));
     List<Term> guarded = terms.stream().map(this::guard).toList();
     arguments = binder.arguments(name, countsRows && !distinct ? List.of() : guarded);
-    order =
-        call.child("order_bys").children("orders").stream()
+    order = name.equals("median") && !call.child("order_bys").has("orders") ? List.of(Order.ascending(summand())) : call.child("order_bys").children("orders").stream()
             .map(key -> Modifiers.order(key, guard(binder.bind(key.child("expression")))))
             .toList();
   }
@@ -109,6 +107,9 @@ final class AggregateBinder {
 
   /** The collector computes an aggregation, and gives the column that holds it. */
   static Term bind(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
+    if (call.is("class", "WINDOW") && FunctionCalls.nameOf(call).equals("median")) {
+      throw new Rejection("median cannot be used with OVER; group by the partition's keys, and join");
+    }
     return new AggregateBinder(call, binder, collector).bind();
   }
 
@@ -153,6 +154,7 @@ final class AggregateBinder {
       case "string_agg" -> stringAggregate();
       case "array_agg" -> arrayAggregate();
       case "percentile_cont", "percentile_disc", "mode" -> orderStatistic(name);
+case "median" -> median();
       case "corr",
           "covar_pop",
           "covar_samp",
@@ -259,6 +261,17 @@ final class AggregateBinder {
     if (name.equals("percentile_disc")) {
       return ranked(Kind.PERCENTILE, List.of(value, fraction));
     }
+    return interpolated(value, fraction);
+  }
+
+  private Term median() {
+    if (distinct || !order.equals(List.of(Order.ascending(summand())))) {
+      throw new Rejection("median takes neither DISTINCT nor an order");
+    }
+    return interpolated(summand(), new Constant(SqlType.DOUBLE, 0.5));
+  }
+
+  private Term interpolated(Term value, Constant fraction) {
     SqlType type = value.type().isInterval() ? value.type() : SqlType.DOUBLE;
     Term below = Conversions.coerce(ranked(Kind.PERCENTILE_BELOW, List.of(value, fraction)), type);
     Term above = Conversions.coerce(ranked(Kind.PERCENTILE_ABOVE, List.of(value, fraction)), type);
