@@ -1,5 +1,7 @@
 package org.muster.engine;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,7 +48,7 @@ class SortedMinutesTest {
       ¦«NOT ¦»src_ip IN ('45.0.0.3', '45.0.1.7', '2001:db8::5', '9.9.9.9')¦«NOT ¦»src_ip <<= '45.0.1.0/24'\
       ¦subnet(src_ip, «24¦23») «=¦<>» '45.0.0.0/24'¦family(src_ip) = 6¦'45.0.0.3' IN (src_ip, dst_ip)\
       ¦dst_port «NOT ¦»IN (22, 443, 65535)¦(proto = 17 OR dst_port = 22 OR dst_port IS NULL)¦bytes «>¦<» «500¦70000»\
-      ¦tcp_flags & 2 = 2¦«NOT ¦»EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND f.src_ip <<= b.network)»""";
+      ¦tcp_flags & 2 = 2¦dst_port = 22 AND packets = «1¦2»¦bytes > 70000¦«NOT ¦»EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND f.src_ip <<= b.network)»""";
   private static final String KEYS =
       """
       «src_ip,¦src_ip,¦¦direction,¦src_ip, proto,¦subnet(src_ip, 24),¦tcp_flags,¦dst_port,¦dst_ip,\
@@ -150,6 +152,18 @@ class SortedMinutesTest {
         .isEqualTo(loaded);
     assertThat(inMemory.contribute(0, whole)).isEqualTo(inDuckDb.contribute(0, whole));
     assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
+  }
+
+  /** Each alternative takes a table for each minute, which together would be hundreds of megabytes. */
+  @Test
+  void aConditionThatNeedsTooMuchMemoryIsLeftToDuckDb() {
+    String alternatives =
+        IntStream.range(0, 400)
+            .mapToObj(n -> "(dst_port IN (22, %d) OR src_port = %1$d)".formatted(n + 24))
+            .collect(Collectors.joining(" AND "));
+    Query query = query("SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '14 minutes' AND " + alternatives);
+    assertThat(inMemory.contribute(0, query)).isEqualTo(inDuckDb.contribute(0, query)).matches(Contribution::hasRows);
+    assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.HEAP_FULL)).isPositive();
   }
 
   private Query query(String sql) {

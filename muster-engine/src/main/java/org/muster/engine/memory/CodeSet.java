@@ -47,7 +47,12 @@ final class CodeSet {
     return new CodeSet(either, serialOfCode);
   }
 
-  boolean isEmpty() {
+  /** With both of its other forms. */
+long mostBytes() {
+return 3L * size / Byte.SIZE;
+}
+
+boolean isEmpty() {
     return codes.isEmpty();
   }
 

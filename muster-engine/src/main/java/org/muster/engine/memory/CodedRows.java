@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.Heap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ final class CodedRows {
   private final IntFunction<AddressDictionary> dictionaries;
   private final Map<Integer, List<String>> texts;
   private final Vector textCodes = new Vector(Field.INTEGER);
-  private final Interpreter interpreter;
+  private final Heap heap;
+private final Interpreter interpreter;
   private final List<Origin> fields = new ArrayList<>();
   private final int[] vectors;
   private final int[] fieldsOfCodes;
@@ -53,6 +55,7 @@ final class CodedRows {
       Map<Integer, List<String>> texts,
       Resources resources) {
     this.texts = texts;
+heap = resources;
     this.source = source;
     this.dictionaries = dictionaries;
     List<Origin> codes = new ArrayList<>();
@@ -90,6 +93,11 @@ final class CodedRows {
   /** By their codes, for a column that is held as those. */
   List<String> textsOf(int column) {
     return requireNonNull(texts.get(column));
+  }
+
+  /** Counts what a condition keeps. A plan may have thousands, and a dictionary millions of codes. */
+  void reserve(long bytes) {
+    heap.requireHeap(bytes, 1);
   }
 
   Interpreter interpreter() {
@@ -176,7 +184,8 @@ final class CodedRows {
                     Expressions.call(
                         CodedSource.CODE, Call.Operator.COALESCE, List.of(nullable, ofNull)))
             .orElseGet(() -> source.identity(subject));
-    return new OncePerCode(
+    reserve(count);
+return new OncePerCode(
         condition, interpreter.compile(codes), count + 1, new Page(source.types()));
   }
 }

@@ -126,7 +126,8 @@ public final class RecentRows {
     Minutes kept = minutes.since(micros, format).settled(format);
     Map<Integer, AddressDictionary> smaller = new HashMap<>();
     Map<Integer, TextDictionary> fewerTexts = new HashMap<>();
-    for (int place : Sets.union(format.addresses().keySet(), format.texts().keySet())) {
+    Vector room = new Vector(Field.INTEGER);
+for (int place : Sets.union(format.addresses().keySet(), format.texts().keySet())) {
       boolean isAddress = format.isAddress(place);
       // A NULL holds zero, even if there is no text at all.
       int[] newNumbers =
@@ -134,23 +135,21 @@ public final class RecentRows {
               [isAddress
                   ? format.dictionaryAt(place).size()
                   : format.textsAt(place).texts().size() + 1];
-      boolean[] used = numbersIn(kept, place, newNumbers.length);
+      boolean[] used = numbersIn(kept, place, newNumbers.length, room);
       if (isAddress) {
         smaller.put(place, format.dictionaryAt(place).keepingOnly(used, newNumbers));
       } else {
         fewerTexts.put(place, format.textsAt(place).keepingOnly(used, newNumbers));
       }
-      kept = kept.map(segment -> segment.renumbered(place, newNumbers, format));
+      kept = kept.map(segment -> segment.renumbered(place, newNumbers, format, room));
     }
     return new RecentRows(table, format.with(smaller, fewerTexts), kept);
   }
 
-  private static boolean[] numbersIn(Minutes kept, int place, int count) {
-    Vector room = new Vector(Field.INTEGER);
+  private static boolean[] numbersIn(Minutes kept, int place, int count, Vector room) {
     boolean[] used = new boolean[count];
     for (Segment segment : kept.segments()) {
-      Dictionaries.markUsed(
-          SegmentInput.of(List.of(segment)).read(place, room).values(), segment.size(), used);
+      Dictionaries.markUsed(segment.stored(place, room).values(), room.size(), used);
     }
     return used;
   }

@@ -156,7 +156,12 @@ final class Segment implements Page.Block {
     return new NarrowVector(Field.BIGINT, one);
   }
 
-  int size() {
+  /** The same for segments that have the same rows in the same order, whatever their codes are. */
+Object identity() {
+return combinations.ofRows();
+}
+
+int size() {
     return size;
   }
 
@@ -263,13 +268,22 @@ final class Segment implements Page.Block {
     return low;
   }
 
+  /** One vector's values, for each row or for each combination, in room that is emptied first. */
+  Vector stored(int place, Vector room) {
+    int count = combined[place] == null ? size : combinations.count();
+    room.clear();
+    int[] rows = new int[Math.min(count, Page.MOST_ROWS)];
+    for (int first = 0; first < count; first += rows.length) {
+      Filters.selectAll(first, rows.length, rows, 0);
+      vectors[place].appendTo(room, rows, Math.min(rows.length, count - first));
+    }
+    return room;
+  }
+
   /** The same rows, with the table's entry in the place of each of one vector's numbers. */
-  Segment renumbered(int place, int[] table, SegmentFormat format) {
+  Segment renumbered(int place, int[] table, SegmentFormat format, Vector room) {
     Vector ofEach = combined[place];
-    Vector numbers =
-        ofEach == null
-            ? SegmentInput.of(List.of(this)).read(place, new Vector(Field.INTEGER))
-            : copyOf(ofEach);
+    Vector numbers = stored(place, room);
     Widening.replace(numbers.values(), 0, numbers.size(), table);
     Narrowing.fillMarked(numbers.values(), numbers.nulls(), numbers.size(), 0);
     @Nullable Vector[] otherCombined = combined.clone();

@@ -72,7 +72,11 @@ final class SegmentFilter {
   /** The block is the segment's, with all the source's columns. */
   Picks.Test testOf(StoredCondition condition, Segment segment, Page.Block block) {
     return switch (condition) {
-      case HasValue test -> segment.within(rows.vectorOf(test.column()), test.values());
+      case HasValue test -> {
+        // Several ranges may take a table with a byte for each value.
+        rows.reserve(test.values().ranges() > 1 || test.values().hasNull() ? 1 << Character.SIZE : 0);
+        yield segment.within(rows.vectorOf(test.column()), test.values());
+      }
       case HasAddress test -> testOfAddress(test, segment);
       case IsTrue test -> testOfExpression(test, block);
       case All all -> inTurn(testsOf(all.parts(), true, segment, block));
@@ -81,7 +85,10 @@ final class SegmentFilter {
         if (tests.size() <= 1) {
           yield tests.isEmpty() ? Picks.Test.NONE : tests.getFirst();
         }
-        Alternatives room = alternatives.computeIfAbsent(any, _ -> new Alternatives());
+        Alternatives room = alternatives.computeIfAbsent(any, _ -> {
+rows.reserve(Segment.MOST_ROWS);
+return new Alternatives();
+});
         boolean mayFail = tests.stream().anyMatch(each -> each instanceof Risky);
         yield like(tests, picks -> room.keepAny(tests, picks, mayFail));
       }

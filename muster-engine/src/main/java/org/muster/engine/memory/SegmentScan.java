@@ -134,12 +134,16 @@ final class SegmentScan {
       row += count;
       return;
     }
-    int found = Arrays.binarySearch(chosen, row);
-    int place = found < 0 ? ~found : found;
-    for (; place < chosen.length && chosen[place] < endRow && picks.room() > 0; place++) {
-      picks.add(chosen[place], 1);
-    }
+    int first = countChosenBefore(chosen, row);
+    int place = Math.min(first + picks.room(), countChosenBefore(chosen, endRow));
+    System.arraycopy(chosen, first, picks.rows(), picks.count(), place - first);
+    picks.keepFirst(picks.count() + place - first);
     row = place < chosen.length ? Math.min(chosen[place], endRow) : endRow;
+  }
+
+  private static int countChosenBefore(int[] chosen, int row) {
+    int found = Arrays.binarySearch(chosen, row);
+    return found < 0 ? ~found : found;
   }
 
   /** Moves on until some sought rows are at hand, and says whether there are any. */

@@ -209,8 +209,8 @@ record StoredConditions(CodedRows rows) {
                               search.column(),
                               rows.dictionaryOf(search.column()).codesIn(search.networks())));
         };
-    return found.map(
-        test ->
+    found.ifPresent(test -> rows.reserve(test.codes().mostBytes()));
+return found.map( test ->
             truth == (operator != Call.Operator.NOT_EQUAL)
                 ? test
                 : new HasAddress(test.column(), test.codes().complement()));

@@ -1,5 +1,8 @@
 package org.muster.engine.memory;
 
+import java.util.stream.Collectors;
+import org.muster.engine.memory.expressions.Expressions;
+import java.util.stream.Stream;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -55,16 +58,37 @@ final class StoredPages implements Pages {
             Maps.toMap(source.codedTexts(), recent::textsOf),
             resources);
     sortedBy = source.source();
-    SegmentFilter filter = new SegmentFilter(stored, recent.format());
-    List<StoredCondition> conjuncts = new StoredConditions(stored).of(conditions);
-    for (Segment segment : recent.segments(window, source.grain())) {
-      int[] chosen = selection.map(some -> some.rows().get(segment)).orElse(null);
-      if (selection.isEmpty() || chosen != null) {
-        scans.add(new SegmentScan(segment, recent.format(), stored, filter, conjuncts, chosen));
-      }
-    }
+    openScans(source, conditions, window, resources);
     scans.sort(Comparator.comparingLong(scan -> scan.segment().latest()));
   }
+
+  private void openScans(Pipeline.Stored source, List<Expression> conditions, TimeWindow window, Resources resources) {
+ Optional<Pipeline.Selection> selection = source.selection();
+    SegmentFilter filter = new SegmentFilter(stored, recent.format());
+    List<Segment> segments = recent.segments(window, source.grain());
+    Map<Boolean, List<Expression>> byTime = conditions.stream().collect(Collectors.partitioningBy(each -> !source.windowOf(List.of(each)).equals(TimeWindow.ALL)));
+    List<Expression> timeless = byTime.getOrDefault(false, List.of());
+    List<StoredCondition> ofWindow = new StoredConditions(stored).of(byTime.getOrDefault(true, List.of()));
+    List<StoredCondition> others = new StoredConditions(stored).of(timeless);
+    List<StoredCondition> all = Stream.concat(ofWindow.stream(), others.stream()).toList();
+    // Addresses are found quickly as it is, and a search's column means something else in each query.
+    boolean mayBeKnown =
+        !others.isEmpty()
+            && others.stream().noneMatch(StoredCondition.HasAddress.class::isInstance)
+            && timeless.stream().allMatch(each -> Expressions.readsOnly(each, source.columns().size()));
+    Map<Segment, int[]> known =
+        resources.memory()
+            .filter(_ -> mayBeKnown && selection.isEmpty() && source.grain().isEmpty())
+            .flatMap(memory -> KnownRows.of(source.table(), timeless, memory))
+            .map(rows -> rows.in(segments, each -> new SegmentScan(each, recent.format(), stored, filter, others, null)))
+            .orElse(Map.of());
+    for (Segment segment : segments) {
+      int[] chosen = selection.map(Pipeline.Selection::rows).orElse(known).get(segment);
+      if (selection.isEmpty() || chosen != null) {
+        scans.add(new SegmentScan(segment, recent.format(), stored, filter, known.containsKey(segment) ? ofWindow : all, chosen));
+      }
+    }
+}
 
   @Override
   public Optional<CodedRows> coded() {

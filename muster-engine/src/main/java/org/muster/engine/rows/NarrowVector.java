@@ -259,12 +259,9 @@ public final class NarrowVector {
     if (outliers.length == 0 || number <= FIRST_OUTLIER) {
       return number;
     }
-    int found = Arrays.binarySearch(outliers, 0, outliers.length - 1, value);
-    int place = found < 0 ? ~found : found;
-    while (place > 0 && outliers[place - 1] == value) {
-      place--;
-    }
-    return (long) FIRST_OUTLIER + place;
+    // Equal outliers all have the number that this same search gave them.
+int found = Arrays.binarySearch(outliers, 0, outliers.length - 1, value);
+return (long) FIRST_OUTLIER + (found < 0 ? ~found : found);
   }
 
   private void keepOneByOne(ValueSet wanted, Picks picks) {

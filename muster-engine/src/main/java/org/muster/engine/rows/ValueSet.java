@@ -79,7 +79,7 @@ public final class ValueSet {
     return ((found < 0 ? ~found : found + 1) & 1) == 1;
   }
 
-  boolean hasNull() {
+  public boolean hasNull() {
     return hasNull;
   }
 
@@ -87,7 +87,7 @@ public final class ValueSet {
     return edges.length == 0 && !hasNull;
   }
 
-  int ranges() {
+  public int ranges() {
     return (edges.length + 1) / 2;
   }
 

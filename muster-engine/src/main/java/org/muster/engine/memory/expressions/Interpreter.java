@@ -168,7 +168,7 @@ public final class Interpreter {
       Scalar ofRows = new Program(List.of(expression), Input.PERHAPS_COMBINATIONS);
       return Optional.of(
           new OncePerCombination(
-              ofRows, Field.positions(columns, read), columns, expression.getType()));
+              ofRows, Field.positions(columns, read), columns, expression.getType(), heap));
     }
 
     private Scalar call(Expression expression) {

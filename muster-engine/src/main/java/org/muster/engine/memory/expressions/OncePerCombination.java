@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.rows.Heap;
 import com.google.common.base.Suppliers;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,11 +18,13 @@ final class OncePerCombination implements Scalar {
   private final int[] fields;
   private final Supplier<Page> ownPage;
   private final Rows result;
+private final Heap heap;
 
   /** A scan by ranges of sources comes back to each block many times. */
   private final IdentityHashMap<byte[], Optional<Rows>> known = new IdentityHashMap<>();
 
-  OncePerCombination(Scalar rowByRow, int[] fields, List<Type> columns, Type type) {
+  OncePerCombination(Scalar rowByRow, int[] fields, List<Type> columns, Type type, Heap heap) {
+this.heap = heap;
     this.rowByRow = rowByRow;
     this.fields = fields;
     ownPage = Suppliers.memoize(() -> new Page(columns));
@@ -54,7 +57,6 @@ final class OncePerCombination implements Scalar {
       return Optional.empty();
     }
     copy.vectors().forEach(Vector::dropUnusedMarks);
-    boolean isSmall = copy.vector(0).textBytes() <= 200L * Combinations.MOST;
-    return Optional.of(copy).filter(_ -> isSmall && copy.vector(0).carries() == null);
+    return Optional.of(copy).filter(_ -> copy.vector(0).carries() == null && heap.reserveHeap(copy.bytes(), 1));
   }
 }
