@@ -1,0 +1,81 @@
+package org.muster.engine.kernels;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class DoublesTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void fifteenDigitsAreThoseOfExactArithmetic() {
+    for (int trial = 0; trial < 100_000; trial++) {
+      // A sixteenth digit of 5 is all but a half, and powers of ten change the number of decimals.
+      String digits =
+          trial % 4 == 0 ? "1" + "0".repeat(15) : random.nextLong(1L << 47, 1L << 49) + "5";
+      double near = Double.parseDouble(digits + "e" + random.nextInt(-25, 3));
+      long[] bits = {
+        Double.doubleToLongBits(random.nextBoolean() ? near : -near) + random.nextInt(-9, 10)
+      };
+      BigDecimal exact = new BigDecimal(Double.longBitsToDouble(bits[0]));
+
+      Doubles.keepSignificantDigits(bits, bits, 1);
+
+      assertThat(Double.longBitsToDouble(bits[0]))
+          .isEqualTo(exact.round(new MathContext(15, RoundingMode.HALF_EVEN)).doubleValue());
+    }
+  }
+
+  @Test
+  void aSumIsTheSameInAnyOrderThoughItsLargestTermsCancel() {
+    for (int trial = 0; trial < 200; trial++) {
+      long[] values = Longs.concat(values(random.nextInt(-900, 600), 200), new long[2]);
+      values[values.length - 1] = values[0] + (100L << 52);
+      values[values.length - 2] = values[values.length - 1] ^ Long.MIN_VALUE;
+      double first = sum(values);
+
+      Collections.shuffle(Longs.asList(values), random);
+
+      assertThat(sum(values)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void aSumOfValuesOfLikeSizeIsRoundedOnlyOnce() {
+    for (int exponent = -1074; exponent < 980; exponent += 13) {
+      long[] values = values(exponent, 30);
+      BigDecimal exact =
+          Arrays.stream(values)
+              .mapToObj(bits -> new BigDecimal(Double.longBitsToDouble(bits)))
+              .reduce(BigDecimal.ZERO, BigDecimal::add);
+
+      assertThat(sum(values)).isEqualTo(exact.doubleValue());
+    }
+  }
+
+  private long[] values(int leastExponent, int exponents) {
+    return random
+        .doubles(100, 1, 2)
+        .map(
+            digits ->
+                Math.scalb(
+                    random.nextBoolean() ? digits : -digits,
+                    leastExponent + random.nextInt(exponents)))
+        .mapToLong(Double::doubleToLongBits)
+        .toArray();
+  }
+
+  private static double sum(long[] values) {
+    BinnedSums sums = new BinnedSums();
+    sums.resize(1);
+    sums.add(new int[values.length], values.length, values);
+    return sums.sum(0);
+  }
+}
