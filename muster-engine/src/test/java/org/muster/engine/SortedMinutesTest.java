@@ -1,7 +1,5 @@
 package org.muster.engine;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -154,15 +154,22 @@ class SortedMinutesTest {
     assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
   }
 
-  /** Each alternative takes a table for each minute, which together would be hundreds of megabytes. */
+  /**
+   * Each alternative takes a table for each minute, which together would be hundreds of megabytes.
+   */
   @Test
   void aConditionThatNeedsTooMuchMemoryIsLeftToDuckDb() {
     String alternatives =
         IntStream.range(0, 400)
             .mapToObj(n -> "(dst_port IN (22, %d) OR src_port = %1$d)".formatted(n + 24))
             .collect(Collectors.joining(" AND "));
-    Query query = query("SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '14 minutes' AND " + alternatives);
-    assertThat(inMemory.contribute(0, query)).isEqualTo(inDuckDb.contribute(0, query)).matches(Contribution::hasRows);
+    Query query =
+        query(
+            "SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '14 minutes' AND "
+                + alternatives);
+    assertThat(inMemory.contribute(0, query))
+        .isEqualTo(inDuckDb.contribute(0, query))
+        .matches(Contribution::hasRows);
     assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.HEAP_FULL)).isPositive();
   }
 

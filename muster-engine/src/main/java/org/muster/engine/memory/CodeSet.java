@@ -48,11 +48,11 @@ final class CodeSet {
   }
 
   /** With both of its other forms. */
-long mostBytes() {
-return 3L * size / Byte.SIZE;
-}
+  long mostBytes() {
+    return 3L * size / Byte.SIZE;
+  }
 
-boolean isEmpty() {
+  boolean isEmpty() {
     return codes.isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Heap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Vector;
 
 /**
@@ -38,7 +38,7 @@ final class CodedRows {
   private final Map<Integer, List<String>> texts;
   private final Vector textCodes = new Vector(Field.INTEGER);
   private final Heap heap;
-private final Interpreter interpreter;
+  private final Interpreter interpreter;
   private final List<Origin> fields = new ArrayList<>();
   private final int[] vectors;
   private final int[] fieldsOfCodes;
@@ -55,7 +55,7 @@ private final Interpreter interpreter;
       Map<Integer, List<String>> texts,
       Resources resources) {
     this.texts = texts;
-heap = resources;
+    heap = resources;
     this.source = source;
     this.dictionaries = dictionaries;
     List<Origin> codes = new ArrayList<>();
@@ -95,7 +95,9 @@ heap = resources;
     return requireNonNull(texts.get(column));
   }
 
-  /** Counts what a condition keeps. A plan may have thousands, and a dictionary millions of codes. */
+  /**
+   * Counts what a condition keeps. A plan may have thousands, and a dictionary millions of codes.
+   */
   void reserve(long bytes) {
     heap.requireHeap(bytes, 1);
   }
@@ -185,7 +187,7 @@ heap = resources;
                         CodedSource.CODE, Call.Operator.COALESCE, List.of(nullable, ofNull)))
             .orElseGet(() -> source.identity(subject));
     reserve(count);
-return new OncePerCode(
+    return new OncePerCode(
         condition, interpreter.compile(codes), count + 1, new Page(source.types()));
   }
 }

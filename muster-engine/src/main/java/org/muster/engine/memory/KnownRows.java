@@ -1,31 +1,35 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Expression;
-import org.muster.engine.rows.Fallback;
-import java.util.function.Function;
-import java.util.HashMap;
+import com.google.common.collect.MapMaker;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.MapMaker;
 import java.util.Optional;
-import org.muster.engine.memory.expressions.Page;
-import org.muster.engine.rows.Picks;
 import java.util.Set;
+import java.util.function.Function;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Table;
+import org.muster.engine.memory.expressions.Page;
+import org.muster.engine.rows.Fallback;
+import org.muster.engine.rows.Picks;
+
 /**
  * For one filter that has been asked before, the rows that pass it in each segment where they are
- * few (predicate caching). Segments never change, so a question that is repeated with any window reads
- * only those rows. Thread-safe.
+ * few (predicate caching). Segments never change, so a question that is repeated with any window
+ * reads only those rows. Thread-safe.
  */
 final class KnownRows {
-  /** Where more than one row in so many passes, a scan costs little beside reading those that do. */
+  /**
+   * Where more than one row in so many passes, a scan costs little beside reading those that do.
+   */
   private static final int SPARSENESS = 16;
 
   private record Name(Table table, Set<Expression> conditions) {}
 
   /** By the segment's identity. Empty where too many pass. */
-  private final Map<Object, Optional<int[]>> rows = new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
+  private final Map<Object, Optional<int[]>> rows =
+      new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
 
   private final Name name;
   private final Memory memory;
@@ -35,7 +39,10 @@ final class KnownRows {
     this.memory = memory;
   }
 
-  /** Empty the first time, since most filters never recur. The conditions may read only stored columns. */
+  /**
+   * Empty the first time, since most filters never recur. The conditions may read only stored
+   * columns.
+   */
   static Optional<KnownRows> of(Table table, List<Expression> conditions, Memory memory) {
     Name name = new Name(table, Set.copyOf(conditions));
     Optional<KnownRows> known = memory.find(name, KnownRows.class);
@@ -45,7 +52,9 @@ final class KnownRows {
     return known;
   }
 
-  /** Those of the segments in which few rows pass. The function gives a scan with just this filter. */
+  /**
+   * Those of the segments in which few rows pass. The function gives a scan with just this filter.
+   */
   Map<Segment, int[]> in(List<Segment> segments, Function<Segment, SegmentScan> scanOf) {
     Map<Segment, int[]> found = new HashMap<>();
     boolean hasGrown = false;
@@ -54,7 +63,8 @@ final class KnownRows {
         rows.put(segment.identity(), fewOf(scanOf.apply(segment)));
         hasGrown = true;
       }
-      rows.getOrDefault(segment.identity(), Optional.empty()).ifPresent(few -> found.put(segment, few));
+      rows.getOrDefault(segment.identity(), Optional.empty())
+          .ifPresent(few -> found.put(segment, few));
     }
     if (hasGrown) {
       keep();
@@ -80,7 +90,10 @@ final class KnownRows {
 
   private void keep() {
     long ofName = name.conditions.stream().mapToLong(each -> 10L * each.getSerializedSize()).sum();
-    long ofRows = rows.values().stream().mapToLong(few -> 100L + Integer.BYTES * (long) few.map(each -> each.length).orElse(0)).sum();
+    long ofRows =
+        rows.values().stream()
+            .mapToLong(few -> 100L + Integer.BYTES * (long) few.map(each -> each.length).orElse(0))
+            .sum();
     memory.keep(name, this, ofName + ofRows);
   }
 }

@@ -127,7 +127,7 @@ public final class RecentRows {
     Map<Integer, AddressDictionary> smaller = new HashMap<>();
     Map<Integer, TextDictionary> fewerTexts = new HashMap<>();
     Vector room = new Vector(Field.INTEGER);
-for (int place : Sets.union(format.addresses().keySet(), format.texts().keySet())) {
+    for (int place : Sets.union(format.addresses().keySet(), format.texts().keySet())) {
       boolean isAddress = format.isAddress(place);
       // A NULL holds zero, even if there is no text at all.
       int[] newNumbers =

@@ -157,11 +157,11 @@ final class Segment implements Page.Block {
   }
 
   /** The same for segments that have the same rows in the same order, whatever their codes are. */
-Object identity() {
-return combinations.ofRows();
-}
+  Object identity() {
+    return combinations.ofRows();
+  }
 
-int size() {
+  int size() {
     return size;
   }
 

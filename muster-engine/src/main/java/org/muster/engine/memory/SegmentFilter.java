@@ -74,7 +74,8 @@ final class SegmentFilter {
     return switch (condition) {
       case HasValue test -> {
         // Several ranges may take a table with a byte for each value.
-        rows.reserve(test.values().ranges() > 1 || test.values().hasNull() ? 1 << Character.SIZE : 0);
+        rows.reserve(
+            test.values().ranges() > 1 || test.values().hasNull() ? 1 << Character.SIZE : 0);
         yield segment.within(rows.vectorOf(test.column()), test.values());
       }
       case HasAddress test -> testOfAddress(test, segment);
@@ -85,10 +86,13 @@ final class SegmentFilter {
         if (tests.size() <= 1) {
           yield tests.isEmpty() ? Picks.Test.NONE : tests.getFirst();
         }
-        Alternatives room = alternatives.computeIfAbsent(any, _ -> {
-rows.reserve(Segment.MOST_ROWS);
-return new Alternatives();
-});
+        Alternatives room =
+            alternatives.computeIfAbsent(
+                any,
+                _ -> {
+                  rows.reserve(Segment.MOST_ROWS);
+                  return new Alternatives();
+                });
         boolean mayFail = tests.stream().anyMatch(each -> each instanceof Risky);
         yield like(tests, picks -> room.keepAny(tests, picks, mayFail));
       }

@@ -210,7 +210,8 @@ record StoredConditions(CodedRows rows) {
                               rows.dictionaryOf(search.column()).codesIn(search.networks())));
         };
     found.ifPresent(test -> rows.reserve(test.codes().mostBytes()));
-return found.map( test ->
+    return found.map(
+        test ->
             truth == (operator != Call.Operator.NOT_EQUAL)
                 ? test
                 : new HasAddress(test.column(), test.codes().complement()));

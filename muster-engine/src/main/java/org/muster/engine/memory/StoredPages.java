@@ -1,8 +1,5 @@
 package org.muster.engine.memory;
 
-import java.util.stream.Collectors;
-import org.muster.engine.memory.expressions.Expressions;
-import java.util.stream.Stream;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -13,8 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
+import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Fallback;
@@ -62,33 +62,54 @@ final class StoredPages implements Pages {
     scans.sort(Comparator.comparingLong(scan -> scan.segment().latest()));
   }
 
-  private void openScans(Pipeline.Stored source, List<Expression> conditions, TimeWindow window, Resources resources) {
- Optional<Pipeline.Selection> selection = source.selection();
+  private void openScans(
+      Pipeline.Stored source, List<Expression> conditions, TimeWindow window, Resources resources) {
+    Optional<Pipeline.Selection> selection = source.selection();
     SegmentFilter filter = new SegmentFilter(stored, recent.format());
     List<Segment> segments = recent.segments(window, source.grain());
-    Map<Boolean, List<Expression>> byTime = conditions.stream().collect(Collectors.partitioningBy(each -> !source.windowOf(List.of(each)).equals(TimeWindow.ALL)));
+    Map<Boolean, List<Expression>> byTime =
+        conditions.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    each -> !source.windowOf(List.of(each)).equals(TimeWindow.ALL)));
     List<Expression> timeless = byTime.getOrDefault(false, List.of());
-    List<StoredCondition> ofWindow = new StoredConditions(stored).of(byTime.getOrDefault(true, List.of()));
+    List<StoredCondition> ofWindow =
+        new StoredConditions(stored).of(byTime.getOrDefault(true, List.of()));
     List<StoredCondition> others = new StoredConditions(stored).of(timeless);
     List<StoredCondition> all = Stream.concat(ofWindow.stream(), others.stream()).toList();
-    // Addresses are found quickly as it is, and a search's column means something else in each query.
+    // Addresses are found quickly as it is, and a search's column means something else in each
+    // query.
     boolean mayBeKnown =
         !others.isEmpty()
             && others.stream().noneMatch(StoredCondition.HasAddress.class::isInstance)
-            && timeless.stream().allMatch(each -> Expressions.readsOnly(each, source.columns().size()));
+            && timeless.stream()
+                .allMatch(each -> Expressions.readsOnly(each, source.columns().size()));
     Map<Segment, int[]> known =
-        resources.memory()
+        resources
+            .memory()
             .filter(_ -> mayBeKnown && selection.isEmpty() && source.grain().isEmpty())
             .flatMap(memory -> KnownRows.of(source.table(), timeless, memory))
-            .map(rows -> rows.in(segments, each -> new SegmentScan(each, recent.format(), stored, filter, others, null)))
+            .map(
+                rows ->
+                    rows.in(
+                        segments,
+                        each ->
+                            new SegmentScan(each, recent.format(), stored, filter, others, null)))
             .orElse(Map.of());
     for (Segment segment : segments) {
       int[] chosen = selection.map(Pipeline.Selection::rows).orElse(known).get(segment);
       if (selection.isEmpty() || chosen != null) {
-        scans.add(new SegmentScan(segment, recent.format(), stored, filter, known.containsKey(segment) ? ofWindow : all, chosen));
+        scans.add(
+            new SegmentScan(
+                segment,
+                recent.format(),
+                stored,
+                filter,
+                known.containsKey(segment) ? ofWindow : all,
+                chosen));
       }
     }
-}
+  }
 
   @Override
   public Optional<CodedRows> coded() {

@@ -308,16 +308,16 @@ public final class TableCopy {
   /** Drops what no query of the last period wanted, and what has passed beyond the horizon. */
   private void trimIfDue(long horizon) {
     if (isTrimDue()) {
-// Noted first, so that others go on reading meanwhile.
-trimmedAtNanos = ticker.read();
- TimeWindow beyond = TimeWindow.before(horizon);
+      // Noted first, so that others go on reading meanwhile.
+      trimmedAtNanos = ticker.read();
+      TimeWindow beyond = TimeWindow.before(horizon);
       boolean outgrown =
           contents.rows.minutes().segments().stream().anyMatch(each -> each.overlaps(beyond));
       long from = outgrown ? Math.max(earliestWanted, horizon) : earliestWanted;
       if (from > contents.fromMicros) {
         dropBefore(from);
       }
- earliestWanted = NOTHING;
+      earliestWanted = NOTHING;
       tooEarly = Optional.empty();
       hasRoomForRollUps |= room() > bytes / 2;
     }

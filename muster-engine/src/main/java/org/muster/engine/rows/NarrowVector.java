@@ -260,8 +260,8 @@ public final class NarrowVector {
       return number;
     }
     // Equal outliers all have the number that this same search gave them.
-int found = Arrays.binarySearch(outliers, 0, outliers.length - 1, value);
-return (long) FIRST_OUTLIER + (found < 0 ? ~found : found);
+    int found = Arrays.binarySearch(outliers, 0, outliers.length - 1, value);
+    return (long) FIRST_OUTLIER + (found < 0 ? ~found : found);
   }
 
   private void keepOneByOne(ValueSet wanted, Picks picks) {

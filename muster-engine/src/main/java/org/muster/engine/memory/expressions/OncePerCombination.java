@@ -1,6 +1,5 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.rows.Heap;
 import com.google.common.base.Suppliers;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.Supplier;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -18,13 +18,13 @@ final class OncePerCombination implements Scalar {
   private final int[] fields;
   private final Supplier<Page> ownPage;
   private final Rows result;
-private final Heap heap;
+  private final Heap heap;
 
   /** A scan by ranges of sources comes back to each block many times. */
   private final IdentityHashMap<byte[], Optional<Rows>> known = new IdentityHashMap<>();
 
   OncePerCombination(Scalar rowByRow, int[] fields, List<Type> columns, Type type, Heap heap) {
-this.heap = heap;
+    this.heap = heap;
     this.rowByRow = rowByRow;
     this.fields = fields;
     ownPage = Suppliers.memoize(() -> new Page(columns));
@@ -57,6 +57,7 @@ this.heap = heap;
       return Optional.empty();
     }
     copy.vectors().forEach(Vector::dropUnusedMarks);
-    return Optional.of(copy).filter(_ -> copy.vector(0).carries() == null && heap.reserveHeap(copy.bytes(), 1));
+    return Optional.of(copy)
+        .filter(_ -> copy.vector(0).carries() == null && heap.reserveHeap(copy.bytes(), 1));
   }
 }
