@@ -161,8 +161,7 @@ public final class LocalEngine implements Engine {
   }
 
   private Computation computation(Query query, Workspace workspace) {
-    return new Computation(
-        query.getPlan(),
+    return new Computation(query,
         new QueryLists(query, workers.lists()),
         workspace,
         workers.spool(),

@@ -135,8 +135,8 @@ class MergeTest {
         assertThat(RowOrder.ascend(first, Rows.numbers(0, 3), true)).isTrue();
       }
       // One cell has enough rows to be dealt into buckets. They fit some numbers of partitions.
-      assertThat(seals.stream().map(Bundle::getBatchesCount)).containsExactly(64, 1);
-      for (int partitions : new int[] {1, 3, 4, 64}) {
+      assertThat(seals.stream().map(Bundle::getBatchesCount)).containsExactly(4, 1);
+      for (int partitions : new int[] {1, 2, 3, 4, 64}) {
         assertThat(pact.run(plan, partitions)).isEqualTo(expected);
       }
     }
