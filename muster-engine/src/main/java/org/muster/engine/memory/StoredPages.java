@@ -43,10 +43,7 @@ final class StoredPages implements Pages {
   private long count = -1;
 
   StoredPages(Pipeline.Stored source, List<Expression> conditions, Resources resources) {
-    TimeWindow window =
-        conditions.stream()
-            .flatMap(each -> source.time().flatMap(time -> TimeWindow.of(each, time)).stream())
-            .reduce(TimeWindow.ALL, TimeWindow::and);
+    TimeWindow window = source.windowOf(conditions);
     Optional<Pipeline.Selection> selection = source.selection();
     recent =
         selection
@@ -57,9 +54,9 @@ final class StoredPages implements Pages {
     sortedBy = source.source();
     SegmentFilter filter = new SegmentFilter(stored);
     List<StoredCondition> conjuncts = new StoredConditions(stored).of(conditions);
-    for (Segment segment : recent.minutes().segments()) {
+    for (Segment segment : recent.segments(window, source.grain())) {
       int[] chosen = selection.map(some -> some.rows().get(segment)).orElse(null);
-      if (segment.overlaps(window) && (selection.isEmpty() || chosen != null)) {
+      if (selection.isEmpty() || chosen != null) {
         scans.add(new SegmentScan(segment, recent.format(), stored, filter, conjuncts, chosen));
       }
     }
@@ -71,8 +68,8 @@ final class StoredPages implements Pages {
     return Optional.of(stored);
   }
 
-  /** The column of addresses by whose codes {@link #read(int, int)} chooses rows. */
-  Optional<Integer> sortedBy() {
+  @Override
+  public Optional<Integer> sortedBy() {
     return sortedBy;
   }
 
@@ -84,8 +81,14 @@ final class StoredPages implements Pages {
         .reduce(Bounds.OF_NOTHING, Bounds::or);
   }
 
+  @Override
+  public Optional<Bounds> boundsOf(int column) {
+    return Optional.of(bounds(column)).filter(bounds -> !bounds.isEmpty());
+  }
+
   /** A bound on the number of rows, for which none is read. */
-  long mostRows() {
+  @Override
+  public long mostRows() {
     return mostRows(0, Integer.MAX_VALUE);
   }
 
@@ -101,7 +104,8 @@ final class StoredPages implements Pages {
   /**
    * Where a range of sources may end, so as to have at most so many codes and rows, or one code.
    */
-  int endOfRange(int fromCode, int mostCodes, long mostRows) {
+  @Override
+  public int endOfRange(int fromCode, int mostCodes, long mostRows) {
     int codes = Math.min(mostCodes, stored.dictionaryOf(sortedBy.orElseThrow()).size() - fromCode);
     while (codes > 1) {
       long rows = mostRows(fromCode, fromCode + codes);
@@ -150,6 +154,7 @@ final class StoredPages implements Pages {
    * The rows whose sources have the codes from one to just before another. It ends the reading of
    * the range before, and costs least if that had lower codes.
    */
+  @Override
   public Iterator<Page> read(int fromCode, int toCode) {
     if (ofRanges == null) {
       ofRanges = new Reading(scans);

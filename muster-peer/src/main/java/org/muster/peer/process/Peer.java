@@ -64,6 +64,7 @@ import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.membership.Census;
+import org.muster.protocol.recovery.Standing;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.files.Tripwire;
@@ -184,10 +185,11 @@ final class Peer implements Closeable {
       PseudonymCalls.addTo(routes, identity.pseudonyms());
       AnswerHistory history = new AnswerHistory(disk("answer-history"), resources.recordsThread);
       history.addTo(routes);
+      Questions routed = new RoutedQuestions(ownLogs(stack, statistics), questions);
       Questions logged =
-          new RecordedQuestions(metrics.measure(questions, configuration.site()), history);
+          new RecordedQuestions(metrics.measure(routed, configuration.site()), history);
       LargeRequests large = new LargeRequests(resources.listThreads);
-      QueryCalls.addTo(routes, logged, large);
+      QueryCalls.addTo(routes, logged, large, resources.exportThreads);
       ListCalls.addTo(routes, large);
       ContextCalls.addTo(routes, networks, large);
       ExportCalls.addTo(routes, logged, resources.exportThreads);
@@ -208,6 +210,18 @@ final class Peer implements Closeable {
         configuration.site(),
         configuration.links().listen(),
         configuration.api().listen());
+  }
+
+  private LocalInquiry.Site ownLogs(ProtocolStack stack, StatisticsCache statistics) {
+    return new LocalInquiry.Site(
+        configuration.site(),
+        loop,
+        resources,
+        engine,
+        networks,
+        statistics,
+        () -> store.hasLostLogs() || stack.recovery().standing() == Standing.RECOVERING,
+        ledger::recordLocal);
   }
 
   private void watchForTwin(ProtocolStack stack, NettyTransport transport) {

@@ -1,7 +1,9 @@
 package org.muster.protocol.dataflow.trust;
 
 import com.google.protobuf.ByteString;
+import org.muster.core.query.Audience;
 import org.muster.core.query.Query;
+import org.muster.core.query.Terms;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.protocol.overlay.Cells;
@@ -35,8 +37,11 @@ public final class Appointments {
     this.overlay = overlay;
   }
 
-  public boolean mayLeadOwnQueries() {
-    return members() < SMALLEST_DELEGATING_PACT;
+  /** It goes by the whole pact's size, so that no asker gains a role by addressing few others. */
+  public boolean mayLeadOwn(Terms terms) {
+    return members() < SMALLEST_DELEGATING_PACT
+        || Audience.of(terms).among(overlay.roster().members()).stream()
+            .allMatch(member -> member.site().equals(overlay.self()));
   }
 
   public Appointment ofRoot(SignedQuery query, String root) {
