@@ -32,11 +32,14 @@ public final class SortedGrouping {
   private final int[] sortedBy;
   private final List<DistinctCount> distinctCounts;
   private final RowOrder order = new RowOrder();
+ private final Totals totals;
+ private int[] everyGroup = {};
 
   private SortedGrouping(
       Combiner combiner, int[] keys, int[] sortedBy, List<DistinctCount> distinctCounts) {
     this.combiner = combiner;
-    this.keys = keys;
+    totals = combiner.totals(0);
+ this.keys = keys;
     this.sortedBy = sortedBy;
     this.distinctCounts = distinctCounts;
   }
@@ -88,15 +91,15 @@ public final class SortedGrouping {
     for (int key = 0; key < keys.length; key++) {
       result.vector(key).append(rows.vector(keys[key]), groups.firstRows(), 0, groups.count());
     }
-    Totals totals = combiner.totals(groups.count());
-    totals.add(groups.groupOfRow(), rows.size(), new Rows(withMarks));
-    List<Vector> measures = totals.finish(List.of()).vectors();
-    for (int measure = 0; measure < measures.size(); measure++) {
-      result.vector(keys.length + measure).append(measures.get(measure), 0, groups.count());
+    if (groups.count() > everyGroup.length) {
+      everyGroup = Rows.numbers(0, groups.count() + everyGroup.length / 4);
+      totals.makeRoom(everyGroup.length);
     }
+    totals.add(groups.groupOfRow(), rows.size(), new Rows(withMarks));
+    totals.drain(everyGroup, groups.count(), result.vectors().subList(keys.length, result.vectors().size()));
   }
 
-  private Vector mark(DistinctCount count, Rows rows) {
+private Vector mark(DistinctCount count, Rows rows) {
     count.marks.clear();
     count.marks.grow(rows.size());
     long[] marks = count.marks.values();

@@ -1,6 +1,5 @@
 package org.muster.engine.rows.operators;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -112,17 +111,6 @@ public final class Totals {
         total.firstOccurrences.clear();
       }
     }
-  }
-
-  /** Ends the work, and gives a row for every group. Row i of the keys, if any, is group i. */
-  Rows finish(List<Vector> keys) {
-    List<Vector> vectors = new ArrayList<>(keys);
-    for (Total total : totals) {
-      vectors.add(new Vector(total.step.result));
-    }
-    int groups = rowCounts.length;
-    drain(Rows.numbers(0, groups), groups, vectors.subList(keys.size(), vectors.size()));
-    return new Rows(vectors);
   }
 
   private final class Total {

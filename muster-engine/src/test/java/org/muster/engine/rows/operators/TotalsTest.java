@@ -24,7 +24,7 @@ class TotalsTest {
     totals.add(groups, 3, page);
 
     assertThat(withRows(totals)).containsExactly(0);
-    assertThat(totals.finish(List.of()).vector(0).value(0)).isEqualTo((1L << 32) + 3);
+    assertThat(onlyResult(totals)).isEqualTo((1L << 32) + 3);
   }
 
   @Test
@@ -42,7 +42,7 @@ class TotalsTest {
     }
 
     assertThat(withRows(totals)).containsExactly(0);
-    assertThat(totals.finish(List.of()).vector(0).value(0)).isEqualTo(pages);
+    assertThat(onlyResult(totals)).isEqualTo(pages);
   }
 
   private static int[] withRows(Totals totals) {
@@ -53,5 +53,11 @@ class TotalsTest {
   private static Totals countsOf(int field) {
     return new Totals(
         List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())), 2);
+  }
+
+  private static long onlyResult(Totals totals) {
+    Vector result = new Vector(Field.BIGINT);
+    totals.drain(new int[] {0}, 1, List.of(result));
+    return result.value(0);
   }
 }
