@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Expression;
-import org.muster.core.plan.Literal;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
@@ -125,7 +124,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   /** Rows that an operator gives. */
-  sealed interface Computed extends Source permits Held, Pairs, Grouped {
+  sealed interface Computed extends Source permits Held, Produced, Grouped {
     /** Only an upper bound, unless it {@link #isCounted}. */
     long count();
 
@@ -206,6 +205,9 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     if (source instanceof Encoded encoded && encoded.codes instanceof Grouped grouped) {
       grouped.keep(Long.MAX_VALUE);
     }
+    if ((source instanceof Encoded encoded ? encoded.codes : source) instanceof Produced produced) {
+      produced.keep();
+    }
     return this;
   }
 
@@ -213,7 +215,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   public boolean supports(List<Expression> expressions) {
     return expressions.stream().allMatch(each -> Expressions.readsOnly(each, outputs.size()))
         && overSource(expressions).stream()
-            .allMatch(each -> Interpreter.supports(each, source.types(), readsLogs()));
+            .allMatch(each -> Interpreter.supports(each, source.types()));
   }
 
   public boolean supportsCondition(Expression condition) {
@@ -247,15 +249,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    * known.
    */
   public Pipeline besideUnknown(List<Type> types) {
-    List<Expression> nulls =
-        types.stream()
-            .map(
-                type ->
-                    Expression.newBuilder()
-                        .setType(type)
-                        .setLiteral(Literal.getDefaultInstance())
-                        .build())
-            .toList();
+    List<Expression> nulls = types.stream().map(Expressions::nullOf).toList();
     return new Pipeline(source, conditions, HashJoin.concat(outputs, nulls));
   }
 

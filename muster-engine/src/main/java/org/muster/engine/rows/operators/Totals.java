@@ -1,7 +1,9 @@
 package org.muster.engine.rows.operators;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Problem;
 import org.muster.engine.kernels.Accumulators;
@@ -33,13 +35,23 @@ public final class Totals {
    */
   record Step(Kind kind, int field, Field result, List<Field> distinct) {}
 
+  /** A measure that is no step. Its results are the fields from one to just before another. */
+  record Further(Supplier<Accumulator> maker, int first, int end) {}
+
   private final Total[] totals;
+  private final List<Further> further;
+  private final Accumulator[] accumulators;
+  private final List<Field> resultFields;
   private long[] rowCounts = {};
 
   /** Whether the rows that are being added have yet to be counted. */
   private boolean uncounted;
 
-  Totals(List<Step> steps, int groups) {
+  Totals(List<Step> steps, List<Further> further, List<Field> resultFields, int groups) {
+    this.further = further;
+    this.resultFields = resultFields;
+    accumulators = new Accumulator[further.size()];
+    Arrays.setAll(accumulators, measure -> further.get(measure).maker.get());
     totals = steps.stream().map(Total::new).toArray(Total[]::new);
     makeRoom(groups);
   }
@@ -50,6 +62,9 @@ public final class Totals {
       for (Total total : totals) {
         total.resize(rowCounts.length);
       }
+      for (Accumulator accumulator : accumulators) {
+        accumulator.resize(rowCounts.length);
+      }
     }
   }
 
@@ -58,6 +73,9 @@ public final class Totals {
     long bytes = (long) rowCounts.length * Long.BYTES * (1 + 2 * totals.length);
     for (Total total : totals) {
       bytes += total.firstOccurrences == null ? 0 : total.firstOccurrences.bytes();
+    }
+    for (Accumulator accumulator : accumulators) {
+      bytes += accumulator.bytes();
     }
     return bytes;
   }
@@ -71,6 +89,9 @@ public final class Totals {
       if (total.step.field >= 0) {
         total.add(groups, count, total.argument(groups, count, input), isOneGroup);
       }
+    }
+    for (Accumulator accumulator : accumulators) {
+      accumulator.add(groups, count, input);
     }
     if (isOneGroup) {
       rowCounts[groups[0]] += count;
@@ -93,12 +114,18 @@ public final class Totals {
   }
 
   /**
-   * Appends the results of the first {@code count} groups named, to one vector for each measure.
+   * Appends the results of the first {@code count} groups named, to the fields of the measures.
    * They must include all that have rows.
    */
   public void drain(int[] groups, int count, List<Vector> results) {
+    List<Vector> rest = new ArrayList<>(results);
+    for (int measure = accumulators.length - 1; measure >= 0; measure--) {
+      List<Vector> own = rest.subList(further.get(measure).first, further.get(measure).end);
+      accumulators[measure].drain(groups, count, own);
+      own.clear();
+    }
     for (int measure = 0; measure < totals.length; measure++) {
-      totals[measure].drain(groups, count, results.get(measure));
+      totals[measure].drain(groups, count, rest.get(measure));
     }
     Accumulators.clear(groups, count, rowCounts);
     forgetValues();
