@@ -33,7 +33,7 @@ import org.muster.engine.run.AfterExchange.Received;
  */
 final class SlicedStage {
   /** With fewer, starting the operators anew for each slice begins to show. */
-  private static final int ROWS_IN_A_SLICE = Integer.getInteger("slice", 100_000);
+  private static final int ROWS_IN_A_SLICE = 100_000;
 
   /** Each slice reads all the broadcast rows, so it should have so many times more of its own. */
   private static final int ROWS_PER_BROADCAST_ROW = 4;
