@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListReference;
@@ -80,11 +81,27 @@ public final class Planner {
       Instant asOf,
       CostEstimator estimator,
       PassPlanner passes) {
+    return firstPass(sql, attachments, asOf, estimator, passes, _ -> {});
+  }
+
+  /** The same, and shows the reader the statement's tree as it was written. */
+  public Pass firstPass(
+      String sql,
+      Attachments attachments,
+      Instant asOf,
+      CostEstimator estimator,
+      PassPlanner passes,
+      Consumer<QueryTree> reader) {
     return read(
         sql,
         (statement, kind) ->
             firstPass(
-                statement, kind, attachments, asOf, estimator, passes, Distributor::distribute));
+                bind(statement, asOf, attachments, reader),
+                kind,
+                asOf,
+                estimator,
+                passes,
+                Distributor::distribute));
   }
 
   /**
@@ -92,14 +109,17 @@ public final class Planner {
    * #firstPass} does.
    */
   public Plan planLocally(
-      String sql, Attachments attachments, Instant asOf, CostEstimator estimator) {
+      String sql,
+      Attachments attachments,
+      Instant asOf,
+      CostEstimator estimator,
+      Consumer<QueryTree> reader) {
     return read(
             sql,
             (statement, kind) ->
                 firstPass(
-                    statement,
+                    bind(statement, asOf, attachments, reader),
                     kind,
-                    attachments,
                     asOf,
                     estimator,
                     PassPlanner.NEVER,
@@ -133,15 +153,21 @@ public final class Planner {
     }
   }
 
+  private static QueryTree bind(
+      Syntax statement, Instant asOf, Attachments attachments, Consumer<QueryTree> reader) {
+    QueryTree bound = QueryBinder.bind(statement, asOf, attachments);
+    reader.accept(bound);
+    return bound;
+  }
+
   private Pass firstPass(
-      Syntax statement,
+      QueryTree bound,
       Request.Kind kind,
-      Attachments attachments,
       Instant asOf,
       CostEstimator estimator,
       PassPlanner passes,
       Function<QueryTree, Plan> distributor) {
-    QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
+    QueryTree query = Optimizer.prepare(bound);
     Plan plan = checked(distributor.apply(Optimizer.optimize(query)));
     var question = new PassPlanner.Question(query, plan, estimator, asOf);
     Function<Plan, List<String>> explain =

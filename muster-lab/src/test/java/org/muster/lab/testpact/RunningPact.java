@@ -7,6 +7,9 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -44,6 +47,11 @@ public final class RunningPact implements BeforeAllCallback, AfterEachCallback, 
 
   public PactSite site(int number) {
     return get().site(number);
+  }
+
+  public static Connection connect(PactSite site, String token) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + site.sqlAddress() + "/muster", "any", token);
   }
 
   /** One counter, summed over the sites that are given. */

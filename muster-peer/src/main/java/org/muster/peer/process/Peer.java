@@ -215,6 +215,7 @@ final class Peer implements Closeable {
   private LocalInquiry.Site ownLogs(ProtocolStack stack, StatisticsCache statistics) {
     return new LocalInquiry.Site(
         configuration.site(),
+        stack.overlay()::roster,
         loop,
         resources,
         engine,
