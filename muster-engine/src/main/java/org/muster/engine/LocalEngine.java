@@ -174,11 +174,8 @@ public final class LocalEngine implements Engine {
   }
 
   private Computation computation(Query query, Workspace workspace) {
-    return new Computation(query,
-        new QueryLists(query, workers.lists()),
-        workspace,
-        workers.spool(),
-        planCounts);
+    return new Computation(
+        query, new QueryLists(query, workers.lists()), workspace, workers.spool(), planCounts);
   }
 
   private <T> Cancellable queue(

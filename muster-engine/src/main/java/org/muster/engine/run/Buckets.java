@@ -1,6 +1,5 @@
 package org.muster.engine.run;
 
-import org.muster.core.query.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,6 +7,7 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Batch;
 import org.muster.core.query.Layout;
+import org.muster.core.query.Query;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.packing.Batches;
 import org.muster.engine.rows.packing.HashPartitioner;
@@ -25,12 +25,13 @@ record Buckets(int count) {
   /** A query seldom has more partitions than cells, and hardly ever four times as many. */
   private static final int SPARE_BITS = 2;
 
-/** Fewer rows may not be split at all, and pack better together. */
+  /** Fewer rows may not be split at all, and pack better together. */
   private static final long LEAST_ROWS = 100_000;
 
   /** Each doubling of the buckets adds a bit to every row, and doubles what a reducer merges. */
   static Buckets of(Query query) {
-    return new Buckets(1 << (Math.clamp(query.getCellBits(), 0, MOST_BITS - SPARE_BITS) + SPARE_BITS));
+    return new Buckets(
+        1 << (Math.clamp(query.getCellBits(), 0, MOST_BITS - SPARE_BITS) + SPARE_BITS));
   }
 
   static boolean suit(Exchange exchange, Batches received) {

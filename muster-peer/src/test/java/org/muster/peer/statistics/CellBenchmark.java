@@ -36,9 +36,10 @@ import org.muster.testkit.synthetic.LogDesign;
  * with a peer's JVM options.
  *
  * <p>Arguments: the recording's folder; {@code flooded} or {@code calm}; the number of aggregators
- * that share the sites; the number of partitions; and a pattern for the shapes. {@code -DcellBits=6} deals the merged rows as a pact of 64 cells does. {@code -Deach=true}
- * also prints a hash of each answer, by which two builds can be compared. It is off to keep the
- * report short. See journal/merging-kernels.md.
+ * that share the sites; the number of partitions; and a pattern for the shapes. {@code
+ * -DcellBits=6} deals the merged rows as a pact of 64 cells does. {@code -Deach=true} also prints a
+ * hash of each answer, by which two builds can be compared. It is off to keep the report short. See
+ * journal/merging-kernels.md.
  */
 public final class CellBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -97,7 +98,7 @@ public final class CellBenchmark {
   private void run(RecordedCell cell, boolean flooded, int aggregators, String pattern)
       throws IOException {
     List<String> shapes = cell.shapes();
- int cellBits = Integer.getInteger("cellBits", Integer.numberOfTrailingZeros(aggregators));
+    int cellBits = Integer.getInteger("cellBits", Integer.numberOfTrailingZeros(aggregators));
     Map<String, Bill> bills = new TreeMap<>();
     // The first passes only warm the machine up.
     for (int number = -shapes.size() / 4; number < shapes.size(); number++) {

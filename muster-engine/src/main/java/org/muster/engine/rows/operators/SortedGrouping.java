@@ -32,14 +32,14 @@ public final class SortedGrouping {
   private final int[] sortedBy;
   private final List<DistinctCount> distinctCounts;
   private final RowOrder order = new RowOrder();
- private final Totals totals;
- private int[] everyGroup = {};
+  private final Totals totals;
+  private int[] everyGroup = {};
 
   private SortedGrouping(
       Combiner combiner, int[] keys, int[] sortedBy, List<DistinctCount> distinctCounts) {
     this.combiner = combiner;
     totals = combiner.totals(0);
- this.keys = keys;
+    this.keys = keys;
     this.sortedBy = sortedBy;
     this.distinctCounts = distinctCounts;
   }
@@ -101,10 +101,11 @@ public final class SortedGrouping {
       totals.makeRoom(everyGroup.length);
     }
     totals.add(groups.groupOfRow(), rows.size(), new Rows(withMarks));
-    totals.drain(everyGroup, groups.count(), result.vectors().subList(keys.length, result.vectors().size()));
+    totals.drain(
+        everyGroup, groups.count(), result.vectors().subList(keys.length, result.vectors().size()));
   }
 
-private Vector mark(DistinctCount count, Rows rows) {
+  private Vector mark(DistinctCount count, Rows rows) {
     count.marks.clear();
     count.marks.grow(rows.size());
     long[] marks = count.marks.values();
