@@ -1,10 +1,13 @@
 package org.muster.engine.kernels;
 
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.SplitMix;
 
 /** Hashes keys and deals their rows to partitions, in the same way at every peer. */
 public final class Dealing {
-  private Dealing() {}
+  private static final long OF_NULL = 0x6e756c6c6e756c6cL;
+
+ private Dealing() {}
 
   /** Takes one more value of a key into the hash of those before it. */
   public static long include(long hash, long value) {
@@ -15,6 +18,13 @@ public final class Dealing {
   public static void include(long[] hashes, long[] values, int count) {
     for (int row = 0; row < count; row++) {
       hashes[row] = include(hashes[row], values[row]);
+    }
+  }
+
+  public static void include(long[] hashes, long[] values, boolean @Nullable [] nulls, long @Nullable [] carries, int count) {
+    for (int row = 0; row < count; row++) {
+      long whole = values[row] + (carries == null ? 0 : 31 * carries[row]);
+      hashes[row] = include(hashes[row], nulls != null && nulls[row] ? OF_NULL : whole);
     }
   }
 

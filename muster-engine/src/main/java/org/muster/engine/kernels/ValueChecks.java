@@ -23,6 +23,14 @@ public final class ValueChecks {
     return zeros;
   }
 
+  public static long sumOfLookUps(long[] places, boolean @Nullable [] nulls, int count, int[] table) {
+    long sum = 0;
+    for (int row = 0; row < count; row++) {
+      sum += nulls != null && nulls[row] ? 0 : table[(int) places[row]];
+    }
+    return sum;
+  }
+
   /** The first row from this one whose value is negative, or is no multiple of the divisor. */
   public static int firstIndivisible(long[] values, int from, int count, long divisor) {
     int row = from;

@@ -34,6 +34,12 @@ public final class ValueCopies {
     }
   }
 
+  public static void lookUp(long[] places, int count, long[] table, long[] target) {
+    for (int row = 0; row < count; row++) {
+      target[row] = table[(int) places[row]];
+    }
+  }
+
   /**
    * Replaces places by what a memo has for them, and returns the first row for which it has
    * nothing. The memo's length is a power of two. A place's entry is at its low bits, and holds the

@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Type;
@@ -50,14 +51,17 @@ public enum Field {
 
   /** Where the fields of the given columns are among the fields of all. */
   public static int[] positions(List<Type> types, List<Integer> columns) {
-    List<Integer> positions = new ArrayList<>();
+    int[] starts = new int[types.size() + 1];
+    for (int column = 0; column < types.size(); column++) {
+      starts[column + 1] = starts[column] + of(types.get(column)).size();
+    }
+    IntArrayList positions = new IntArrayList();
     for (int column : columns) {
       QueryException.checkPlan(column >= 0 && column < types.size(), "no such key");
-      int first = of(types.subList(0, column)).size();
-      for (int part = 0; part < of(types.get(column)).size(); part++) {
-        positions.add(first + part);
+      for (int field = starts[column]; field < starts[column + 1]; field++) {
+        positions.add(field);
       }
     }
-    return positions.stream().mapToInt(Integer::intValue).toArray();
+    return positions.toIntArray();
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.engine.run;
 
+import org.muster.engine.rows.HeapPeak;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -57,8 +58,8 @@ interface SliceOutput {
     private final int exchange;
 
     private final Reduction reduction;
-    private Rows kept;
-    private long reservedBytes;
+    private final HeapPeak room;
+ private Rows kept;
 
     private Leaders(Reduction original, Target target, Relation sort, List<Type> types) {
       this.target = target;
@@ -66,7 +67,8 @@ interface SliceOutput {
       this.types = types;
       exchange = original.plan().getExchangesCount();
       reduction = original.with(Exchange.newBuilder().addAllTypes(types).build());
-      kept = Rows.empty(Field.of(types));
+      room = new HeapPeak(reduction.heap());
+ kept = Rows.empty(Field.of(types));
     }
 
     @Override
@@ -76,8 +78,7 @@ interface SliceOutput {
 
     @Override
     public void endSlice() throws SQLException {
-      reduction.heap().requireHeap(Math.max(0, kept.bytes() - reservedBytes), 1);
-      reservedBytes = Math.max(reservedBytes, kept.bytes());
+      room.reach(kept.bytes());
       if (kept.size() > Math.max(FEW_ROWS, 2 * sort.getSort().getLimit())) {
         Rows fewer = Rows.empty(Field.of(types));
         rank(new Target(sort, types, fewer::append));

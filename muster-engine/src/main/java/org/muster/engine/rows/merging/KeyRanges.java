@@ -1,5 +1,6 @@
 package org.muster.engine.rows.merging;
 
+import org.muster.engine.rows.HeapPeak;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -14,7 +15,10 @@ import org.muster.engine.rows.ordering.RowKey;
  * key is in two ranges, so each range can be worked on alone, inside the processor's cache.
  */
 public final class KeyRanges {
-  /** An input is taken in steps of this share of a range. Finer steps make ranges more even. */
+  /** With the room for sorting them, about so many stay in a processor's second cache. */
+ public static final int ROWS_IN_CACHE = 8_192;
+
+ /** An input is taken in steps of this share of a range. Finer steps make ranges more even. */
   private static final int STEPS_IN_A_RANGE = 32;
 
   /** A range's vectors grow by doubling, and it is sorted and copied once. */
@@ -29,11 +33,12 @@ public final class KeyRanges {
   private final List<Rows> targets = new ArrayList<>();
   private final int leastRows;
   private final Heap heap;
-  private long reservedBytes;
+  private final HeapPeak room;
 
   public KeyRanges(int leastRows, Heap heap) {
     this.leastRows = leastRows;
     this.heap = heap;
+ room = new HeapPeak(heap);
   }
 
   /**
@@ -95,10 +100,7 @@ public final class KeyRanges {
       bytes +=
           ROOM_FOR_EACH_BYTE * target.usedBytes() + (long) SORTING_BYTES_PER_ROW * target.size();
     }
-    if (bytes > reservedBytes) {
-      heap.requireHeap(bytes - reservedBytes, 1);
-      reservedBytes = bytes;
-    }
+    room.reach(bytes);
   }
 
   private final class Cursor {

@@ -22,9 +22,6 @@ import org.muster.engine.rows.packing.Batches;
  * OutOfOrderException}, or as {@link KeyRanges#advance} does.
  */
 public final class MergedRuns extends AbstractIterator<Rows> {
-  /** With the room for sorting them, about so many stay in a processor's second cache. */
-  private static final int ROWS_IN_A_RANGE = 8_192;
-
   private final Optional<SortedGrouping> grouping;
   private final int[] sortedBy;
   private final RowOrder order = new RowOrder();
@@ -42,7 +39,7 @@ public final class MergedRuns extends AbstractIterator<Rows> {
     sortedBy =
         Field.positions(exchange.getTypesList(), RowOrder.columnsOf(exchange).subList(0, keys));
     check = new OrderCheck(sortedBy, true);
-    ranges = new KeyRanges(ROWS_IN_A_RANGE, heap);
+    ranges = new KeyRanges(KeyRanges.ROWS_IN_CACHE, heap);
     range = ranges.add(batches.readEach(), batches.fields(), sortedBy, false);
     sorted = Rows.empty(batches.fields());
   }

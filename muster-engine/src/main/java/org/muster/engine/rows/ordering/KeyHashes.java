@@ -16,7 +16,7 @@ import org.muster.engine.rows.Vector;
  * Hashes keys the same way at every peer. Changing it would split equal keys between partitions.
  */
 public final class KeyHashes {
-  private static final long OF_NULL = 0x6e756c6c6e756c6cL;
+  
 
   private final int[] keys;
   private final boolean byPrefix;
@@ -92,15 +92,12 @@ public final class KeyHashes {
     long[] values = comparable(vector);
     if (vector.nulls() == null && vector.carries() == null) {
       Dealing.include(hashes, values, vector.size());
-      return;
-    }
-    for (int row = 0, count = vector.size(); row < count; row++) {
-      long value = vector.isNull(row) ? OF_NULL : values[row] + 31 * vector.carry(row);
-      hashes[row] = Dealing.include(hashes[row], value);
+    } else {
+      Dealing.include(hashes, values, vector.nulls(), vector.carries(), vector.size());
     }
   }
 
-  private static boolean isOneNumber(Vector vector) {
+private static boolean isOneNumber(Vector vector) {
     return vector.repeats() && vector.field() != Field.DOUBLE;
   }
 
@@ -114,24 +111,15 @@ public final class KeyHashes {
     if (vector.field() != Field.VARCHAR && vector.field() != Field.DOUBLE) {
       return vector.values();
     }
-    long[] texts =
-        vector.dictionary().stream()
-            .mapToLong(
-                text ->
-                    Hashing.farmHashFingerprint64()
-                        .hashString(text, StandardCharsets.UTF_8)
-                        .asLong())
-            .toArray();
+    long[] values = vector.values();
     long[] numbers = new long[vector.size()];
-    for (int row = 0; row < numbers.length; row++) {
-      long value = vector.values()[row];
-      if (vector.field() == Field.DOUBLE) {
-        // Adding zero turns -0 into 0, and the conversion makes all NaNs one.
-        numbers[row] = Double.doubleToLongBits(Double.longBitsToDouble(value) + 0.0);
-      } else if (!vector.isNull(row)) {
-        numbers[row] = texts[(int) value];
-      }
+    if (vector.field() == Field.DOUBLE) {
+      // Adding zero turns -0 into 0, and the conversion makes all NaNs one.
+      Arrays.setAll(numbers, row -> Double.doubleToLongBits(Double.longBitsToDouble(values[row]) + 0.0));
+    } else if (!vector.dictionary().isEmpty()) {
+      long[] texts = vector.dictionary().stream().mapToLong(text -> Hashing.farmHashFingerprint64().hashString(text, StandardCharsets.UTF_8).asLong()).toArray();
+      ValueCopies.lookUp(values, numbers.length, texts, numbers);
     }
-    return numbers;
+return numbers;
   }
 }

@@ -62,7 +62,7 @@ final class BatchReader extends AbstractIterator<Rows> {
 
   private void read(Vector vector, int count) throws IOException {
     int flags = in.readUInt32();
-    long[] marks = (flags & BatchWriter.HAS_NULLS) == 0 ? null : readNumbers(count);
+    long[] marks = (flags & BatchWriter.HAS_NULLS) == 0 ? null : packing.read(in, count);
     int present = marks == null ? count : ValueChecks.countZeros(marks, count);
     if (vector.field() == Field.VARCHAR) {
       int texts = in.readUInt32();
@@ -82,17 +82,11 @@ final class BatchReader extends AbstractIterator<Rows> {
       ValueCopies.spreadOut(vector.values(), present, marks, count, vector.allNulls());
     }
     if ((flags & BatchWriter.HAS_CARRIES) != 0) {
-      long[] carries = readNumbers(count);
+      long[] carries = packing.read(in, count);
       for (int row = 0; row < count; row++) {
         vector.setCarry(row, carries[row]);
       }
     }
-  }
-
-  private long[] readNumbers(int count) throws IOException {
-    Vector numbers = new Vector(Field.BIGINT);
-    packing.read(in, numbers, count);
-    return numbers.values();
   }
 
   private static void checkRange(Vector vector) {

@@ -156,20 +156,15 @@ public final class BatchWriter {
     boolean[] nulls = vector.nulls();
     long[] carries = vector.carries();
     long[] values = vector.values();
-    long[] marks = new long[nulls == null ? 0 : vector.size()];
-    int present = vector.size();
-    if (nulls != null) {
-      ValueCopies.toNumbers(nulls, marks.length, marks);
-      present = ValueCopies.closeUp(values, marks, marks.length);
-    }
-    boolean hasNulls = nulls != null;
-    long unit = vector.field() == Field.TIMESTAMP ? commonDivisor(values, present) : 1;
+    long[] marks = nulls == null ? null : packing.marksOf(nulls, vector.size());
+    int present = marks == null ? vector.size() : ValueCopies.closeUp(values, marks, vector.size());
+long unit = vector.field() == Field.TIMESTAMP ? commonDivisor(values, present) : 1;
     out.writeUInt32NoTag(
-        (hasNulls ? HAS_NULLS : 0)
+        (marks == null ? 0 : HAS_NULLS)
             | (carries == null ? 0 : HAS_CARRIES)
             | (unit > 1 ? HAS_UNIT : 0));
-    if (hasNulls) {
-      packing.write(marks, marks.length, out);
+    if (marks != null) {
+      packing.write(marks, vector.size(), out);
     }
 
     if (vector.field() == Field.VARCHAR) {

@@ -1,5 +1,7 @@
 package org.muster.engine.rows.packing;
 
+import org.muster.engine.rows.Field;
+import org.muster.engine.kernels.ValueCopies;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -19,7 +21,8 @@ import org.muster.engine.rows.Vector;
 public final class NumberPacking {
   private final NumberEncoder encoder = new NumberEncoder();
   private final NumberDecoder decoder = new NumberDecoder();
-  private long[] words = {};
+  private final Vector marks = new Vector(Field.BIGINT);
+ private long[] words = {};
   private byte[] bytes = {};
   private LongBuffer bytesAsWords = LongBuffer.allocate(0);
 
@@ -35,10 +38,25 @@ public final class NumberPacking {
     out.writeRawBytes(bytes, 0, Math.ceilDiv(bits, Byte.SIZE));
   }
 
+  /** One for each NULL, and zero for the others. The next call overwrites the result. */
+  long[] marksOf(boolean[] nulls, int count) {
+    marks.clear();
+    marks.grow(count);
+    ValueCopies.toNumbers(nulls, count, marks.values());
+    return marks.values();
+  }
+
   /** Stands for any number of this value. */
   static void writeRepeated(long value, CodedOutputStream out) throws IOException {
     out.writeUInt32NoTag(0);
     out.writeSInt64NoTag(value);
+  }
+
+  /** The next call overwrites the result. */
+  long[] read(CodedInputStream in, int count) throws IOException {
+    marks.clear();
+    read(in, marks, count);
+    return marks.values();
   }
 
   /** The vector must be empty. */

@@ -1,6 +1,6 @@
 package org.muster.engine.rows.screening;
 
-import org.muster.engine.rows.Field;
+import org.muster.engine.kernels.ValueChecks;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
@@ -25,8 +25,9 @@ public final class UnpackedSize implements RowSink {
   public static long of(Rows run) {
     long bytes = (long) run.size() * Math.max(LEAST_ROW_BYTES, Long.BYTES * run.vectors().size());
     for (Vector vector : run.vectors()) {
-      for (int row = 0; vector.field() == Field.VARCHAR && row < vector.size(); row++) {
-        bytes += vector.isNull(row) ? 0 : vector.text(row).length();
+      if (!vector.dictionary().isEmpty()) {
+        int[] lengths = vector.dictionary().stream().mapToInt(String::length).toArray();
+        bytes += ValueChecks.sumOfLookUps(vector.values(), vector.nulls(), vector.size(), lengths);
       }
     }
     return bytes;

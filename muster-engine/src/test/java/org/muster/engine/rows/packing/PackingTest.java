@@ -1,9 +1,13 @@
 package org.muster.engine.rows.packing;
 
+import com.google.common.hash.Hashing;
+import org.muster.engine.rows.ordering.RowOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.common.hash.Hasher;
+import org.muster.engine.rows.RandomRows;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -88,6 +92,37 @@ class PackingTest {
       }
     }
     assertThat(rejected).isPositive();
+  }
+
+  /** Audit logs hold digests of packed rows, which a replay must give again. */
+  @Test
+  void theBytesAreThoseOfTheFirstRelease() {
+    Hasher digest = Hashing.sha256().newHasher();
+    for (int round = 0; round < 300; round++) {
+      digest.putBytes(BatchWriter.pack(RandomRows.draw(random, 1 + random.nextInt(5000))).getData().toByteArray());
+    }
+    assertThat(digest.hash()).hasToString("1f9d761c43c40a185d8c4e619c52fa2f86e0cf692d540f7a2d037fd565ef4415");
+  }
+
+  @Test
+  void theBytesDoNotDependOnWhereRunsEnd() {
+    Exchange exchange = Exchange.newBuilder().addAllTypes(RandomRows.TYPES).build();
+    for (int round = 0; round < 30; round++) {
+      Rows rows = RandomRows.draw(random, 7000);
+      int[] order = new RowOrder().sort(rows, RowOrder.fieldsOf(exchange));
+      Packer whole = new Packer(0, exchange, false, new OutputBudget(null));
+      Packer inRuns = new Packer(0, exchange, false, new OutputBudget(null));
+      Rows run = Rows.empty(rows.fields());
+
+      whole.accept(rows);
+      for (int from = 0; from < rows.size(); from += run.size()) {
+        run.clear();
+        run.append(rows, order, from, Math.min(rows.size(), from + random.nextInt(3000)));
+        inRuns.accept(run);
+      }
+
+      assertThat(inRuns.finish()).isEqualTo(whole.finish());
+    }
   }
 
   private Batch addresses(int count) {

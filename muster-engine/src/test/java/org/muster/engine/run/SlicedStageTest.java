@@ -1,0 +1,136 @@
+package org.muster.engine.run;
+
+import java.util.ArrayList;
+import org.muster.core.query.Batch;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.core.query.Bundle;
+import org.muster.core.plan.Exchange;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import com.google.common.collect.ImmutableList;
+import java.time.Instant;
+import org.muster.core.query.Layout;
+import java.util.List;
+import org.muster.core.memory.MemoryAccount;
+import org.muster.engine.rows.packing.OutputBudget;
+import org.muster.engine.rows.packing.Packer;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.muster.core.plan.Plan;
+import org.muster.sql.Planner;
+import java.util.Random;
+import org.muster.engine.rows.Rows;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Type;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.duckdb.Workspace;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.muster.engine.rows.packing.Spools;
+
+/** A stage that runs in slices gives what DuckDB gives for all its rows at once. */
+class SlicedStageTest {
+  private static final int SITES = 3;
+  private static final int ROWS_OF_A_SITE = 70_000;
+  private static final Layout ONE_PARTITION = Layout.newBuilder().setPartitions(1).build();
+
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT src_ip, sum(bytes) + 1 FROM flows GROUP BY 1 ORDER BY sum(bytes) DESC, 1 LIMIT 15000",
+        "SELECT count(*), sum(n * n) FROM (SELECT count(*) AS n FROM firewall GROUP BY rule, src_port) g",
+        """
+        SELECT n, count(*) FROM (SELECT count(DISTINCT dst_port) AS n FROM flows GROUP BY src_ip) g
+        GROUP BY 1 ORDER BY 1""",
+        "SELECT count(*) FROM (SELECT src_ip FROM flows EXCEPT SELECT dst_ip FROM firewall) g",
+        """
+        SELECT count(*), sum(bytes) FROM flows f
+        WHERE EXISTS (SELECT 1 FROM blocklist b WHERE ip_in(f.src_ip, b.network))"""
+      })
+  void inAnyOrderAndWithAnyRoom(String sql, @TempDir Path folder) throws SQLException {
+    Plan plan = new Planner().plan(sql, Instant.EPOCH);
+    List<List<HeldRows>> sites = Stream.generate(() -> rowsOfASite(plan)).limit(SITES).toList();
+    try (DuckDbAlone duckDb = new DuckDbAlone(folder.resolve("reference"))) {
+      String expected = duckDb.finish(plan, sites);
+
+      assertThat(answer(plan, sites, 1, 100 << 20, folder)).as("sorted").isEqualTo(expected);
+      assertThat(answer(plan, sites, 3, 100 << 20, folder)).as("in runs").isEqualTo(expected);
+      assertThat(answer(plan, sites, 1, 2 << 20, folder)).as("with no room").isEqualTo(expected);
+    }
+  }
+
+  /** Each site is a cell of its own, and sorts its rows in so many runs. */
+  private static String answer(Plan plan, List<List<HeldRows>> sites, int runs, long heapBytes, Path folder) throws SQLException {
+    List<Bundle> inbox = new ArrayList<>();
+    sites.forEach(site -> inbox.add(packed(plan, site, runs)));
+    try (Workspace workspace = new Workspace(folder, MemoryAccount.alone(heapBytes))) {
+      Computation computation = new Computation(plan, workspace, Spools.TEMPORARY);
+      for (int stage = 1; stage < plan.getStagesCount() - 1; stage++) {
+        inbox.addAll(computation.reduce(stage, inbox, ONE_PARTITION));
+        workspace.tidy();
+      }
+      return computation.finish(inbox, 0).toStringUtf8();
+    }
+  }
+
+  private static Bundle packed(Plan plan, List<HeldRows> site, int runs) {
+    List<Batch> batches = new ArrayList<>();
+    for (int number = 0; number < site.size(); number++) {
+      Packer packer = new Packer(number, plan.getExchanges(number), false, new OutputBudget(null));
+      for (Rows rows : ImmutableList.copyOf(site.get(number).read())) {
+        for (int run = 0; run < runs; run++) {
+          Rows part = Rows.empty(rows.fields());
+          part.append(rows, rows.size() * run / runs, rows.size() * (run + 1) / runs);
+          packer.accept(part);
+        }
+      }
+      batches.add(packer.finish());
+    }
+    return Batches.bundle(batches);
+  }
+
+  private List<HeldRows> rowsOfASite(Plan plan) {
+    List<HeldRows> exchanges = new ArrayList<>();
+    for (Exchange exchange : plan.getExchangesList()) {
+      boolean isSent = exchange.getStage() == 0 && exchange.getDistribution() == Exchange.Distribution.HASH;
+      exchanges.add(
+          isSent
+              ? HeldRows.of(new Rows(exchange.getTypesList().stream().flatMap(this::column).toList()))
+              : new HeldRows());
+    }
+    return exchanges;
+  }
+
+  /**
+   * Addresses and networks crowd a few thousand prefixes of each family, so a cut inside a prefix
+   * would part some that match.
+   */
+  private Stream<Vector> column(Type type) {
+    List<Vector> fields = Rows.empty(Field.of(type)).vectors();
+    fields.forEach(field -> field.grow(ROWS_OF_A_SITE));
+    Vector first = fields.getFirst();
+    for (int row = 0; row < ROWS_OF_A_SITE; row++) {
+      if (fields.size() > 1) {
+        boolean isIpv4 = random.nextBoolean();
+        boolean isNetwork = type.getKind() == Type.Kind.CIDR;
+        long prefix = random.nextInt(isNetwork ? 1900 : 2000);
+        long host = isNetwork ? 0 : random.nextInt(100);
+        first.values()[row] = isIpv4 ? 4 : 6;
+        fields.get(1).values()[row] = isIpv4 ? 0 : (prefix - 1000) << 16 | host;
+        fields.get(2).values()[row] = isIpv4 ? prefix << 12 | host : 0;
+        if (isNetwork) {
+          fields.get(3).values()[row] = isIpv4 ? 20 : 48;
+        }
+      } else if (type.getNullable() && random.nextInt(20) == 0) {
+        first.setNull(row);
+      } else {
+        first.values()[row] = first.field() == Field.VARCHAR ? first.intern("t" + random.nextInt(12)) : 1 + random.nextInt(30_000);
+      }
+    }
+    return fields.stream();
+  }
+}
