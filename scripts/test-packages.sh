@@ -17,6 +17,7 @@ test_packages=(
   prometheus:promtool  # scrapes a peer, and checks the alert rules
   python3:python3  # for checks/
   'python3-psycopg:/usr/lib/python3/dist-packages/psycopg/__init__.py'  # a real PostgreSQL client
+  'rsyslog-gnutls:/usr/lib/*/rsyslog/lmnsd_gtls.so'  # a real sender of syslog over TLS
   shellcheck:shellcheck
   softflowd:softflowd  # a real NetFlow exporter
   tmux:tmux            # a real terminal for the shell
@@ -40,5 +41,14 @@ install_test_packages() {
   fi
   echo "Some tests need programs that are missing here. On Debian, this installs them:" >&2
   echo "  sudo apt-get update && sudo apt-get install --no-install-recommends ${missing[*]}" >&2
+  return 1
+}
+
+# Debian's SQLAlchemy is too old to know psycopg 3, so these come from conda-forge.
+install_python_clients() {
+  local folder=$HOME/.cache/muster/python-clients clients=(asyncpg pandas psycopg psycopg2 'sqlalchemy>=2.1')
+  [ ! -x "$folder/bin/python" ] || return 0
+  command -v micromamba >/dev/null && micromamba create -y -p "$folder" -c conda-forge "${clients[@]}" >/dev/null && return 0
+  echo "One test needs Python with ${clients[*]}. Install micromamba, or make a virtual environment with them in $folder" >&2
   return 1
 }

@@ -51,15 +51,15 @@ public enum Field {
 
   /** Where the fields of the given columns are among the fields of all. */
   public static int[] positions(List<Type> types, List<Integer> columns) {
-    int[] starts = new int[types.size() + 1];
+    int[] firsts = new int[types.size() + 1];
     for (int column = 0; column < types.size(); column++) {
-      starts[column + 1] = starts[column] + of(types.get(column)).size();
+      firsts[column + 1] = firsts[column] + of(types.get(column)).size();
     }
     IntArrayList positions = new IntArrayList();
     for (int column : columns) {
       QueryException.checkPlan(column >= 0 && column < types.size(), "no such key");
-      for (int field = starts[column]; field < starts[column + 1]; field++) {
-        positions.add(field);
+      for (int position = firsts[column]; position < firsts[column + 1]; position++) {
+        positions.add(position);
       }
     }
     return positions.toIntArray();

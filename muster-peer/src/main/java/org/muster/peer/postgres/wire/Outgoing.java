@@ -20,6 +20,7 @@ public final class Outgoing {
     CLOSED('3'),
     NO_DATA('n'),
     EMPTY_QUERY('I'),
+    COPY_DONE('c'),
     SUSPENDED('s');
 
     private final char type;
@@ -35,7 +36,7 @@ public final class Outgoing {
   private final DataOutputStream output;
 
   public Outgoing(OutputStream output) {
-    this.output = new DataOutputStream(new BufferedOutputStream(output));
+    this.output = new DataOutputStream(new BufferedOutputStream(output, 32 << 10));
   }
 
   public void signal(Signal signal) throws IOException {
@@ -95,7 +96,7 @@ public final class Outgoing {
 
   public void row(List<@Nullable String> values, List<ResultColumn> fields, Formats formats)
       throws IOException {
-    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    ByteArrayDataOutput body = ByteStreams.newDataOutput(16 * values.size());
     body.writeShort(values.size());
     for (int index = 0; index < values.size(); index++) {
       String value = values.get(index);
@@ -111,6 +112,21 @@ public final class Outgoing {
       }
     }
     send('D', body);
+  }
+
+  /** Announces a COPY of so many columns, all as text. */
+  public void beginCopy(int columns) throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.writeByte(0);
+    body.writeShort(columns);
+    body.write(new byte[Short.BYTES * columns]);
+    send('H', body);
+  }
+
+  public void copyLine(String line) throws IOException {
+    ByteArrayDataOutput body = ByteStreams.newDataOutput();
+    body.write(line.getBytes(UTF_8));
+    send('d', body);
   }
 
   public void complete(String tag) throws IOException {

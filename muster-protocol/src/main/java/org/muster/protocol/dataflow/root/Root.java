@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -14,6 +15,7 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
+import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -29,6 +31,7 @@ import org.muster.protocol.dataflow.wire.Ending;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Seal;
+import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.dataflow.wire.Timetable;
 
 /**
@@ -74,6 +77,13 @@ final class Root implements Cancellable {
    */
   private static final double CUT_OFF_SHARE = 0.75;
 
+  /**
+   * The root goes on without newly silent sites if they are at most this share of the sealed ones.
+   * In a large pact some site has always just stalled. When many are silent, a busy machine is the
+   * likelier cause, and in a small pact each site matters more.
+   */
+  private static final double FEW_SILENT = 0.003;
+
   /** Packing may always take this long before the root asks for a backup. */
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
 
@@ -91,12 +101,14 @@ final class Root implements Cancellable {
   private final Speculation forAggregators;
   private final Speculation forReducers;
   private final VanishedSites vanished;
+  private final Turn turn;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
   private @Nullable Shuffle shuffle;
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
+  private boolean hasLeftQueue;
   private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
@@ -119,6 +131,7 @@ final class Root implements Cancellable {
 
     this.mayResign = request.getMayResign();
     this.forAggregators = new Speculation(job, timetable.replyBy());
+    this.turn = new Turn(job, timetable);
     this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
   }
@@ -161,8 +174,7 @@ final class Root implements Cancellable {
         pack(result.get());
       } else if (mayResign && isCutOff()) {
         finish(RESIGNATION);
-      } else if (isOverloaded()) {
-        turnAway();
+      } else if (turnAwayIfHopeless()) {
         return;
       } else {
         lead();
@@ -215,17 +227,26 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING
-        && (groups.stream().noneMatch(GroupTracker::isAwaited)
-            || job.hasReached(timetable.chooseBy()))) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
+  }
+
+  private boolean awaitsOnlyAFewSilentSites() {
+    IntSummaryStatistics silent =
+        groups.stream()
+            .filter(GroupTracker::isAwaited)
+            .mapToInt(GroupTracker::newlySilent)
+            .summaryStatistics();
+    return silent.getMin() > 0 && silent.getSum() <= FEW_SILENT * sitesOf(offers());
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
+    turn.miss(choice.count(MissingSite.Reason.LATE)).ifPresent(this::leaveQueue);
     if (objection.isPresent()) {
+      leaveQueue(Standing.SET_ASIDE);
 
       if (job.hasReached(timetable.coverBy()) || choice.isHopeless(query.getTerms())) {
         finish(choice.refusal(objection.get()));
@@ -279,8 +300,11 @@ final class Root implements Cancellable {
   }
 
   private double shareOf(List<Choice.Offer> offers) {
-    return offers.stream().mapToDouble(offer -> offer.attempt().covered()).sum()
-        / context.addressed(query).size();
+    return (double) sitesOf(offers) / context.addressed(query).size();
+  }
+
+  private static int sitesOf(List<Choice.Offer> offers) {
+    return offers.stream().mapToInt(offer -> offer.attempt().covered()).sum();
   }
 
   private List<Choice.Offer> offers() {
@@ -320,16 +344,25 @@ final class Root implements Cancellable {
         .orElseThrow();
   }
 
-  private boolean isOverloaded() {
-    return state != State.REDUCING
-        && groups.stream().anyMatch(GroupTracker::hasOverloadedSite)
-        && Overload.turnsAway(choose(), query, context.admission(), startedAt);
+  private boolean turnAwayIfHopeless() {
+    if (state != State.REDUCING) {
+      turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
+          .ifPresent(this::turnAway);
+    }
+    return state == State.TURNED_AWAY;
   }
 
-  private void turnAway() {
+  private void leaveQueue(Standing how) {
+    if (!hasLeftQueue) {
+      hasLeftQueue = true;
+      groups.forEach(group -> group.leaveQueue(how, false));
+    }
+  }
+
+  private void turnAway(Standing why) {
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
     state = State.TURNED_AWAY;
-    groups.forEach(GroupTracker::turnAway);
+    groups.forEach(group -> group.leaveQueue(why, true));
     job.own(context.loop().schedule(HANDOVER_MILLIS, job::cancel));
     report.accept(Roots.OVERLOADED);
   }
