@@ -128,7 +128,7 @@ class SlicedStageTest {
       } else if (type.getNullable() && random.nextInt(20) == 0) {
         first.setNull(row);
       } else {
-        first.values()[row] = first.field() == Field.VARCHAR ? first.intern("t" + random.nextInt(12)) : 1 + random.nextInt(30_000);
+        first.values()[row] = switch (first.field()) { case VARCHAR -> first.intern("t" + random.nextInt(12)); case BOOLEAN -> random.nextInt(2); default -> 1 + random.nextInt(30_000); };
       }
     }
     return fields.stream();

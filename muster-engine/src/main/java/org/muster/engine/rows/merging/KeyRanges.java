@@ -15,8 +15,7 @@ import org.muster.engine.rows.ordering.RowKey;
  * key is in two ranges, so each range can be worked on alone, inside the processor's cache.
  */
 public final class KeyRanges {
-  /** With the room for sorting them, about so many stay in a processor's second cache. */
- public static final int ROWS_IN_CACHE = 8_192;
+  
 
  /** An input is taken in steps of this share of a range. Finer steps make ranges more even. */
   private static final int STEPS_IN_A_RANGE = 32;

@@ -22,7 +22,10 @@ import org.muster.engine.rows.packing.Batches;
  * OutOfOrderException}, or as {@link KeyRanges#advance} does.
  */
 public final class MergedRuns extends AbstractIterator<Rows> {
-  private final Optional<SortedGrouping> grouping;
+  /** With the room for sorting them, about so many stay in a processor's second cache. */
+ private static final int ROWS_IN_A_RANGE = 8_192;
+
+ private final Optional<SortedGrouping> grouping;
   private final int[] sortedBy;
   private final RowOrder order = new RowOrder();
   private final OrderCheck check;
@@ -39,7 +42,7 @@ public final class MergedRuns extends AbstractIterator<Rows> {
     sortedBy =
         Field.positions(exchange.getTypesList(), RowOrder.columnsOf(exchange).subList(0, keys));
     check = new OrderCheck(sortedBy, true);
-    ranges = new KeyRanges(KeyRanges.ROWS_IN_CACHE, heap);
+    ranges = new KeyRanges(ROWS_IN_A_RANGE, heap);
     range = ranges.add(batches.readEach(), batches.fields(), sortedBy, false);
     sorted = Rows.empty(batches.fields());
   }
