@@ -29,10 +29,9 @@ final class JoinKeys {
   private final List<HashJoin.Key> keys;
   private final List<Scalar> builtKeys = new ArrayList<>();
   private final Scalar probingKeys;
-  private final List<Field> fields;
   private final Optional<Scalar> probingCodes;
   private final Optional<AddressDictionary> dictionary;
-  private Optional<KeyTable> table = Optional.empty();
+  private final Optional<KeyTable> table;
 
   /** By the code, from the first of the range: its number plus one, or zero. */
   private int[] numberOfCode = {};
@@ -54,8 +53,11 @@ final class JoinKeys {
     }
     List<Expression> read = keys.stream().map(key -> probing.coded(key.of(!buildsLeft))).toList();
     probingKeys = probing.compile(read);
-    fields = Field.of(probing.typesOf(read));
     dictionary = probing.dictionaryOf(keys.getFirst().of(!buildsLeft));
+    table =
+        dictionary.isPresent() && keys.size() == 1
+            ? Optional.empty()
+            : Optional.of(new KeyTable(Field.of(probing.typesOf(read))));
     probingCodes = dictionary.map(_ -> probing.compile(read.subList(0, 1)));
   }
 
@@ -69,10 +71,7 @@ final class JoinKeys {
     }
     firstCode = fromCode;
     distinctCodes = 0;
-    table =
-        dictionary.isPresent() && keys.size() == 1
-            ? Optional.empty()
-            : Optional.of(new KeyTable(fields));
+    table.ifPresent(KeyTable::clear);
   }
 
   int count() {

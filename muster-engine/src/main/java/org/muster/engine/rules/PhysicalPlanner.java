@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Join;
 import org.muster.core.plan.Plan;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
@@ -44,11 +45,13 @@ public final class PhysicalPlanner {
       case JOIN ->
           List.of(
               JoinRows::plan,
+              BandWithoutBuckets::plan,
               NetworkSearch::plan,
               ListLookUp::plan,
               DynamicFilter::plan,
               BlocklistPrefilter::plan);
-      case SORT -> List.of(BreakTies::plan, SortRows::plan, TopGroups::plan, TopN::plan);
+      case SORT ->
+          List.of(BreakTies::plan, SortRows::plan, TopGroups::plan, TopEstimates::plan, TopN::plan);
       case UNION -> List.of(Concatenate::plan);
       case WINDOW -> List.of(WindowRows::plan);
       case RECEIVE, SHARED, KIND_NOT_SET -> List.of();
@@ -118,6 +121,17 @@ public final class PhysicalPlanner {
   /** Plans a projection of a step that has been planned. */
   Step project(Step input, List<Expression> expressions) {
     return stepFor(Trees.project(input.relation(), expressions), List.of(input));
+  }
+
+  /** Plans a join of two steps that have been planned. */
+  Step join(Join.Kind kind, List<Step> sides, List<Expression> conditions) {
+    Join.Builder join =
+        Join.newBuilder()
+            .setKind(kind)
+            .setLeft(sides.getFirst().relation())
+            .setRight(sides.getLast().relation())
+            .addAllConditions(conditions);
+    return stepFor(Relation.newBuilder().setJoin(join).build(), sides);
   }
 
   private Step stepFor(Relation relation) {

@@ -117,6 +117,9 @@ class SightingsIT {
     browser.click("#tab-audit");
     browser.see("#dialog tbody", "<b>curious");
     browser.screenshot("audit");
+    browser.click("#tab-sources");
+    browser.see("#dialog", "Records held in doubt: 0");
+    browser.screenshot("sources");
     browser.click("#tab-grants");
     browser.fill("#grant-names", "site-0000");
     browser.click("#grant");
@@ -124,6 +127,16 @@ class SightingsIT {
     browser.screenshot("grants");
     browser.click("#tab-budgets");
     browser.see("#dialog tbody", "of 120,000");
+  }
+
+  @Test
+  void aParameterIsAskedForAndTheFilterFindsANumberAsItIsShown() {
+    browser.ask("SELECT n * $1 AS total FROM generate_series(1, 20) AS t(n)");
+    browser.fill("#parameter-1", "1001");
+    browser.click("#confirm");
+    browser.see("#view tbody", "20,020");
+    browser.fill("#view input", "13,013");
+    browser.see("#view", "1 of 20 rows match");
   }
 
   @Test

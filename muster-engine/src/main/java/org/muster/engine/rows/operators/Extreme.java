@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
+import org.muster.engine.kernels.Doubles;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.Rows;
@@ -47,6 +48,11 @@ final class Extreme implements Accumulator {
   @Override
   public void add(int[] groups, int count, Rows input) {
     Vector first = input.vector(firstField);
+    if (kind == Type.Kind.DOUBLE) {
+      Doubles.keepExtremes(
+          groups, count, first.values(), first.nulls(), direction >> 1, numbers[0], present);
+      return;
+    }
     long[][] values = new long[numbers.length][];
     if (kind == Type.Kind.HUGEINT) {
       values[0] = first.values();
@@ -100,14 +106,9 @@ final class Extreme implements Accumulator {
   }
 
   private int compare(long[][] values, int row, int group) {
-    long value = values[0][row];
-    long known = numbers[0][group];
-    if (kind == Type.Kind.DOUBLE) {
-      return Double.compare(Double.longBitsToDouble(value), Double.longBitsToDouble(known));
-    }
     if (kind == Type.Kind.HUGEINT) {
       int order = Long.compare(values[1][row], numbers[1][group]);
-      return order != 0 ? order : Long.compare(value, known);
+      return order != 0 ? order : Long.compare(values[0][row], numbers[0][group]);
     }
     int order = 0;
     for (int field = 0; order == 0 && field < values.length; field++) {

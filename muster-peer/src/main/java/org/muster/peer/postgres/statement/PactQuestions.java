@@ -18,6 +18,7 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Interruption;
+import org.muster.peer.api.AnswerTable;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.LocalAnswer;
 import org.muster.peer.api.Questions;
@@ -33,6 +34,7 @@ import org.muster.sql.Planner;
 import org.muster.sql.PlannerBusyException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
 import org.muster.sql.lists.NetworkDirectory;
@@ -61,8 +63,7 @@ final class PactQuestions {
     CoverageColumns coverage = new CoverageColumns(unqualified(statement));
     String sql = coverage.question().toString();
     try {
-      List<ResultColumn> fields =
-          new ArrayList<>(fieldsOf(plan(sql, new Attachments(lists, NetworkDirectory.EMPTY))));
+      List<ResultColumn> fields = new ArrayList<>(fieldsOf(plan(sql, attachmentsOf(sql, lists))));
       fields.addAll(coverage.fields());
       return fields;
     } catch (InvalidQueryException problem) {
@@ -74,12 +75,26 @@ final class PactQuestions {
       SqlText statement, List<AttachedList> lists, Map<Integer, Optional<String>> values)
       throws SqlError {
     String sql = new CoverageColumns(unqualified(statement)).question().toString();
-    Attachments attachments = new Attachments(lists, NetworkDirectory.EMPTY);
+    Attachments attachments = attachmentsOf(sql, lists);
     try {
       return planning(asOf -> new Planner().parameterTypes(sql, attachments, asOf, values));
     } catch (InvalidQueryException problem) {
       throw invalid(problem, sql);
     }
+  }
+
+  /** Enough to find a question's types. */
+  private Attachments attachmentsOf(String sql, List<AttachedList> lists) throws SqlError {
+    List<AttachedList> all = new ArrayList<>(lists);
+    try {
+      for (String id : AnswerReferences.idsIn(sql)) {
+        all.add(AnswerTable.of(fetch(Optional.of(id)).json()).list());
+        Attachments.check(all);
+      }
+    } catch (InvalidQueryException | IllegalArgumentException unusable) {
+      throw new SqlError(State.INVALID_VALUE, String.valueOf(unusable.getMessage()));
+    }
+    return new Attachments(all, NetworkDirectory.EMPTY);
   }
 
   private Plan plan(String sql, Attachments attachments) throws InvalidQueryException, SqlError {
