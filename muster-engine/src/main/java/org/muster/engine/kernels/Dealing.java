@@ -7,7 +7,7 @@ import org.muster.core.runtime.SplitMix;
 public final class Dealing {
   private static final long OF_NULL = 0x6e756c6c6e756c6cL;
 
- private Dealing() {}
+  private Dealing() {}
 
   /** Takes one more value of a key into the hash of those before it. */
   public static long include(long hash, long value) {
@@ -21,7 +21,12 @@ public final class Dealing {
     }
   }
 
-  public static void include(long[] hashes, long[] values, boolean @Nullable [] nulls, long @Nullable [] carries, int count) {
+  public static void include(
+      long[] hashes,
+      long[] values,
+      boolean @Nullable [] nulls,
+      long @Nullable [] carries,
+      int count) {
     for (int row = 0; row < count; row++) {
       long whole = values[row] + (carries == null ? 0 : 31 * carries[row]);
       hashes[row] = include(hashes[row], nulls != null && nulls[row] ? OF_NULL : whole);

@@ -1,6 +1,5 @@
 package org.muster.engine.run;
 
-import org.muster.engine.rows.HeapPeak;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.muster.core.plan.Stage;
 import org.muster.core.plan.Type;
 import org.muster.engine.physical.Target;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rules.PhysicalPlanner;
@@ -59,7 +59,7 @@ interface SliceOutput {
 
     private final Reduction reduction;
     private final HeapPeak room;
- private Rows kept;
+    private Rows kept;
 
     private Leaders(Reduction original, Target target, Relation sort, List<Type> types) {
       this.target = target;
@@ -68,7 +68,7 @@ interface SliceOutput {
       exchange = original.plan().getExchangesCount();
       reduction = original.with(Exchange.newBuilder().addAllTypes(types).build());
       room = new HeapPeak(reduction.heap());
- kept = Rows.empty(Field.of(types));
+      kept = Rows.empty(Field.of(types));
     }
 
     @Override

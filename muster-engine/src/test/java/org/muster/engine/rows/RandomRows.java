@@ -1,10 +1,11 @@
 package org.muster.engine.rows;
 
-import java.util.Arrays;
 import com.google.common.collect.ImmutableList;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.muster.core.plan.Type;
+
 /** Rows of every kind of field, whose widths, skews, NULLs and carries differ from draw to draw. */
 public final class RandomRows {
   public static final ImmutableList<Type> TYPES =

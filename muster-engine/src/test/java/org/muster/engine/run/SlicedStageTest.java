@@ -1,34 +1,35 @@
 package org.muster.engine.run;
 
-import java.util.ArrayList;
-import org.muster.core.query.Batch;
-import org.muster.engine.rows.packing.Batches;
-import org.muster.core.query.Bundle;
-import org.muster.core.plan.Exchange;
-import org.muster.engine.rows.Field;
-import org.muster.engine.rows.HeldRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.ImmutableList;
-import java.time.Instant;
-import org.muster.core.query.Layout;
-import java.util.List;
-import org.muster.core.memory.MemoryAccount;
-import org.muster.engine.rows.packing.OutputBudget;
-import org.muster.engine.rows.packing.Packer;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.nio.file.Path;
-import org.muster.core.plan.Plan;
-import org.muster.sql.Planner;
-import java.util.Random;
-import org.muster.engine.rows.Rows;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
-import org.muster.core.plan.Type;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.engine.rows.Vector;
+import org.muster.core.memory.MemoryAccount;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Plan;
+import org.muster.core.plan.Type;
+import org.muster.core.query.Batch;
+import org.muster.core.query.Bundle;
+import org.muster.core.query.Layout;
 import org.muster.engine.duckdb.Workspace;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.Rows;
+import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.packing.Batches;
+import org.muster.engine.rows.packing.OutputBudget;
+import org.muster.engine.rows.packing.Packer;
 import org.muster.engine.rows.packing.Spools;
+import org.muster.sql.Planner;
 
 /** A stage that runs in slices gives what DuckDB gives for all its rows at once. */
 class SlicedStageTest {
@@ -64,7 +65,9 @@ class SlicedStageTest {
   }
 
   /** Each site is a cell of its own, and sorts its rows in so many runs. */
-  private static String answer(Plan plan, List<List<HeldRows>> sites, int runs, long heapBytes, Path folder) throws SQLException {
+  private static String answer(
+      Plan plan, List<List<HeldRows>> sites, int runs, long heapBytes, Path folder)
+      throws SQLException {
     List<Bundle> inbox = new ArrayList<>();
     sites.forEach(site -> inbox.add(packed(plan, site, runs)));
     try (Workspace workspace = new Workspace(folder, MemoryAccount.alone(heapBytes))) {
@@ -96,10 +99,12 @@ class SlicedStageTest {
   private List<HeldRows> rowsOfASite(Plan plan) {
     List<HeldRows> exchanges = new ArrayList<>();
     for (Exchange exchange : plan.getExchangesList()) {
-      boolean isSent = exchange.getStage() == 0 && exchange.getDistribution() == Exchange.Distribution.HASH;
+      boolean isSent =
+          exchange.getStage() == 0 && exchange.getDistribution() == Exchange.Distribution.HASH;
       exchanges.add(
           isSent
-              ? HeldRows.of(new Rows(exchange.getTypesList().stream().flatMap(this::column).toList()))
+              ? HeldRows.of(
+                  new Rows(exchange.getTypesList().stream().flatMap(this::column).toList()))
               : new HeldRows());
     }
     return exchanges;
@@ -128,7 +133,12 @@ class SlicedStageTest {
       } else if (type.getNullable() && random.nextInt(20) == 0) {
         first.setNull(row);
       } else {
-        first.values()[row] = switch (first.field()) { case VARCHAR -> first.intern("t" + random.nextInt(12)); case BOOLEAN -> random.nextInt(2); default -> 1 + random.nextInt(30_000); };
+        first.values()[row] =
+            switch (first.field()) {
+              case VARCHAR -> first.intern("t" + random.nextInt(12));
+              case BOOLEAN -> random.nextInt(2);
+              default -> 1 + random.nextInt(30_000);
+            };
       }
     }
     return fields.stream();

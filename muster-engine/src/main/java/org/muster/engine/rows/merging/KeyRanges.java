@@ -1,12 +1,12 @@
 package org.muster.engine.rows.merging;
 
-import org.muster.engine.rows.HeapPeak;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ordering.RowKey;
 
@@ -15,9 +15,8 @@ import org.muster.engine.rows.ordering.RowKey;
  * key is in two ranges, so each range can be worked on alone, inside the processor's cache.
  */
 public final class KeyRanges {
-  
 
- /** An input is taken in steps of this share of a range. Finer steps make ranges more even. */
+  /** An input is taken in steps of this share of a range. Finer steps make ranges more even. */
   private static final int STEPS_IN_A_RANGE = 32;
 
   /** A range's vectors grow by doubling, and it is sorted and copied once. */
@@ -37,7 +36,7 @@ public final class KeyRanges {
   public KeyRanges(int leastRows, Heap heap) {
     this.leastRows = leastRows;
     this.heap = heap;
- room = new HeapPeak(heap);
+    room = new HeapPeak(heap);
   }
 
   /**

@@ -23,9 +23,9 @@ import org.muster.engine.rows.packing.Batches;
  */
 public final class MergedRuns extends AbstractIterator<Rows> {
   /** With the room for sorting them, about so many stay in a processor's second cache. */
- private static final int ROWS_IN_A_RANGE = 8_192;
+  private static final int ROWS_IN_A_RANGE = 8_192;
 
- private final Optional<SortedGrouping> grouping;
+  private final Optional<SortedGrouping> grouping;
   private final int[] sortedBy;
   private final RowOrder order = new RowOrder();
   private final OrderCheck check;

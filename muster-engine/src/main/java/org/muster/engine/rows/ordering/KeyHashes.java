@@ -16,7 +16,6 @@ import org.muster.engine.rows.Vector;
  * Hashes keys the same way at every peer. Changing it would split equal keys between partitions.
  */
 public final class KeyHashes {
-  
 
   private final int[] keys;
   private final boolean byPrefix;
@@ -97,7 +96,7 @@ public final class KeyHashes {
     }
   }
 
-private static boolean isOneNumber(Vector vector) {
+  private static boolean isOneNumber(Vector vector) {
     return vector.repeats() && vector.field() != Field.DOUBLE;
   }
 
@@ -115,11 +114,19 @@ private static boolean isOneNumber(Vector vector) {
     long[] numbers = new long[vector.size()];
     if (vector.field() == Field.DOUBLE) {
       // Adding zero turns -0 into 0, and the conversion makes all NaNs one.
-      Arrays.setAll(numbers, row -> Double.doubleToLongBits(Double.longBitsToDouble(values[row]) + 0.0));
+      Arrays.setAll(
+          numbers, row -> Double.doubleToLongBits(Double.longBitsToDouble(values[row]) + 0.0));
     } else if (!vector.dictionary().isEmpty()) {
-      long[] texts = vector.dictionary().stream().mapToLong(text -> Hashing.farmHashFingerprint64().hashString(text, StandardCharsets.UTF_8).asLong()).toArray();
+      long[] texts =
+          vector.dictionary().stream()
+              .mapToLong(
+                  text ->
+                      Hashing.farmHashFingerprint64()
+                          .hashString(text, StandardCharsets.UTF_8)
+                          .asLong())
+              .toArray();
       ValueCopies.lookUp(values, numbers.length, texts, numbers);
     }
-return numbers;
+    return numbers;
   }
 }

@@ -158,7 +158,7 @@ public final class BatchWriter {
     long[] values = vector.values();
     long[] marks = nulls == null ? null : packing.marksOf(nulls, vector.size());
     int present = marks == null ? vector.size() : ValueCopies.closeUp(values, marks, vector.size());
-long unit = vector.field() == Field.TIMESTAMP ? commonDivisor(values, present) : 1;
+    long unit = vector.field() == Field.TIMESTAMP ? commonDivisor(values, present) : 1;
     out.writeUInt32NoTag(
         (marks == null ? 0 : HAS_NULLS)
             | (carries == null ? 0 : HAS_CARRIES)

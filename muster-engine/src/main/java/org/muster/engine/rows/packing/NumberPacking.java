@@ -1,7 +1,5 @@
 package org.muster.engine.rows.packing;
 
-import org.muster.engine.rows.Field;
-import org.muster.engine.kernels.ValueCopies;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -11,6 +9,8 @@ import java.nio.LongBuffer;
 import java.util.Arrays;
 import org.muster.engine.kernels.NumberDecoder;
 import org.muster.engine.kernels.NumberEncoder;
+import org.muster.engine.kernels.ValueCopies;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Vector;
 
@@ -22,7 +22,7 @@ public final class NumberPacking {
   private final NumberEncoder encoder = new NumberEncoder();
   private final NumberDecoder decoder = new NumberDecoder();
   private final Vector marks = new Vector(Field.BIGINT);
- private long[] words = {};
+  private long[] words = {};
   private byte[] bytes = {};
   private LongBuffer bytesAsWords = LongBuffer.allocate(0);
 

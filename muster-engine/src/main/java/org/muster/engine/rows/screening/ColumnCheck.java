@@ -154,7 +154,9 @@ final class ColumnCheck {
     if (spelledOut[part].length < page.size()) {
       spelledOut[part] = new long[page.size()];
     }
-    if (spelledOut[part][0] != vector.value(0)) { ValueCopies.fill(spelledOut[part], 0, spelledOut[part].length, vector.value(0)); }
+    if (spelledOut[part][0] != vector.value(0)) {
+      ValueCopies.fill(spelledOut[part], 0, spelledOut[part].length, vector.value(0));
+    }
     return spelledOut[part];
   }
 

@@ -1,13 +1,11 @@
 package org.muster.engine.rows.packing;
 
-import com.google.common.hash.Hashing;
-import org.muster.engine.rows.ordering.RowOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import com.google.common.hash.Hasher;
-import org.muster.engine.rows.RandomRows;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -18,9 +16,11 @@ import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RandomRows;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.RowOrder;
 
 class PackingTest {
   private static final Exchange ADDRESSES =
@@ -99,9 +99,13 @@ class PackingTest {
   void theBytesAreThoseOfTheFirstRelease() {
     Hasher digest = Hashing.sha256().newHasher();
     for (int round = 0; round < 300; round++) {
-      digest.putBytes(BatchWriter.pack(RandomRows.draw(random, 1 + random.nextInt(5000))).getData().toByteArray());
+      digest.putBytes(
+          BatchWriter.pack(RandomRows.draw(random, 1 + random.nextInt(5000)))
+              .getData()
+              .toByteArray());
     }
-    assertThat(digest.hash()).hasToString("1f9d761c43c40a185d8c4e619c52fa2f86e0cf692d540f7a2d037fd565ef4415");
+    assertThat(digest.hash())
+        .hasToString("1f9d761c43c40a185d8c4e619c52fa2f86e0cf692d540f7a2d037fd565ef4415");
   }
 
   @Test
