@@ -41,7 +41,7 @@ final class CodedRows {
   private final Interpreter interpreter;
   private final List<Origin> fields = new ArrayList<>();
   private final int[] vectors;
-  private final int[] fieldsOfCodes;
+  
 
   /** The function gives the dictionary of a column of addresses. */
   CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Resources resources) {
@@ -60,11 +60,10 @@ final class CodedRows {
     this.dictionaries = dictionaries;
     List<Origin> codes = new ArrayList<>();
     vectors = new int[source.columns().size()];
-    fieldsOfCodes = new int[vectors.length];
-    int firstCode = Field.of(source.columns()).size();
+    
     for (int column = 0, vector = 0; column < vectors.length; column++) {
       vectors[column] = vector;
-      fieldsOfCodes[column] = firstCode + codes.size();
+      
       for (int part = 0; part < Field.of(source.columns().get(column)).size(); part++) {
         fields.add(
             source.isAddress(column)
@@ -111,10 +110,7 @@ final class CodedRows {
     return vectors[column];
   }
 
-  /** The field that has the codes of a column of addresses. */
-  int fieldOfCodes(int column) {
-    return fieldsOfCodes[column];
-  }
+  
 
   private void appendFound(
       CodedSource.Search search, Page.Block held, Vector target, int[] rows, int count) {

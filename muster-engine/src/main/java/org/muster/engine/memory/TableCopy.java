@@ -41,8 +41,7 @@ public final class TableCopy {
   private static final Duration MOST_WAIT_IF_LARGE = Duration.ofSeconds(10);
   private static final Duration POLL_PERIOD = Duration.ofMillis(20);
 
-  /** A query may still be running on its snapshot when several more batches have been added. */
-  private static final int MOST_EARLIER_VERSIONS = 16;
+  
 
   /** Windows differ by seconds, and the next query should not have to read a little more. */
   private static final long SPAN_STEP_MICROS = 120_000_000;
@@ -76,39 +75,6 @@ public final class TableCopy {
     void into(RowSink sink) throws SQLException;
   }
 
-  /**
-   * All the rows that one snapshot has from one time on.
-   *
-   * @param earlier the segments of some earlier versions
-   */
-  private record Contents(
-      RecentRows rows, long version, Head.Cuts cuts, long fromMicros, Map<Long, Minutes> earlier) {
-    Contents with(RecentRows otherRows, long otherFromMicros) {
-      return new Contents(otherRows, version, cuts, otherFromMicros, Map.of());
-    }
-
-    /** The same rows in another form. */
-    Contents as(RecentRows sameRows) {
-      return new Contents(sameRows, version, cuts, fromMicros, earlier);
-    }
-
-    /** The earlier versions of contents that will have further rows after these. */
-    Map<Long, Minutes> versionsUpToNow() {
-      NavigableMap<Long, Minutes> versions = new TreeMap<>(earlier);
-      versions.put(version, rows.minutes());
-      if (versions.size() > MOST_EARLIER_VERSIONS) {
-        versions.pollFirstEntry();
-      }
-      return versions;
-    }
-
-    Optional<RecentRows> rowsAt(long otherVersion) {
-      return otherVersion == version
-          ? Optional.of(rows)
-          : Optional.ofNullable(earlier.get(otherVersion)).map(rows::earlier);
-    }
-  }
-
   private static final class NoRoom extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -120,7 +86,7 @@ public final class TableCopy {
 
   // These are written only under the lock.
   private final ReentrantLock updating = new ReentrantLock(true);
-  private volatile Contents contents;
+  private volatile CopyContents contents;
   private volatile boolean loadingSpan;
   private volatile long bytes;
   private boolean hasRoomForRollUps = true;
@@ -141,7 +107,7 @@ public final class TableCopy {
     this.isLog = Schema.definition(table).isLog();
     this.sharedRoom = sharedRoom;
     this.ticker = ticker;
-    contents = new Contents(RecentRows.none(table), 0, Head.Cuts.NONE, NOTHING, Map.of());
+    contents = new CopyContents(RecentRows.none(table), 0, Head.Cuts.NONE, NOTHING, Map.of());
     trimmedAtNanos = ticker.read();
   }
 
@@ -209,12 +175,12 @@ public final class TableCopy {
 
   /** The rows, if they serve the query as they are and there is nothing to note. */
   private Optional<RecentRows> ready(long wanted, Head head) {
-    Contents held = contents;
+    CopyContents held = contents;
     boolean serves =
-        held.cuts.equals(head.cuts())
-            && held.fromMicros <= wanted
+        held.cuts().equals(head.cuts())
+            && held.fromMicros() <= wanted
             && (loadingSpan
-                || versionOf(head) < held.version
+                || versionOf(head) < held.version()
                 || (earliestWanted <= wanted && !isTrimDue()));
     return serves ? held.rowsAt(versionOf(head)) : Optional.empty();
   }
@@ -222,8 +188,8 @@ public final class TableCopy {
   private Optional<RecentRows> bringUpTo(long wanted, Head head, Reader reader)
       throws SQLException {
     // Withdrawing a blocklist brings back an earlier version.
-    if (versionOf(head) < contents.version
-        && head.withdrawalSequence() <= contents.cuts.withdrawalSequence()) {
+    if (versionOf(head) < contents.version()
+        && head.withdrawalSequence() <= contents.cuts().withdrawalSequence()) {
       Optional<RecentRows> earlier = ready(wanted, head);
       if (earlier.isEmpty()) {
         reader.overtaken();
@@ -231,12 +197,12 @@ public final class TableCopy {
       return earlier;
     }
     trimIfDue(horizon(head));
-    if (head.cuts().precede(contents.cuts) || isTooEarly(wanted)) {
+    if (head.cuts().precede(contents.cuts()) || isTooEarly(wanted)) {
       return Optional.empty();
     }
     catchUp(head, reader);
     makeRoomForBatches();
-    if (wanted < contents.fromMicros) {
+    if (wanted < contents.fromMicros()) {
       if (isTooEarly(wanted)) {
         return Optional.empty();
       }
@@ -254,12 +220,12 @@ public final class TableCopy {
       return Optional.empty();
     }
     rollUp();
-    return Optional.of(contents.rows);
+    return Optional.of(contents.rows());
   }
 
   private void rollUp() {
     if (hasRoomForRollUps) {
-      contents = contents.as(contents.rows.rolledUp());
+      contents = contents.as(contents.rows().rolledUp());
       measure();
       if (room() < bytes / 32) {
         dropRollUps();
@@ -270,14 +236,14 @@ public final class TableCopy {
   /** Roll-ups only save time, so they go before any record does. */
   private void dropRollUps() {
     hasRoomForRollUps = false;
-    Contents held = contents;
+    CopyContents held = contents;
     contents =
-        new Contents(
-            held.rows.withoutRollUps(),
-            held.version,
-            held.cuts,
-            held.fromMicros,
-            Map.copyOf(Maps.transformValues(held.earlier, Minutes::withoutRollUps)));
+        new CopyContents(
+            held.rows().withoutRollUps(),
+            held.version(),
+            held.cuts(),
+            held.fromMicros(),
+            Map.copyOf(Maps.transformValues(held.earlier(), Minutes::withoutRollUps)));
     measure();
   }
 
@@ -288,13 +254,13 @@ public final class TableCopy {
     }
     if (isLog && room() < bytes / 32) {
       long[] times =
-          contents.rows.minutes().segments().stream()
+          contents.rows().minutes().segments().stream()
               .mapToLong(Segment::earliest)
               .sorted()
               .toArray();
       long from =
           times.length == 0 ? NOTHING : stepBefore(times[times.length / 4]) + SPAN_STEP_MICROS;
-      if (from > contents.fromMicros) {
+      if (from > contents.fromMicros()) {
         dropBefore(from);
         tooEarly = Optional.of(from - 1);
       }
@@ -312,9 +278,9 @@ public final class TableCopy {
       trimmedAtNanos = ticker.read();
       TimeWindow beyond = TimeWindow.before(horizon);
       boolean outgrown =
-          contents.rows.minutes().segments().stream().anyMatch(each -> each.overlaps(beyond));
+          contents.rows().minutes().segments().stream().anyMatch(each -> each.overlaps(beyond));
       long from = outgrown ? Math.max(earliestWanted, horizon) : earliestWanted;
-      if (from > contents.fromMicros) {
+      if (from > contents.fromMicros()) {
         dropBefore(from);
       }
       earliestWanted = NOTHING;
@@ -324,7 +290,7 @@ public final class TableCopy {
   }
 
   private void dropBefore(long micros) {
-    contents = contents.with(contents.rows.since(micros), micros);
+    contents = contents.with(contents.rows().since(micros), micros);
     measure();
   }
 
@@ -334,36 +300,36 @@ public final class TableCopy {
 
   /** Makes the contents those of this snapshot, or empty if its new batches cannot be added. */
   private void catchUp(Head head, Reader reader) throws SQLException {
-    Contents held = contents;
+    CopyContents held = contents;
     Optional<RecentRows> rows;
-    if (held.fromMicros == NOTHING || hasLostRows(head)) {
+    if (held.fromMicros() == NOTHING || hasLostRows(head)) {
       rows = Optional.empty();
-    } else if (versionOf(head) > held.version) {
-      rows = load(sink -> reader.readBatchesAfter(held.version, held.fromMicros, sink));
+    } else if (versionOf(head) > held.version()) {
+      rows = load(sink -> reader.readBatchesAfter(held.version(), held.fromMicros(), sink));
     } else {
-      rows = Optional.of(held.rows);
+      rows = Optional.of(held.rows());
     }
 
     contents =
-        new Contents(
+        new CopyContents(
             rows.orElseGet(() -> RecentRows.none(table)),
             versionOf(head),
             head.cuts(),
-            rows.isPresent() ? held.fromMicros : NOTHING,
-            rows.isPresent() && head.cuts().equals(held.cuts) ? held.versionsUpToNow() : Map.of());
+            rows.isPresent() ? held.fromMicros() : NOTHING,
+            rows.isPresent() && head.cuts().equals(held.cuts()) ? held.versionsUpToNow() : Map.of());
     measure();
   }
 
   /** Whether the snapshot may lack rows that the copy has. */
   private boolean hasLostRows(Head head) {
     if (!isLog) {
-      return head.blocklistSequence() != contents.version;
+      return head.blocklistSequence() != contents.version();
     }
-    if (head.withdrawalSequence() != contents.cuts.withdrawalSequence()) {
+    if (head.withdrawalSequence() != contents.cuts().withdrawalSequence()) {
       return true;
     }
-    return head.retainedFromMillis() > contents.cuts.retainedFromMillis()
-        && head.retainedFromMillis() > Math.floorDiv(contents.fromMicros, 1000);
+    return head.retainedFromMillis() > contents.cuts().retainedFromMillis()
+        && head.retainedFromMillis() > Math.floorDiv(contents.fromMicros(), 1000);
   }
 
   /**
@@ -371,12 +337,12 @@ public final class TableCopy {
    * so that others need wait for only one step. False if there is no room.
    */
   private boolean reachBackTo(long micros, Head head, Reader reader) throws SQLException {
-    long start = contents.fromMicros;
+    long start = contents.fromMicros();
     long horizon = horizon(head);
     loadingSpan = true;
     try {
-      for (long step = SPAN_STEP_MICROS; contents.fromMicros > micros; ) {
-        long until = contents.fromMicros;
+      for (long step = SPAN_STEP_MICROS; contents.fromMicros() > micros; ) {
+        long until = contents.fromMicros();
         long next =
             isLog ? stepBefore(Math.min(until, horizon + MOST_SPAN_MICROS) - step) : horizon;
         long from = next <= horizon ? micros : Math.max(micros, next);
@@ -409,15 +375,15 @@ public final class TableCopy {
    */
   private void reachFurtherIfSmall(Head head, Reader reader) throws SQLException {
     long horizon = horizon(head);
-    if (contents.fromMicros > horizon && bytes < Math.min(SMALL_BYTES, room() / 64)) {
+    if (contents.fromMicros() > horizon && bytes < Math.min(SMALL_BYTES, room() / 64)) {
       var _ =
-          reachBackTo(Math.max(horizon, contents.fromMicros - SMALL_MARGIN_MICROS), head, reader);
+          reachBackTo(Math.max(horizon, contents.fromMicros() - SMALL_MARGIN_MICROS), head, reader);
     }
   }
 
   /** The rows that are held and those that are read. Empty if there is no room for them. */
   private Optional<RecentRows> load(Reading reading) throws SQLException {
-    RecentRows[] rows = {contents.rows};
+    RecentRows[] rows = {contents.rows()};
     try {
       reading.into(
           run -> {
@@ -443,10 +409,10 @@ public final class TableCopy {
   }
 
   private void measure() {
-    measure(contents.rows);
+    measure(contents.rows());
   }
 
   private void measure(RecentRows rows) {
-    bytes = rows.bytes(contents.earlier.values());
+    bytes = rows.bytes(contents.earlier().values());
   }
 }

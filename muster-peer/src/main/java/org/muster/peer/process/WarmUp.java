@@ -16,11 +16,8 @@ import org.muster.sql.Planner;
  * and those that came meanwhile would each read the store. Nothing leaves the site.
  */
 final class WarmUp {
-  /**
-   * A site that answers while it loads holds up every question, which a missing one does not. After
-   * this long it starts even so.
-   */
-  private static final long LONGEST_SECONDS = 20;
+  /** The site starts without waiting for the rest. */
+  private static final long LONGEST_SECONDS = 5;
 
   /** What most questions read comes first, in case there is no time or no room for it all. */
   private static final List<String> LOADING_QUERIES =
