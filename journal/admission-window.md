@@ -37,6 +37,7 @@ A site that serves eight a second is then in every answer of any flood, and a sl
 | A forecast that is right should be obeyed | 60 of 200 flagships got a 429 after 7 s or more, where they would have lacked a site or so (`BurstTest`) | No more than the analysts are cut only if many sites are late, and the pact serves under eight a second |
 | A rate of nothing means a slow pact | Cold peers ended nothing for 10 s, and 33 of their first 35 questions were cut | Three a second are hoped for at first |
 | Look-ups are ahead like any other | Four of them filled a window of five. The pact gave 429s for 15 s while its answers took 1.4 to 7 s | Only those beyond 25 count |
+| Planning a question to see if it is a look-up is cheap | In a surge that was mostly turned away, planning took 22% of all CPU | A trial leaves the estimates out. The gain was not measured by itself |
 | Releasing a needless successor is worth nothing | Without it, 118 of that burst's 200 fell behind, and not 60. One seed | It stays |
 
 ## Results

@@ -93,7 +93,10 @@ public final class Contributor {
       // Other sites' replies wait for trains too, and probing for each would cost what trains save.
       context.overlay().calls().relaxFor(RELAXED_MILLIS);
       context.loop().coalesceFor(RELAXED_MILLIS);
-      responder.onAbandoned(trains.takeUp(() -> open(request, responder))::cancel);
+      // A full train leaves at once, and the handler that the step then sets must be the last.
+Scope seat = new Scope();
+responder.onAbandoned(seat::cancel);
+seat.add(trains.takeUp(() -> open(request, responder)));
     } else {
       open(request, responder);
     }
