@@ -65,14 +65,16 @@ public final class Planner {
   }
 
   /** Plans the statement's query in one pass, without the estimates that are most of planning. */
-public Plan plainPlan(String sql, Attachments attachments, Instant asOf) {
-return read(sql, (statement, _) -> {
-QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
-return checked(Distributor.distribute(Optimizer.optimize(query)));
-});
-}
+  public Plan plainPlan(String sql, Attachments attachments, Instant asOf) {
+    return read(
+        sql,
+        (statement, _) -> {
+          QueryTree query = Optimizer.prepare(QueryBinder.bind(statement, asOf, attachments));
+          return checked(Distributor.distribute(Optimizer.optimize(query)));
+        });
+  }
 
-/** Plans a statement that has no lists attached. */
+  /** Plans a statement that has no lists attached. */
   public Pass firstPass(String sql, Instant asOf, CostEstimator estimator, PassPlanner passes) {
     return firstPass(sql, Attachments.none(), asOf, estimator, passes);
   }

@@ -94,9 +94,9 @@ public final class Contributor {
       context.overlay().calls().relaxFor(RELAXED_MILLIS);
       context.loop().coalesceFor(RELAXED_MILLIS);
       // A full train leaves at once, and the handler that the step then sets must be the last.
-Scope seat = new Scope();
-responder.onAbandoned(seat::cancel);
-seat.add(trains.takeUp(() -> open(request, responder)));
+      Scope seat = new Scope();
+      responder.onAbandoned(seat::cancel);
+      seat.add(trains.takeUp(() -> open(request, responder)));
     } else {
       open(request, responder);
     }

@@ -20,7 +20,15 @@ class PactLoadTest {
   void oneMembersWordMakesNoFloodOfASurge(int lie) {
     LoadReport honest = LoadReport.newBuilder().setQueued(6).addPlaces(0).setServed(7).build();
     LoadReport dishonest =
-        honest.toBuilder().setQueued(lie).setLookUps(lie).setOutside(lie).setMissed(lie).setMissedByMany(lie).setStoringMillis(lie).setServed(0).build();
+        honest.toBuilder()
+            .setQueued(lie)
+            .setLookUps(lie)
+            .setOutside(lie)
+            .setMissed(lie)
+            .setMissedByMany(lie)
+            .setStoringMillis(lie)
+            .setServed(0)
+            .build();
     for (int second = 0; second < 30; second++) {
       for (int mate = 0; mate < 32; mate++) {
         pact.heard("mate " + mate, honest, true);
