@@ -41,7 +41,6 @@ final class CodedRows {
   private final Interpreter interpreter;
   private final List<Origin> fields = new ArrayList<>();
   private final int[] vectors;
-  
 
   /** The function gives the dictionary of a column of addresses. */
   CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Resources resources) {
@@ -60,10 +59,10 @@ final class CodedRows {
     this.dictionaries = dictionaries;
     List<Origin> codes = new ArrayList<>();
     vectors = new int[source.columns().size()];
-    
+
     for (int column = 0, vector = 0; column < vectors.length; column++) {
       vectors[column] = vector;
-      
+
       for (int part = 0; part < Field.of(source.columns().get(column)).size(); part++) {
         fields.add(
             source.isAddress(column)
@@ -109,8 +108,6 @@ final class CodedRows {
   int vectorOf(int column) {
     return vectors[column];
   }
-
-  
 
   private void appendFound(
       CodedSource.Search search, Page.Block held, Vector target, int[] rows, int count) {

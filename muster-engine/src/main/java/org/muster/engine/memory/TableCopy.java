@@ -6,9 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import org.muster.core.plan.Table;
@@ -40,8 +38,6 @@ public final class TableCopy {
 
   private static final Duration MOST_WAIT_IF_LARGE = Duration.ofSeconds(10);
   private static final Duration POLL_PERIOD = Duration.ofMillis(20);
-
-  
 
   /** Windows differ by seconds, and the next query should not have to read a little more. */
   private static final long SPAN_STEP_MICROS = 120_000_000;
@@ -316,7 +312,9 @@ public final class TableCopy {
             versionOf(head),
             head.cuts(),
             rows.isPresent() ? held.fromMicros() : NOTHING,
-            rows.isPresent() && head.cuts().equals(held.cuts()) ? held.versionsUpToNow() : Map.of());
+            rows.isPresent() && head.cuts().equals(held.cuts())
+                ? held.versionsUpToNow()
+                : Map.of());
     measure();
   }
 
