@@ -62,12 +62,27 @@ final class LogSampler {
     return new SiteStatistics(samples, pseudonyms.masks());
   }
 
-  private Optional<TableSample> log(Table table, Instant now) throws SQLException {
+  /** For each log, how many rows it has, and how many of them are recent. This reads only times. */
+static List<Long> volumes(Snapshot snapshot, Instant now) throws SQLException {
+List<Long> volumes = new ArrayList<>();
+snapshot.read(reader -> {
+try (Statement statement = reader.connection().createStatement()) {
+LogSampler sampler = new LogSampler(snapshot, reader, statement, Pseudonyms.NONE);
+for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
+volumes.add(reader.storedRows(table));
+volumes.add(sampler.count(sampler.spanUpTo(table, now.toEpochMilli())));
+} } });
+return volumes; }
+
+private String spanUpTo(Table table, long millis) throws SQLException {
+Period span = new Period((millis - TableSample.SPAN.toMillis()) * 1000 + 1, millis * 1000 + 1);
+return reader.rows(table, new Restriction(span, null)); }
+
+private Optional<TableSample> log(Table table, Instant now) throws SQLException {
     long newest = Math.min(snapshot.head().newestRecord().orElse(0L), now.toEpochMilli());
     long from = newest - TableSample.SPAN.toMillis();
-    Period span = new Period(from * 1000 + 1, newest * 1000 + 1);
-    String recent = reader.rows(table, new Restriction(span, null));
-    long count = number("SELECT count(*) FROM " + recent);
+    String recent = spanUpTo(table, newest);
+long count = count(recent);
     List<long[]> rows = draw(table, recent, count);
     if (rows.isEmpty()) {
       return Optional.empty();
@@ -90,7 +105,7 @@ final class LogSampler {
 
   private Optional<TableSample> list(Table table) throws SQLException {
     String relation = reader.rows(table);
-    long count = number("SELECT count(*) FROM " + relation);
+    long count = count(relation);
     List<long[]> rows = draw(table, relation, count);
     return rows.isEmpty()
         ? Optional.empty()
@@ -175,9 +190,8 @@ final class LogSampler {
     };
   }
 
-  private long number(String sql) throws SQLException {
-    try (ResultSet result = statement.executeQuery(sql)) {
-      result.next();
+  private long count(String relation) throws SQLException {
+    try (ResultSet result = statement.executeQuery("SELECT count(*) FROM " + relation)) { result.next();
       return result.getLong(1);
     }
   }

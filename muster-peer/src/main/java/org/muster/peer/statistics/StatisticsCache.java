@@ -1,5 +1,7 @@
 package org.muster.peer.statistics;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import java.io.Closeable;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -26,7 +28,10 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
   private static final Duration LIFE_IN_USE = Duration.ofMinutes(1);
   private static final Duration LIFE_UNUSED = Duration.ofMinutes(15);
 
-  private final SiteStore store;
+  /** While no log's volume has changed by this share, a sample in use lasts as long as an unused one. */
+private static final double LEAST_CHANGE = 0.1;
+
+private final SiteStore store;
   private final Pseudonyms pseudonyms;
   private final Future<?> checking;
   private volatile SiteStatistics statistics = SiteStatistics.NONE;
@@ -35,6 +40,8 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
   // Touched only by the background task.
   private long sampledSequence;
   private Instant sampledAt = Instant.EPOCH;
+private Instant checkedAt = Instant.EPOCH;
+private List<Long> sampledVolumes = List.of();
 
   public StatisticsCache(
       SiteStore store, Pseudonyms pseudonyms, ScheduledExecutorService background) {
@@ -60,20 +67,23 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
   private void renewIfDue() {
     long sequence = store.head().sequence();
     Instant now = Instant.now();
-    boolean old =
-        store.head().withdrawalSequence() > sampledSequence
-            || now.isAfter(sampledAt.plus(used ? LIFE_IN_USE : LIFE_UNUSED));
-    if (sequence == sampledSequence || (!old && sequence < 2 * sampledSequence)) {
-      return;
-    }
-    sampledSequence = sequence;
-    sampledAt = now;
-    used = false;
-    try (Snapshot snapshot = store.pin()) {
-      statistics = LogSampler.sample(snapshot, pseudonyms, now);
+    boolean isDue = store.head().withdrawalSequence() > sampledSequence || sequence >= 2 * sampledSequence || now.isAfter(sampledAt.plus(LIFE_UNUSED));
+if (sequence == sampledSequence || !(isDue || (used && now.isAfter(checkedAt.plus(LIFE_IN_USE))))) { return; }
+checkedAt = now;
+used = false;
+if (isDue) { markSampled(sequence, now); }
+try (Snapshot snapshot = store.pin()) {
+List<Long> volumes = LogSampler.volumes(snapshot, now);
+if (isDue || snapshot.head().blocklistSequence() > sampledSequence || differ(sampledVolumes, volumes)) {
+markSampled(sequence, now);
+statistics = LogSampler.sample(snapshot, pseudonyms, now);
+sampledVolumes = volumes; }
     } catch (SQLException | StoreException e) {
       LOG.warn(
-          "The logs could not be sampled, so estimates rest on older ones: {}", e.getMessage());
-    }
-  }
+          "The logs could not be sampled, so estimates rest on older ones: {}", e.getMessage()); } }
+
+private void markSampled(long sequence, Instant now) { sampledSequence = sequence; sampledAt = now; }
+
+private static boolean differ(List<Long> earlier, List<Long> later) {
+return earlier.size() != later.size() || IntStream.range(0, later.size()).anyMatch(log -> Math.abs(later.get(log) - earlier.get(log)) > LEAST_CHANGE * earlier.get(log)); }
 }

@@ -150,18 +150,18 @@ final class Estimation {
       return 1.0 / partitions;
     }
     List<SampledColumn> key = rows.at(exchange.getKeysList());
-    long[] hashes = rows.keys(key);
-    Frequencies frequencies = new Frequencies(hashes, unmergedWeights(exchange, rows));
-    double hottest = 0;
-    for (int row = 0; row < hashes.length; row++) {
-      if (frequencies.times(hashes[row]) > 1) {
-        double elsewhere = SampledRows.chanceElsewhere(key, row, outlook);
+    Frequencies frequencies = rows.frequencies(key);
+double[] totals = frequencies.totals(unmergedWeights(exchange, rows));
+double[] chances = rows.chancesElsewhere(key, outlook);
+double hottest = 0;
+for (int row = 0; row < totals.length; row++) { if (frequencies.counts[row] > 1) {
+        double elsewhere = chances[row];
         boolean isEverywhere =
             elsewhere > 0
                 && !outlook.isHopeful()
-                && frequencies.times(hashes[row]) > WIDESPREAD_SHARE * TableSample.ROWS;
+                && frequencies.counts[row] > WIDESPREAD_SHARE * TableSample.ROWS;
         hottest =
-            Math.max(hottest, frequencies.weight(hashes[row]) * (isEverywhere ? 1 : elsewhere));
+            Math.max(hottest, totals[row] * (isEverywhere ? 1 : elsewhere));
       }
     }
     double busy = Math.clamp(rows.distinct(key, Outlook.EXPECTED), 1, partitions);
@@ -173,13 +173,13 @@ final class Estimation {
    * one for each host whose distinct count it wants.
    */
   private double[] unmergedWeights(Exchange exchange, SampledRows rows) {
-    double[] weights = rows.weights().clone();
+    double[] weights = rows.weights();
     if (exchange.hasMerge()) {
       List<Integer> further = new ArrayList<>(exchange.getMerge().getAggregate().getKeysList());
       further.removeAll(exchange.getKeysList());
       List<SampledColumn> groups = rows.at(further);
-      Arrays.setAll(
-          weights, row -> weights[row] * (1 - SampledRows.chanceElsewhere(groups, row, outlook)));
+      double[] elsewhere = rows.chancesElsewhere(groups, outlook);
+for (int row = 0; row < weights.length; row++) { weights[row] *= 1 - elsewhere[row]; }
     }
     return weights;
   }

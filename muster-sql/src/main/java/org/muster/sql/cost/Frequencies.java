@@ -1,6 +1,6 @@
 package org.muster.sql.cost;
 
-/** How often each key occurs in a sample, and with what total weight. */
+/** How often each key occurs in a sample. A key is known by its <em>first</em>, the first row that has it. */
 final class Frequencies {
   final int distinct;
   final int once;
@@ -8,39 +8,44 @@ final class Frequencies {
   private final int twice;
   private final int size;
 
-  // A hash table with open addressing. A slot is free while its count is zero.
-  private final long[] keys;
-  private final int[] counts;
-  private final double[] totals;
+  /** For each row. */
+final long[] hashes;
 
-  /** The keys must be hashes. */
-  Frequencies(long[] hashes, double[] weights) {
-    size = hashes.length;
-    keys = new long[4 * Integer.highestOneBit(size)];
-    counts = new int[keys.length];
-    totals = new double[keys.length];
-    for (int row = 0; row < size; row++) {
-      int slot = slotOf(hashes[row]);
-      keys[slot] = hashes[row];
-      counts[slot]++;
-      totals[slot] += weights[row];
-    }
-    int[] byCount = new int[4];
-    for (int count : counts) {
-      byCount[Math.min(count, 3)]++;
-    }
-    distinct = keys.length - byCount[0];
-    once = byCount[1];
-    twice = byCount[2];
-  }
+final int[] firsts;
 
-  int times(long key) {
-    return counts[slotOf(key)];
-  }
+/** For each first. */
+final int[] counts;
 
-  double weight(long key) {
-    return totals[slotOf(key)];
-  }
+/** A hash table with open addressing, of firsts plus one. */
+private final int[] slots;
+
+Frequencies(long[] hashes) {
+this.hashes = hashes;
+size = hashes.length;
+firsts = new int[size];
+counts = new int[size];
+slots = new int[4 * Integer.highestOneBit(size)];
+int[] reaching = new int[5];
+for (int row = 0; row < size; row++) {
+  int slot = slotOf(hashes[row]);
+  if (slots[slot] == 0) { slots[slot] = row + 1; }
+  int first = slots[slot] - 1;
+  firsts[row] = first;
+  reaching[Math.min(++counts[first], 4)]++;
+}
+distinct = reaching[1];
+once = reaching[1] - reaching[2];
+twice = reaching[2] - reaching[3];
+}
+
+/** Returns -1 if no row has the key. */
+int firstOf(long hash) { return slots[slotOf(hash)] - 1; }
+
+/** For each first, the sum of its rows' weights. */
+double[] totals(double[] weights) {
+double[] totals = new double[size];
+for (int row = 0; row < size; row++) { totals[firsts[row]] += weights[row]; }
+return totals; }
 
   /**
    * How many distinct keys there are among this many rows. Chao's estimator takes the unseen keys
@@ -63,10 +68,8 @@ final class Frequencies {
   }
 
   private int slotOf(long key) {
-    int slot = (int) key & (keys.length - 1);
-    while (counts[slot] != 0 && keys[slot] != key) {
-      slot = (slot + 1) & (keys.length - 1);
-    }
+    int slot = (int) key & (slots.length - 1);
+while (slots[slot] != 0 && hashes[slots[slot] - 1] != key) { slot = (slot + 1) & (slots.length - 1); }
     return slot;
   }
 }

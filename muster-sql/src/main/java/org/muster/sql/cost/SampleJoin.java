@@ -108,7 +108,8 @@ final class SampleJoin {
   }
 
   private static List<SampledColumn> beside(SampledRows base, SampledRows other) {
-    int[] rows = IntStream.range(0, base.size()).map(row -> (row + 1) % other.size()).toArray();
+    int[] rows = new int[base.size()];
+for (int row = 0; row < rows.length; row++) { rows[row] = (row + 1) % other.size(); }
     return other.columns().stream().map(column -> column.pick(rows)).toList();
   }
 
@@ -145,17 +146,16 @@ final class SampleJoin {
    * sites. With skewed keys these are far more than an even spread would give.
    */
   private double pairsOfCommonKeys() {
-    long[] leftHashes = left.keys(leftKey);
-    Frequencies inLeft = new Frequencies(leftHashes, left.weights());
-    Frequencies inRight = new Frequencies(right.keys(rightKey), right.weights());
+    Frequencies inLeft = left.frequencies(leftKey);
+Frequencies inRight = right.frequencies(rightKey);
+double[] leftTotals = inLeft.totals(left.weights());
+double[] rightTotals = inRight.totals(right.weights());
+double[] elsewhere = left.chancesElsewhere(leftKey, outlook);
     double sites = Math.min(left.origin().sites(), right.origin().sites());
     double pairs = 0;
-    for (int row = 0; row < leftHashes.length; row++) {
-      long key = leftHashes[row];
-      if (Math.min(inLeft.times(key), inRight.times(key)) >= FEWEST_ROWS_OF_COMMON_KEY) {
-        double elsewhere = SampledRows.chanceElsewhere(leftKey, row, outlook);
-        pairs += left.weights()[row] * inRight.weight(key) * (1 + (sites - 1) * elsewhere) / sites;
-      }
+    for (int row = 0; row < leftTotals.length; row++) {
+int match = inLeft.counts[row] < FEWEST_ROWS_OF_COMMON_KEY ? -1 : inRight.firstOf(inLeft.hashes[row]);
+if (match >= 0 && inRight.counts[match] >= FEWEST_ROWS_OF_COMMON_KEY) { pairs += leftTotals[row] * rightTotals[match] * (1 + (sites - 1) * elsewhere[row]) / sites; }
     }
     return pairs;
   }
@@ -163,11 +163,10 @@ final class SampleJoin {
   /** The pairs that arise because any two sites have a share of their keys in common. */
   private double pairsBetweenSites(double leftKeys, double rightKeys) {
     double sites = Math.min(left.origin().sites(), right.origin().sites());
-    double inCommon =
-        IntStream.range(0, left.size())
-            .mapToDouble(
-                row -> left.weights()[row] * SampledRows.chanceElsewhere(leftKey, row, outlook))
-            .sum();
+    double[] weights = left.weights();
+double[] elsewhere = left.chancesElsewhere(leftKey, outlook);
+double inCommon = 0;
+for (int row = 0; row < weights.length; row++) { inCommon += weights[row] * elsewhere[row]; }
     double keysPerSite =
         Math.max(leftKeys, rightKeys) / Math.pow(sites, SampledColumn.novelty(leftKey));
     return inCommon * right.count() * (sites - 1) / sites / Math.max(1, keysPerSite);

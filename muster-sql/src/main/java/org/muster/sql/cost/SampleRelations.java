@@ -183,9 +183,8 @@ final class SampleRelations {
   private static SampledColumn times(Table table, int size, long from, long span) {
     long millis = Math.max(1, span / 1000);
     long[] codes = new long[size];
-    Arrays.setAll(
-        codes,
-        row -> from + 1000 * Math.floorMod(ValueCodes.combine(table.getNumber(), row), millis));
+    int seed = table.getNumber();
+for (int row = 0; row < size; row++) { codes[row] = from + 1000 * Math.floorMod(ValueCodes.combine(seed, row), millis); }
     return new SampledColumn(codes, Meaning.NUMBER, 0.9, millis);
   }
 

@@ -1,5 +1,6 @@
 package org.muster.sql.cost;
 
+import java.util.Arrays;
 import java.util.List;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Type;
@@ -71,7 +72,13 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
     return codes[codes.length == 1 ? 0 : row];
   }
 
-  boolean isConstant() {
+  int[] rowsThatAreTrue(int size) {
+int[] rows = new int[size];
+int found = 0;
+for (int row = 0; row < size; row++) { rows[found] = row; found += at(row) == 1 ? 1 : 0; }
+return Arrays.copyOf(rows, found); }
+
+boolean isConstant() {
     return codes.length == 1 && domain == 1;
   }
 

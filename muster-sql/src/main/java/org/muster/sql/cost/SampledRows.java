@@ -1,5 +1,8 @@
 package org.muster.sql.cost;
 
+import com.google.common.collect.Lists;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -11,10 +14,12 @@ import org.muster.sql.cost.SampledColumn.Meaning;
  * The estimate of a relation: a sample of the stored rows behind it, each with a weight. Grouping
  * changes only the weights, so the sample can still tell how many distinct values a column has.
  *
- * @param weights how many of the relation's rows each sampled row stands for
+ * @param shares times the scale, how many of the relation's rows each sampled row stands for
+ * @param count the sum of those weights
+ * @param counted by the very arrays of their keys' codes. Each stage groups the same sample again
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
-record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin) {
+record SampledRows(List<SampledColumn> columns, double[] shares, double scale, double count, Origin origin, Map<List<long[]>, Frequencies> counted) {
   /**
    * Where the sampled rows come from.
    *
@@ -27,37 +32,33 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
   /** With fewer sampled rows than this, a sample says nothing of the values that pass a test. */
   private static final int FEWEST_ROWS = 16;
 
+private static final int MOST_COUNTED = 8;
+
   static SampledRows evenly(List<SampledColumn> columns, int size, double count, Origin origin) {
-    double[] weights = new double[size];
-    Arrays.fill(weights, count / size);
-    return new SampledRows(columns, weights, origin);
-  }
+    double[] shares = new double[size];
+Arrays.fill(shares, 1);
+return new SampledRows(columns, shares, count / size, count, origin, new HashMap<>()); }
 
-  int size() {
-    return weights.length;
-  }
+int size() { return shares.length; }
 
-  double count() {
-    double count = 0;
-    for (double weight : weights) {
-      count += weight;
-    }
-    return count;
-  }
+/** A new array, which the caller may change. */
+double[] weights() {
+double[] weights = new double[shares.length];
+for (int row = 0; row < weights.length; row++) { weights[row] = shares[row] * scale; }
+return weights; }
 
   List<SampledColumn> at(List<Integer> positions) {
     return positions.stream().map(columns::get).toList();
   }
 
   SampledRows withColumns(List<SampledColumn> others) {
-    return new SampledRows(others, weights, origin);
+    return new SampledRows(others, shares, scale, count, origin, counted);
   }
 
   SampledRows times(double factor) {
-    double[] scaled = new double[size()];
-    Arrays.setAll(scaled, row -> weights[row] * factor);
-    return new SampledRows(columns, scaled, origin);
-  }
+    return times(factor, origin); }
+
+private SampledRows times(double factor, Origin other) { return new SampledRows(columns, shares, scale * factor, count * factor, other, counted); }
 
   SampledRows withCount(double count) {
     double now = count();
@@ -70,36 +71,31 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
 
   /** These rows together with the like rows of other sites, or of other groups of sites. */
   SampledRows repeated(double times) {
-    return new SampledRows(
-        columns,
-        times(times).weights,
+    return times(times,
         new Origin(origin.population, origin.meanToOwn, origin.sites * times));
   }
 
   /** A share of the rows, chosen without regard to their values. */
   SampledRows thinned(double share) {
-    return new SampledRows(
-        columns,
-        times(share).weights,
+    return times(share,
         new Origin(origin.population * share, origin.meanToOwn, origin.sites));
   }
 
   /** The rows for which the column is true. */
   SampledRows where(SampledColumn test, Outlook outlook) {
-    int[] passed = IntStream.range(0, size()).filter(row -> test.at(row) == 1).toArray();
-    double[] kept = Arrays.stream(passed).mapToDouble(row -> weights[row]).toArray();
-    if (passed.length == size()) {
-      return this;
-    }
+    int[] passed = test.rowsThatAreTrue(size());
+if (passed.length == size()) { return this; }
+double[] kept = new double[passed.length];
+double total = 0;
+for (int place = 0; place < kept.length; place++) { kept[place] = shares[passed[place]]; total += kept[place] * scale; }
     if (passed.length < FEWEST_ROWS) {
       // A value that the sample lacks is most often far rarer than one row of the sample.
       double unseen = outlook.isHopeful() || test.isConstant() ? 0 : 0.05 / size();
-      return thinned(Math.max(unseen, Arrays.stream(kept).sum() / Math.max(count(), 1e-9)));
+      return thinned(Math.max(unseen, total / Math.max(count(), 1e-9)));
     }
     return new SampledRows(
         columns.stream().map(column -> column.pick(passed)).toList(),
-        kept,
-        new Origin(origin.population * passed.length / size(), origin.meanToOwn, origin.sites));
+        kept, scale, total, new Origin(origin.population * passed.length / size(), origin.meanToOwn, origin.sites), new HashMap<>());
   }
 
   /** The one row that has this place in an order, if there are that many. */
@@ -120,7 +116,13 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
   }
 
   /** A hash of these columns for each sampled row. */
-  long[] keys(List<SampledColumn> key) {
+  long[] keys(List<SampledColumn> key) { return frequencies(key).hashes; }
+
+Frequencies frequencies(List<SampledColumn> key) {
+if (counted.size() == MOST_COUNTED) { counted.clear(); }
+return counted.computeIfAbsent(List.copyOf(Lists.transform(key, SampledColumn::codes)), _ -> new Frequencies(hash(key))); }
+
+private long[] hash(List<SampledColumn> key) {
     long[] hashes = new long[size()];
     for (SampledColumn column : key) {
       for (int row = 0; row < hashes.length; row++) {
@@ -130,39 +132,34 @@ record SampledRows(List<SampledColumn> columns, double[] weights, Origin origin)
     return hashes;
   }
 
-  /** The chance that another site has the key of this sampled row too. */
-  static double chanceElsewhere(List<SampledColumn> key, int row, Outlook outlook) {
-    double chance = 1;
-    for (SampledColumn column : key) {
-      boolean address = column.meaning() == Meaning.ADDRESS;
-      if (column.meaning() == Meaning.SITE || (address && ValueCodes.isLocal(column.at(row)))) {
-        return 0;
-      }
-      if (address || (column.meaning() == Meaning.OPAQUE && column.novelty() > 0.5)) {
-        chance *= outlook.sharedAddresses;
-      }
-    }
-    return chance;
-  }
+  /** For each sampled row, the chance that another site has its key too. */
+double[] chancesElsewhere(List<SampledColumn> key, Outlook outlook) {
+double chance = 1;
+for (SampledColumn column : key) {
+if (column.meaning() == Meaning.SITE) { chance = 0; }
+else if (column.meaning() == Meaning.ADDRESS || (column.meaning() == Meaning.OPAQUE && column.novelty() > 0.5)) { chance *= outlook.sharedAddresses; }
+}
+double[] chances = new double[size()];
+Arrays.fill(chances, chance);
+for (SampledColumn column : key) { if (column.meaning() == Meaning.ADDRESS) {
+for (int row = 0; row < chances.length; row++) { if (ValueCodes.isLocal(column.at(row))) { chances[row] = 0; } } } }
+return chances; }
 
   /** How many distinct values these columns have together. */
   double distinct(List<SampledColumn> key, Outlook outlook) {
-    return distinct(key, new Frequencies(keys(trusted(key, outlook)), weights));
+    return distinct(key, frequencies(trusted(key, outlook)));
   }
 
   /** One row for each distinct value of the key. */
   SampledRows groupedBy(List<SampledColumn> key, Outlook outlook) {
-    long[] hashes = keys(trusted(key, outlook));
-    Frequencies seen = new Frequencies(hashes, weights);
+    Frequencies seen = frequencies(trusted(key, outlook));
     double groups = distinct(key, seen);
     // The groups that the sample lacks are rare ones, and so resemble those that it has once.
     double rare = Math.max(1, (groups - seen.distinct + seen.once) / Math.max(1, seen.once));
-    double[] shares = new double[size()];
-    for (int row = 0; row < shares.length; row++) {
-      int times = seen.times(hashes[row]);
-      shares[row] = times == 1 ? rare : 1.0 / times;
-    }
-    return new SampledRows(columns, shares, origin).withCount(groups);
+    double[] ofGroups = new double[size()];
+double total = 0;
+for (int row = 0; row < ofGroups.length; row++) { int times = seen.counts[seen.firsts[row]]; ofGroups[row] = times == 1 ? rare : 1.0 / times; total += ofGroups[row]; }
+return new SampledRows(columns, ofGroups, 1, total, origin, counted).withCount(groups);
   }
 
   private double distinct(List<SampledColumn> key, Frequencies seen) {
