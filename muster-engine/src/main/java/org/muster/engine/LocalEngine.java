@@ -181,11 +181,7 @@ public final class LocalEngine implements Engine {
 
   private Computation computation(Query query, Workspace workspace) {
     return new Computation(
-        query.getPlan(),
-        new QueryLists(query, workers.lists()),
-        workspace,
-        workers.spool(),
-        planCounts);
+        query, new QueryLists(query, workers.lists()), workspace, workers.spool(), planCounts);
   }
 
   private <T> Cancellable queue(
