@@ -63,26 +63,31 @@ final class LogSampler {
   }
 
   /** For each log, how many rows it has, and how many of them are recent. This reads only times. */
-static List<Long> volumes(Snapshot snapshot, Instant now) throws SQLException {
-List<Long> volumes = new ArrayList<>();
-snapshot.read(reader -> {
-try (Statement statement = reader.connection().createStatement()) {
-LogSampler sampler = new LogSampler(snapshot, reader, statement, Pseudonyms.NONE);
-for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
-volumes.add(reader.storedRows(table));
-volumes.add(sampler.count(sampler.spanUpTo(table, now.toEpochMilli())));
-} } });
-return volumes; }
+  static List<Long> volumes(Snapshot snapshot, Instant now) throws SQLException {
+    List<Long> volumes = new ArrayList<>();
+    snapshot.read(
+        reader -> {
+          try (Statement statement = reader.connection().createStatement()) {
+            LogSampler sampler = new LogSampler(snapshot, reader, statement, Pseudonyms.NONE);
+            for (Table table : Schema.tablesThat(TableDefinition::isLog)) {
+              volumes.add(reader.storedRows(table));
+              volumes.add(sampler.count(sampler.spanUpTo(table, now.toEpochMilli())));
+            }
+          }
+        });
+    return volumes;
+  }
 
-private String spanUpTo(Table table, long millis) throws SQLException {
-Period span = new Period((millis - TableSample.SPAN.toMillis()) * 1000 + 1, millis * 1000 + 1);
-return reader.rows(table, new Restriction(span, null)); }
+  private String spanUpTo(Table table, long millis) throws SQLException {
+    Period span = new Period((millis - TableSample.SPAN.toMillis()) * 1000 + 1, millis * 1000 + 1);
+    return reader.rows(table, new Restriction(span, null));
+  }
 
-private Optional<TableSample> log(Table table, Instant now) throws SQLException {
+  private Optional<TableSample> log(Table table, Instant now) throws SQLException {
     long newest = Math.min(snapshot.head().newestRecord().orElse(0L), now.toEpochMilli());
     long from = newest - TableSample.SPAN.toMillis();
     String recent = spanUpTo(table, newest);
-long count = count(recent);
+    long count = count(recent);
     List<long[]> rows = draw(table, recent, count);
     if (rows.isEmpty()) {
       return Optional.empty();
@@ -191,7 +196,8 @@ long count = count(recent);
   }
 
   private long count(String relation) throws SQLException {
-    try (ResultSet result = statement.executeQuery("SELECT count(*) FROM " + relation)) { result.next();
+    try (ResultSet result = statement.executeQuery("SELECT count(*) FROM " + relation)) {
+      result.next();
       return result.getLong(1);
     }
   }

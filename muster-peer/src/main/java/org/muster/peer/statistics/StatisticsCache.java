@@ -1,15 +1,15 @@
 package org.muster.peer.statistics;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import java.io.Closeable;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.store.SiteStore;
@@ -28,10 +28,13 @@ public final class StatisticsCache implements Supplier<SiteStatistics>, Closeabl
   private static final Duration LIFE_IN_USE = Duration.ofMinutes(1);
   private static final Duration LIFE_UNUSED = Duration.ofMinutes(15);
 
-  /** While no log's volume has changed by this share, a sample in use lasts as long as an unused one. */
-private static final double LEAST_CHANGE = 0.1;
+  /**
+   * While no log's volume has changed by this share, a sample in use lasts as long as an unused
+   * one.
+   */
+  private static final double LEAST_CHANGE = 0.1;
 
-private final SiteStore store;
+  private final SiteStore store;
   private final Pseudonyms pseudonyms;
   private final Future<?> checking;
   private volatile SiteStatistics statistics = SiteStatistics.NONE;
@@ -40,8 +43,8 @@ private final SiteStore store;
   // Touched only by the background task.
   private long sampledSequence;
   private Instant sampledAt = Instant.EPOCH;
-private Instant checkedAt = Instant.EPOCH;
-private List<Long> sampledVolumes = List.of();
+  private Instant checkedAt = Instant.EPOCH;
+  private List<Long> sampledVolumes = List.of();
 
   public StatisticsCache(
       SiteStore store, Pseudonyms pseudonyms, ScheduledExecutorService background) {
@@ -67,23 +70,44 @@ private List<Long> sampledVolumes = List.of();
   private void renewIfDue() {
     long sequence = store.head().sequence();
     Instant now = Instant.now();
-    boolean isDue = store.head().withdrawalSequence() > sampledSequence || sequence >= 2 * sampledSequence || now.isAfter(sampledAt.plus(LIFE_UNUSED));
-if (sequence == sampledSequence || !(isDue || (used && now.isAfter(checkedAt.plus(LIFE_IN_USE))))) { return; }
-checkedAt = now;
-used = false;
-if (isDue) { markSampled(sequence, now); }
-try (Snapshot snapshot = store.pin()) {
-List<Long> volumes = LogSampler.volumes(snapshot, now);
-if (isDue || snapshot.head().blocklistSequence() > sampledSequence || differ(sampledVolumes, volumes)) {
-markSampled(sequence, now);
-statistics = LogSampler.sample(snapshot, pseudonyms, now);
-sampledVolumes = volumes; }
+    boolean isDue =
+        store.head().withdrawalSequence() > sampledSequence
+            || sequence >= 2 * sampledSequence
+            || now.isAfter(sampledAt.plus(LIFE_UNUSED));
+    if (sequence == sampledSequence
+        || !(isDue || (used && now.isAfter(checkedAt.plus(LIFE_IN_USE))))) {
+      return;
+    }
+    checkedAt = now;
+    used = false;
+    if (isDue) {
+      markSampled(sequence, now);
+    }
+    try (Snapshot snapshot = store.pin()) {
+      List<Long> volumes = LogSampler.volumes(snapshot, now);
+      if (isDue
+          || snapshot.head().blocklistSequence() > sampledSequence
+          || differ(sampledVolumes, volumes)) {
+        markSampled(sequence, now);
+        statistics = LogSampler.sample(snapshot, pseudonyms, now);
+        sampledVolumes = volumes;
+      }
     } catch (SQLException | StoreException e) {
       LOG.warn(
-          "The logs could not be sampled, so estimates rest on older ones: {}", e.getMessage()); } }
+          "The logs could not be sampled, so estimates rest on older ones: {}", e.getMessage());
+    }
+  }
 
-private void markSampled(long sequence, Instant now) { sampledSequence = sequence; sampledAt = now; }
+  private void markSampled(long sequence, Instant now) {
+    sampledSequence = sequence;
+    sampledAt = now;
+  }
 
-private static boolean differ(List<Long> earlier, List<Long> later) {
-return earlier.size() != later.size() || IntStream.range(0, later.size()).anyMatch(log -> Math.abs(later.get(log) - earlier.get(log)) > LEAST_CHANGE * earlier.get(log)); }
+  private static boolean differ(List<Long> earlier, List<Long> later) {
+    return earlier.size() != later.size()
+        || IntStream.range(0, later.size())
+            .anyMatch(
+                log ->
+                    Math.abs(later.get(log) - earlier.get(log)) > LEAST_CHANGE * earlier.get(log));
+  }
 }

@@ -151,17 +151,17 @@ final class Estimation {
     }
     List<SampledColumn> key = rows.at(exchange.getKeysList());
     Frequencies frequencies = rows.frequencies(key);
-double[] totals = frequencies.totals(unmergedWeights(exchange, rows));
-double[] chances = rows.chancesElsewhere(key, outlook);
-double hottest = 0;
-for (int row = 0; row < totals.length; row++) { if (frequencies.counts[row] > 1) {
+    double[] totals = frequencies.totals(unmergedWeights(exchange, rows));
+    double[] chances = rows.chancesElsewhere(key, outlook);
+    double hottest = 0;
+    for (int row = 0; row < totals.length; row++) {
+      if (frequencies.counts[row] > 1) {
         double elsewhere = chances[row];
         boolean isEverywhere =
             elsewhere > 0
                 && !outlook.isHopeful()
                 && frequencies.counts[row] > WIDESPREAD_SHARE * TableSample.ROWS;
-        hottest =
-            Math.max(hottest, totals[row] * (isEverywhere ? 1 : elsewhere));
+        hottest = Math.max(hottest, totals[row] * (isEverywhere ? 1 : elsewhere));
       }
     }
     double busy = Math.clamp(rows.distinct(key, Outlook.EXPECTED), 1, partitions);
@@ -179,7 +179,9 @@ for (int row = 0; row < totals.length; row++) { if (frequencies.counts[row] > 1)
       further.removeAll(exchange.getKeysList());
       List<SampledColumn> groups = rows.at(further);
       double[] elsewhere = rows.chancesElsewhere(groups, outlook);
-for (int row = 0; row < weights.length; row++) { weights[row] *= 1 - elsewhere[row]; }
+      for (int row = 0; row < weights.length; row++) {
+        weights[row] *= 1 - elsewhere[row];
+      }
     }
     return weights;
   }

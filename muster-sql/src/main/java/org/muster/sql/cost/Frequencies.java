@@ -1,6 +1,9 @@
 package org.muster.sql.cost;
 
-/** How often each key occurs in a sample. A key is known by its <em>first</em>, the first row that has it. */
+/**
+ * How often each key occurs in a sample. A key is known by its <em>first</em>, the first row that
+ * has it.
+ */
 final class Frequencies {
   final int distinct;
   final int once;
@@ -9,43 +12,50 @@ final class Frequencies {
   private final int size;
 
   /** For each row. */
-final long[] hashes;
+  final long[] hashes;
 
-final int[] firsts;
+  final int[] firsts;
 
-/** For each first. */
-final int[] counts;
+  /** For each first. */
+  final int[] counts;
 
-/** A hash table with open addressing, of firsts plus one. */
-private final int[] slots;
+  /** A hash table with open addressing, of firsts plus one. */
+  private final int[] slots;
 
-Frequencies(long[] hashes) {
-this.hashes = hashes;
-size = hashes.length;
-firsts = new int[size];
-counts = new int[size];
-slots = new int[4 * Integer.highestOneBit(size)];
-int[] reaching = new int[5];
-for (int row = 0; row < size; row++) {
-  int slot = slotOf(hashes[row]);
-  if (slots[slot] == 0) { slots[slot] = row + 1; }
-  int first = slots[slot] - 1;
-  firsts[row] = first;
-  reaching[Math.min(++counts[first], 4)]++;
-}
-distinct = reaching[1];
-once = reaching[1] - reaching[2];
-twice = reaching[2] - reaching[3];
-}
+  Frequencies(long[] hashes) {
+    this.hashes = hashes;
+    size = hashes.length;
+    firsts = new int[size];
+    counts = new int[size];
+    slots = new int[4 * Integer.highestOneBit(size)];
+    int[] reaching = new int[5];
+    for (int row = 0; row < size; row++) {
+      int slot = slotOf(hashes[row]);
+      if (slots[slot] == 0) {
+        slots[slot] = row + 1;
+      }
+      int first = slots[slot] - 1;
+      firsts[row] = first;
+      reaching[Math.min(++counts[first], 4)]++;
+    }
+    distinct = reaching[1];
+    once = reaching[1] - reaching[2];
+    twice = reaching[2] - reaching[3];
+  }
 
-/** Returns -1 if no row has the key. */
-int firstOf(long hash) { return slots[slotOf(hash)] - 1; }
+  /** Returns -1 if no row has the key. */
+  int firstOf(long hash) {
+    return slots[slotOf(hash)] - 1;
+  }
 
-/** For each first, the sum of its rows' weights. */
-double[] totals(double[] weights) {
-double[] totals = new double[size];
-for (int row = 0; row < size; row++) { totals[firsts[row]] += weights[row]; }
-return totals; }
+  /** For each first, the sum of its rows' weights. */
+  double[] totals(double[] weights) {
+    double[] totals = new double[size];
+    for (int row = 0; row < size; row++) {
+      totals[firsts[row]] += weights[row];
+    }
+    return totals;
+  }
 
   /**
    * How many distinct keys there are among this many rows. Chao's estimator takes the unseen keys
@@ -69,7 +79,9 @@ return totals; }
 
   private int slotOf(long key) {
     int slot = (int) key & (slots.length - 1);
-while (slots[slot] != 0 && hashes[slots[slot] - 1] != key) { slot = (slot + 1) & (slots.length - 1); }
+    while (slots[slot] != 0 && hashes[slots[slot] - 1] != key) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
     return slot;
   }
 }

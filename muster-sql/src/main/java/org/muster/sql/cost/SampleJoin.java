@@ -109,7 +109,9 @@ final class SampleJoin {
 
   private static List<SampledColumn> beside(SampledRows base, SampledRows other) {
     int[] rows = new int[base.size()];
-for (int row = 0; row < rows.length; row++) { rows[row] = (row + 1) % other.size(); }
+    for (int row = 0; row < rows.length; row++) {
+      rows[row] = (row + 1) % other.size();
+    }
     return other.columns().stream().map(column -> column.pick(rows)).toList();
   }
 
@@ -147,15 +149,18 @@ for (int row = 0; row < rows.length; row++) { rows[row] = (row + 1) % other.size
    */
   private double pairsOfCommonKeys() {
     Frequencies inLeft = left.frequencies(leftKey);
-Frequencies inRight = right.frequencies(rightKey);
-double[] leftTotals = inLeft.totals(left.weights());
-double[] rightTotals = inRight.totals(right.weights());
-double[] elsewhere = left.chancesElsewhere(leftKey, outlook);
+    Frequencies inRight = right.frequencies(rightKey);
+    double[] leftTotals = inLeft.totals(left.weights());
+    double[] rightTotals = inRight.totals(right.weights());
+    double[] elsewhere = left.chancesElsewhere(leftKey, outlook);
     double sites = Math.min(left.origin().sites(), right.origin().sites());
     double pairs = 0;
     for (int row = 0; row < leftTotals.length; row++) {
-int match = inLeft.counts[row] < FEWEST_ROWS_OF_COMMON_KEY ? -1 : inRight.firstOf(inLeft.hashes[row]);
-if (match >= 0 && inRight.counts[match] >= FEWEST_ROWS_OF_COMMON_KEY) { pairs += leftTotals[row] * rightTotals[match] * (1 + (sites - 1) * elsewhere[row]) / sites; }
+      int match =
+          inLeft.counts[row] < FEWEST_ROWS_OF_COMMON_KEY ? -1 : inRight.firstOf(inLeft.hashes[row]);
+      if (match >= 0 && inRight.counts[match] >= FEWEST_ROWS_OF_COMMON_KEY) {
+        pairs += leftTotals[row] * rightTotals[match] * (1 + (sites - 1) * elsewhere[row]) / sites;
+      }
     }
     return pairs;
   }
@@ -164,9 +169,11 @@ if (match >= 0 && inRight.counts[match] >= FEWEST_ROWS_OF_COMMON_KEY) { pairs +=
   private double pairsBetweenSites(double leftKeys, double rightKeys) {
     double sites = Math.min(left.origin().sites(), right.origin().sites());
     double[] weights = left.weights();
-double[] elsewhere = left.chancesElsewhere(leftKey, outlook);
-double inCommon = 0;
-for (int row = 0; row < weights.length; row++) { inCommon += weights[row] * elsewhere[row]; }
+    double[] elsewhere = left.chancesElsewhere(leftKey, outlook);
+    double inCommon = 0;
+    for (int row = 0; row < weights.length; row++) {
+      inCommon += weights[row] * elsewhere[row];
+    }
     double keysPerSite =
         Math.max(leftKeys, rightKeys) / Math.pow(sites, SampledColumn.novelty(leftKey));
     return inCommon * right.count() * (sites - 1) / sites / Math.max(1, keysPerSite);

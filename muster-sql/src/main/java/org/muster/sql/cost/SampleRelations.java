@@ -184,7 +184,9 @@ final class SampleRelations {
     long millis = Math.max(1, span / 1000);
     long[] codes = new long[size];
     int seed = table.getNumber();
-for (int row = 0; row < size; row++) { codes[row] = from + 1000 * Math.floorMod(ValueCodes.combine(seed, row), millis); }
+    for (int row = 0; row < size; row++) {
+      codes[row] = from + 1000 * Math.floorMod(ValueCodes.combine(seed, row), millis);
+    }
     return new SampledColumn(codes, Meaning.NUMBER, 0.9, millis);
   }
 

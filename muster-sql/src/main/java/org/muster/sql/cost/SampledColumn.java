@@ -73,12 +73,16 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
   }
 
   int[] rowsThatAreTrue(int size) {
-int[] rows = new int[size];
-int found = 0;
-for (int row = 0; row < size; row++) { rows[found] = row; found += at(row) == 1 ? 1 : 0; }
-return Arrays.copyOf(rows, found); }
+    int[] rows = new int[size];
+    int found = 0;
+    for (int row = 0; row < size; row++) {
+      rows[found] = row;
+      found += at(row) == 1 ? 1 : 0;
+    }
+    return Arrays.copyOf(rows, found);
+  }
 
-boolean isConstant() {
+  boolean isConstant() {
     return codes.length == 1 && domain == 1;
   }
 

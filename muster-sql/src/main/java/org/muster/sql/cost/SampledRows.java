@@ -1,11 +1,11 @@
 package org.muster.sql.cost;
 
 import com.google.common.collect.Lists;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.muster.core.plan.SortKey;
 import org.muster.sql.cost.SampledColumn.Meaning;
@@ -19,7 +19,13 @@ import org.muster.sql.cost.SampledColumn.Meaning;
  * @param counted by the very arrays of their keys' codes. Each stage groups the same sample again
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
-record SampledRows(List<SampledColumn> columns, double[] shares, double scale, double count, Origin origin, Map<List<long[]>, Frequencies> counted) {
+record SampledRows(
+    List<SampledColumn> columns,
+    double[] shares,
+    double scale,
+    double count,
+    Origin origin,
+    Map<List<long[]>, Frequencies> counted) {
   /**
    * Where the sampled rows come from.
    *
@@ -32,20 +38,26 @@ record SampledRows(List<SampledColumn> columns, double[] shares, double scale, d
   /** With fewer sampled rows than this, a sample says nothing of the values that pass a test. */
   private static final int FEWEST_ROWS = 16;
 
-private static final int MOST_COUNTED = 8;
+  private static final int MOST_COUNTED = 8;
 
   static SampledRows evenly(List<SampledColumn> columns, int size, double count, Origin origin) {
     double[] shares = new double[size];
-Arrays.fill(shares, 1);
-return new SampledRows(columns, shares, count / size, count, origin, new HashMap<>()); }
+    Arrays.fill(shares, 1);
+    return new SampledRows(columns, shares, count / size, count, origin, new HashMap<>());
+  }
 
-int size() { return shares.length; }
+  int size() {
+    return shares.length;
+  }
 
-/** A new array, which the caller may change. */
-double[] weights() {
-double[] weights = new double[shares.length];
-for (int row = 0; row < weights.length; row++) { weights[row] = shares[row] * scale; }
-return weights; }
+  /** A new array, which the caller may change. */
+  double[] weights() {
+    double[] weights = new double[shares.length];
+    for (int row = 0; row < weights.length; row++) {
+      weights[row] = shares[row] * scale;
+    }
+    return weights;
+  }
 
   List<SampledColumn> at(List<Integer> positions) {
     return positions.stream().map(columns::get).toList();
@@ -56,9 +68,12 @@ return weights; }
   }
 
   SampledRows times(double factor) {
-    return times(factor, origin); }
+    return times(factor, origin);
+  }
 
-private SampledRows times(double factor, Origin other) { return new SampledRows(columns, shares, scale * factor, count * factor, other, counted); }
+  private SampledRows times(double factor, Origin other) {
+    return new SampledRows(columns, shares, scale * factor, count * factor, other, counted);
+  }
 
   SampledRows withCount(double count) {
     double now = count();
@@ -71,23 +86,26 @@ private SampledRows times(double factor, Origin other) { return new SampledRows(
 
   /** These rows together with the like rows of other sites, or of other groups of sites. */
   SampledRows repeated(double times) {
-    return times(times,
-        new Origin(origin.population, origin.meanToOwn, origin.sites * times));
+    return times(times, new Origin(origin.population, origin.meanToOwn, origin.sites * times));
   }
 
   /** A share of the rows, chosen without regard to their values. */
   SampledRows thinned(double share) {
-    return times(share,
-        new Origin(origin.population * share, origin.meanToOwn, origin.sites));
+    return times(share, new Origin(origin.population * share, origin.meanToOwn, origin.sites));
   }
 
   /** The rows for which the column is true. */
   SampledRows where(SampledColumn test, Outlook outlook) {
     int[] passed = test.rowsThatAreTrue(size());
-if (passed.length == size()) { return this; }
-double[] kept = new double[passed.length];
-double total = 0;
-for (int place = 0; place < kept.length; place++) { kept[place] = shares[passed[place]]; total += kept[place] * scale; }
+    if (passed.length == size()) {
+      return this;
+    }
+    double[] kept = new double[passed.length];
+    double total = 0;
+    for (int place = 0; place < kept.length; place++) {
+      kept[place] = shares[passed[place]];
+      total += kept[place] * scale;
+    }
     if (passed.length < FEWEST_ROWS) {
       // A value that the sample lacks is most often far rarer than one row of the sample.
       double unseen = outlook.isHopeful() || test.isConstant() ? 0 : 0.05 / size();
@@ -95,7 +113,11 @@ for (int place = 0; place < kept.length; place++) { kept[place] = shares[passed[
     }
     return new SampledRows(
         columns.stream().map(column -> column.pick(passed)).toList(),
-        kept, scale, total, new Origin(origin.population * passed.length / size(), origin.meanToOwn, origin.sites), new HashMap<>());
+        kept,
+        scale,
+        total,
+        new Origin(origin.population * passed.length / size(), origin.meanToOwn, origin.sites),
+        new HashMap<>());
   }
 
   /** The one row that has this place in an order, if there are that many. */
@@ -116,13 +138,19 @@ for (int place = 0; place < kept.length; place++) { kept[place] = shares[passed[
   }
 
   /** A hash of these columns for each sampled row. */
-  long[] keys(List<SampledColumn> key) { return frequencies(key).hashes; }
+  long[] keys(List<SampledColumn> key) {
+    return frequencies(key).hashes;
+  }
 
-Frequencies frequencies(List<SampledColumn> key) {
-if (counted.size() == MOST_COUNTED) { counted.clear(); }
-return counted.computeIfAbsent(List.copyOf(Lists.transform(key, SampledColumn::codes)), _ -> new Frequencies(hash(key))); }
+  Frequencies frequencies(List<SampledColumn> key) {
+    if (counted.size() == MOST_COUNTED) {
+      counted.clear();
+    }
+    return counted.computeIfAbsent(
+        List.copyOf(Lists.transform(key, SampledColumn::codes)), _ -> new Frequencies(hash(key)));
+  }
 
-private long[] hash(List<SampledColumn> key) {
+  private long[] hash(List<SampledColumn> key) {
     long[] hashes = new long[size()];
     for (SampledColumn column : key) {
       for (int row = 0; row < hashes.length; row++) {
@@ -133,17 +161,29 @@ private long[] hash(List<SampledColumn> key) {
   }
 
   /** For each sampled row, the chance that another site has its key too. */
-double[] chancesElsewhere(List<SampledColumn> key, Outlook outlook) {
-double chance = 1;
-for (SampledColumn column : key) {
-if (column.meaning() == Meaning.SITE) { chance = 0; }
-else if (column.meaning() == Meaning.ADDRESS || (column.meaning() == Meaning.OPAQUE && column.novelty() > 0.5)) { chance *= outlook.sharedAddresses; }
-}
-double[] chances = new double[size()];
-Arrays.fill(chances, chance);
-for (SampledColumn column : key) { if (column.meaning() == Meaning.ADDRESS) {
-for (int row = 0; row < chances.length; row++) { if (ValueCodes.isLocal(column.at(row))) { chances[row] = 0; } } } }
-return chances; }
+  double[] chancesElsewhere(List<SampledColumn> key, Outlook outlook) {
+    double chance = 1;
+    for (SampledColumn column : key) {
+      if (column.meaning() == Meaning.SITE) {
+        chance = 0;
+      } else if (column.meaning() == Meaning.ADDRESS
+          || (column.meaning() == Meaning.OPAQUE && column.novelty() > 0.5)) {
+        chance *= outlook.sharedAddresses;
+      }
+    }
+    double[] chances = new double[size()];
+    Arrays.fill(chances, chance);
+    for (SampledColumn column : key) {
+      if (column.meaning() == Meaning.ADDRESS) {
+        for (int row = 0; row < chances.length; row++) {
+          if (ValueCodes.isLocal(column.at(row))) {
+            chances[row] = 0;
+          }
+        }
+      }
+    }
+    return chances;
+  }
 
   /** How many distinct values these columns have together. */
   double distinct(List<SampledColumn> key, Outlook outlook) {
@@ -157,9 +197,13 @@ return chances; }
     // The groups that the sample lacks are rare ones, and so resemble those that it has once.
     double rare = Math.max(1, (groups - seen.distinct + seen.once) / Math.max(1, seen.once));
     double[] ofGroups = new double[size()];
-double total = 0;
-for (int row = 0; row < ofGroups.length; row++) { int times = seen.counts[seen.firsts[row]]; ofGroups[row] = times == 1 ? rare : 1.0 / times; total += ofGroups[row]; }
-return new SampledRows(columns, ofGroups, 1, total, origin, counted).withCount(groups);
+    double total = 0;
+    for (int row = 0; row < ofGroups.length; row++) {
+      int times = seen.counts[seen.firsts[row]];
+      ofGroups[row] = times == 1 ? rare : 1.0 / times;
+      total += ofGroups[row];
+    }
+    return new SampledRows(columns, ofGroups, 1, total, origin, counted).withCount(groups);
   }
 
   private double distinct(List<SampledColumn> key, Frequencies seen) {

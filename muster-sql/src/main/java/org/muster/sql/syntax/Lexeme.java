@@ -71,10 +71,11 @@ public record Lexeme(Kind kind, int start, int end) {
           Kind.WORD,
           "number",
           Kind.NUMBER);
-  /** The pattern would try every other kind before it came to these. */
-private static final String COMMONEST_SYMBOLS = "(),:=";
 
-private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
+  /** The pattern would try every other kind before it came to these. */
+  private static final String COMMONEST_SYMBOLS = "(),:=";
+
+  private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
 
   /** The pieces cover the whole text, in order. */
   public static List<Lexeme> split(String text) {
@@ -91,7 +92,10 @@ private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
 
       @Override
       protected @Nullable Lexeme computeNext() {
-if (start < text.length() && COMMONEST_SYMBOLS.indexOf(text.charAt(start)) >= 0) { start++; return new Lexeme(Kind.SYMBOL, start - 1, start); }
+        if (start < text.length() && COMMONEST_SYMBOLS.indexOf(text.charAt(start)) >= 0) {
+          start++;
+          return new Lexeme(Kind.SYMBOL, start - 1, start);
+        }
         if (!found.region(start, text.length()).lookingAt()) {
           return endOfData();
         }
