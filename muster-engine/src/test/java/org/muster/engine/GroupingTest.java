@@ -25,8 +25,9 @@ class GroupingTest {
   private static final List<String> MEASURES =
       List.of(
           "count(*), sum(bytes), min(ts), max(duration_ms), count(tcp_flags), sum(3)",
-          "sum(500 - bytes), sum(bytes) FILTER (WHERE proto = 17), count(*) FILTER (WHERE reply),"
-              + " min(-tcp_flags), sum(CASE WHEN bytes % 97 = 0 THEN 4611686018427387904 ELSE 1 END)");
+          "sum(CASE WHEN bytes % 7 = 0 THEN 4611686018427387904 ELSE 1 END), sum(500 - bytes),"
+              + " sum(bytes) FILTER (WHERE proto = 17), count(*) FILTER (WHERE reply), min(-tcp_flags),"
+              + " sum(CASE WHEN bytes % 97 = 0 THEN -4611686018427387904 ELSE 1 END)");
 
   @AutoClose TwinSites twins;
 

@@ -327,8 +327,12 @@ final class Aggregation {
   }
 
   private void add(Page page, GroupNumbers numbers) {
-    if (page.size() > 0) {
-      numbers.number(keys.evaluate(page), page.size(), groups);
+    if (page.size() == 0) {
+      return;
+    }
+    numbers.number(keys.evaluate(page), page.size(), groups);
+    // A hash table knows by itself which groups have rows.
+    if (numbers instanceof GroupNumbers.Dense || types.size() > partCount()) {
       totals.makeRoom(numbers.count());
       List<Vector> fields = new ArrayList<>(unreadKeys);
       fields.addAll(arguments.evaluate(page));

@@ -147,7 +147,9 @@ sealed interface GroupNumbers {
     public void drain(boolean sorted, Totals totals, List<Vector> keys, List<Vector> measures) {
       int[] order = sorted ? table.order(sort) : sort.unsorted(table.count());
       table.copyKeys(order, table.count(), keys);
-      totals.drain(order, table.count(), measures);
+      if (!measures.isEmpty()) {
+ totals.drain(order, table.count(), measures);
+ }
       table.clear();
     }
   }

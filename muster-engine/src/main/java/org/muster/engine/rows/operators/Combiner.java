@@ -45,11 +45,6 @@ public final class Combiner {
     return resultTypes;
   }
 
-  /** About how much of the heap each group takes in the result. */
-  public int bytesPerResult() {
-    return Long.BYTES * (1 + keys.length + steps.size());
-  }
-
   public Totals totals(int groups) {
     return new Totals(steps, further, measureFields, groups);
   }
