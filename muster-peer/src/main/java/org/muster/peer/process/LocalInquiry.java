@@ -110,7 +110,7 @@ final class LocalInquiry implements Lanes.Work {
                   new CostEstimator(site.statistics().get(), 1),
                   tree ->
                       cautioner.read(
-                          tree, site.roster().get().find(site.name()).stream().toList()));
+                          question, tree, site.roster().get().find(site.name()).stream().toList()));
       Query planned =
           query
               .clone()
