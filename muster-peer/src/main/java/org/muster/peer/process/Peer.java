@@ -53,6 +53,7 @@ import org.muster.peer.policy.AuditedPolicy;
 import org.muster.peer.policy.BudgetCalls;
 import org.muster.peer.policy.DeclineForecast;
 import org.muster.peer.policy.Grants;
+import org.muster.peer.policy.Policy;
 import org.muster.peer.policy.PolicyLedger;
 import org.muster.peer.policy.Resource;
 import org.muster.peer.postgres.PostgresServer;
@@ -426,6 +427,31 @@ final class Peer implements Closeable {
               SiteConfiguration.socket(listen),
               new PostgresServer.Services(
                   logged, engine::computeAlone, callers, tls, resources.clientMemory)));
+    }
+  }
+
+  /** Takes this site's sources and policy from its new configuration, or logs why it does not. */
+  void reload(List<SiteConfiguration> sites) {
+    String site = configuration.site();
+    try {
+      SiteConfiguration wanted =
+          sites.stream()
+              .filter(each -> each.site().equals(site))
+              .findFirst()
+              .orElseThrow(() -> new IOException("No file configures it any more."));
+      List<String> fixed = SiteRules.needingARestart(configuration, wanted);
+      if (!fixed.isEmpty()) {
+        throw new IOException("Only a restart can change " + String.join(", ", fixed) + ".");
+      }
+      Policy policy = SiteRules.policy(wanted);
+      logs.runSourcesOf(wanted);
+      loop.execute(
+          () -> {
+            ledger.enforce(policy);
+            LOG.info("{} has reloaded its sources and its policy", site);
+          });
+    } catch (IOException refusal) {
+      LOG.error("{} keeps its old configuration. {}", site, refusal.getMessage());
     }
   }
 

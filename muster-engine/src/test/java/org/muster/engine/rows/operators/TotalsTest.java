@@ -24,7 +24,7 @@ class TotalsTest {
     totals.add(groups, 3, page);
 
     assertThat(withRows(totals)).containsExactly(0);
-    assertThat(totals.finish(List.of()).vector(0).value(0)).isEqualTo((1L << 32) + 3);
+    assertThat(onlyResult(totals)).isEqualTo((1L << 32) + 3);
   }
 
   @Test
@@ -42,7 +42,7 @@ class TotalsTest {
     }
 
     assertThat(withRows(totals)).containsExactly(0);
-    assertThat(totals.finish(List.of()).vector(0).value(0)).isEqualTo(pages);
+    assertThat(onlyResult(totals)).isEqualTo(pages);
   }
 
   private static int[] withRows(Totals totals) {
@@ -56,5 +56,11 @@ class TotalsTest {
         List.of(),
         List.of(Field.BIGINT),
         2);
+  }
+
+  private static long onlyResult(Totals totals) {
+    Vector result = new Vector(Field.BIGINT);
+    totals.drain(new int[] {0}, 1, List.of(result));
+    return result.value(0);
   }
 }
