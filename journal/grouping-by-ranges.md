@@ -27,6 +27,7 @@ So rivals ran side by side where that is said, and other figures are good for fa
 | One sort of all the rows, against **short runs that are merged** | Flooded sources each minute: 336 and 423, against 115 to 174 | The whole sort missed the cache for every row |
 | A sketch's counts in longs, against **bytes** | Flooded vertical scans 88 to 52, largest 73 to 42 | A million buckets take 1 MB, not 8 |
 | Reading every eighth row's code first, as a prefetch, side by side | The look-up was 6.5% of the time with it, and 5.8% without | Failed |
+| Reading a large hash table's slots before probing, side by side | Flooded sources each minute 147 to 157 | Failed |
 | Searching every minute to size a range | 4% of a flooded site's time | The scan now estimates |
 | Only streaming, with the hash table's loops outside `kernels` | Flooded horizontal scans 1,490 to 520, but the largest site's 90 to 94 | Ranges alone do nothing for a site whose groups were in the cache already |
 
