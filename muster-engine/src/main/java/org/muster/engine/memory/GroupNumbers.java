@@ -148,8 +148,8 @@ sealed interface GroupNumbers {
       int[] order = sorted ? table.order(sort) : sort.unsorted(table.count());
       table.copyKeys(order, table.count(), keys);
       if (!measures.isEmpty()) {
- totals.drain(order, table.count(), measures);
- }
+        totals.drain(order, table.count(), measures);
+      }
       table.clear();
     }
   }
