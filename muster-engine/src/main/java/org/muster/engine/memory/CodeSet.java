@@ -47,6 +47,11 @@ final class CodeSet {
     return new CodeSet(either, serialOfCode);
   }
 
+  /** With both of its other forms. */
+  long mostBytes() {
+    return 3L * size / Byte.SIZE;
+  }
+
   boolean isEmpty() {
     return codes.isEmpty();
   }
