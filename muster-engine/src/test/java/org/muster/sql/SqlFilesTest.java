@@ -1,7 +1,7 @@
 package org.muster.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.sql.SQLException;
@@ -97,10 +97,13 @@ final class SqlFilesTest {
   /** PostgreSQL has no such function, so the files cannot hold it. */
   @Test
   void theMedianIsTheMiddlePercentile() throws SQLException {
-    String sql = "SELECT proto, median(packets) a, median(duration_ms) FILTER (WHERE dst_port > 22) b FROM flows GROUP BY 1 ORDER BY 1";
-    ResultRows expected = reference.ask(sql.replace("median(", "percentile_cont(0.5) WITHIN GROUP (ORDER BY "));
+    String sql =
+        "SELECT proto, median(packets) a, median(duration_ms) FILTER (WHERE dst_port > 22) b FROM flows GROUP BY 1 ORDER BY 1";
+    ResultRows expected =
+        reference.ask(sql.replace("median(", "percentile_cont(0.5) WITHIN GROUP (ORDER BY "));
     assertThat(pact.ask(sql, 3).differenceFrom(expected, true)).isEmpty();
-assertThatThrownBy(() -> pact.ask("SELECT median(bytes) OVER () FROM flows", 3)).isInstanceOf(InvalidQueryException.class);
+    assertThatThrownBy(() -> pact.ask("SELECT median(bytes) OVER () FROM flows", 3))
+        .isInstanceOf(InvalidQueryException.class);
   }
 
   /** These logs have NULLs and extreme values, and something for every recipe to find. */

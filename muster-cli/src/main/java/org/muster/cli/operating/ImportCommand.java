@@ -1,6 +1,5 @@
 package org.muster.cli.operating;
 
-import picocli.CommandLine.ITypeConverter;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -44,6 +43,7 @@ import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.RecordBatch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -65,7 +65,7 @@ public final class ImportCommand implements Callable<Integer> {
       required = true,
       description =
           "zeek, suricata, netfilter (also ufw), pf, asa, fortigate, mikrotik, proxmox, paloalto,"
-+ " netflow (also ipfix), sflow, nfdump, aws-vpc, csv, jsonl, parquet, or"
+              + " netflow (also ipfix), sflow, nfdump, aws-vpc, csv, jsonl, parquet, or"
               + " blocklist, which replaces the site's list with the union of the files.")
   private String format;
 
@@ -128,7 +128,11 @@ public final class ImportCommand implements Callable<Integer> {
               + " kept apart from those of others. Use it for all of a router's files, or for none.")
   private @Nullable String exporter;
 
-  @Parameters(paramLabel = "FILE", arity = "1..*", converter = FileOrInput.class, description = "A file, or - for standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      converter = FileOrInput.class,
+      description = "A file, or - for standard input.")
   private List<Path> files;
 
   private static final class FileOrInput implements ITypeConverter<Path> {

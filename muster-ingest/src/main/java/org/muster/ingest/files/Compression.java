@@ -1,11 +1,11 @@
 package org.muster.ingest.files;
 
-import com.github.luben.zstd.util.Native;
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.BZIP2;
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.GZIP;
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.XZ;
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.ZSTANDARD;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.io.ByteStreams;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -37,9 +37,9 @@ public final class Compression {
   public static InputStream undo(InputStream raw) throws IOException {
     BufferedInputStream in = new BufferedInputStream(raw, 1 << 16);
     Optional<String> kind = detect(in);
-if (kind.equals(Optional.of(ZSTANDARD))) {
-loadZstd();
-}
+    if (kind.equals(Optional.of(ZSTANDARD))) {
+      loadZstd();
+    }
     return kind.isEmpty()
         ? in
         : new CompressorStreamFactory(true, MEMORY_LIMIT_KILOBYTES)
@@ -69,7 +69,11 @@ loadZstd();
       try {
         Native.load(Files.createDirectories(cache).toFile());
       } catch (UnsatisfiedLinkError | IOException norFromThere) {
-        throw new IOException("zstd's library can be run neither from the temporary folder nor from " + cache + "; unpack the file first", norFromThere);
+        throw new IOException(
+            "zstd's library can be run neither from the temporary folder nor from "
+                + cache
+                + "; unpack the file first",
+            norFromThere);
       }
     }
   }

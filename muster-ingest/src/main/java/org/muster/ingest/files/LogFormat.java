@@ -1,6 +1,5 @@
 package org.muster.ingest.files;
 
-import org.muster.ingest.lines.PaloAltoParser;
 import com.google.common.base.Ascii;
 import java.util.List;
 import org.muster.ingest.lines.AsaParser;
@@ -12,6 +11,7 @@ import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.MikroTikParser;
 import org.muster.ingest.lines.NetfilterParser;
 import org.muster.ingest.lines.NfdumpParser;
+import org.muster.ingest.lines.PaloAltoParser;
 import org.muster.ingest.lines.PfParser;
 import org.muster.ingest.lines.ProxmoxParser;
 import org.muster.ingest.lines.SuricataParser;
@@ -27,8 +27,8 @@ public enum LogFormat {
   FORTIGATE,
   MIKROTIK,
   PROXMOX,
-PALOALTO,
-BLOCKLIST,
+  PALOALTO,
+  BLOCKLIST,
   /** NetFlow v5, v9 or IPFIX messages, raw or in a pcap file. */
   NETFLOW,
   /** sFlow v5 datagrams, raw or in a pcap file. */
@@ -53,7 +53,7 @@ BLOCKLIST,
       case "fortigate" -> FORTIGATE;
       case "mikrotik", "routeros" -> MIKROTIK;
       case "proxmox" -> PROXMOX;
-case "paloalto", "panos" -> PALOALTO;
+      case "paloalto", "panos" -> PALOALTO;
       case "blocklist", "netset", "drop" -> BLOCKLIST;
       case "netflow", "ipfix" -> NETFLOW;
       case "sflow" -> SFLOW;
@@ -120,7 +120,7 @@ case "paloalto", "panos" -> PALOALTO;
       case MIKROTIK -> new MikroTikParser(options);
       case PROXMOX -> new ProxmoxParser(options);
       case PALOALTO -> new PaloAltoParser(options);
-case NFDUMP -> new NfdumpParser(options);
+      case NFDUMP -> new NfdumpParser(options);
       case JSONL -> new JsonLinesParser(options);
       case NETFLOW, SFLOW, CSV, PARQUET, AWS_VPC ->
           throw new IllegalStateException(this + " is not in lines");

@@ -1,19 +1,19 @@
 package org.muster.ingest.lines;
 
-import java.util.regex.Pattern;
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
-import org.muster.core.schema.Flow;
-import org.muster.core.schema.FirewallEvent;
-import org.muster.ingest.MalformedException;
-import java.time.ZoneId;
-import com.google.common.base.Strings;
-import java.util.regex.Matcher;
 import java.util.List;
-import org.muster.ingest.Protocols;
-import com.google.common.base.Ascii;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
 import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
+import org.muster.ingest.Protocols;
 
 /** The traffic log of a Palo Alto firewall, in PAN-OS's default format of values between commas. */
 public final class PaloAltoParser extends LineParser {
@@ -27,9 +27,24 @@ public final class PaloAltoParser extends LineParser {
 
   /** Each field's place, counting from the type. */
   private static final ImmutableMap<String, Integer> PLACES =
-      ImmutableMap.<String, Integer>builder().put("subtype", 1).put("time_generated", 3).put("src", 4).put("dst", 5).put("rule", 8)
-          .put("repeatcnt", 20).put("sport", 21).put("dport", 22).put("proto", 26).put("action", 27).put("bytes_sent", 29)
-          .put("bytes_received", 30).put("start", 32).put("elapsed", 33).put("pkts_sent", 41).put("pkts_received", 42).buildOrThrow();
+      ImmutableMap.<String, Integer>builder()
+          .put("subtype", 1)
+          .put("time_generated", 3)
+          .put("src", 4)
+          .put("dst", 5)
+          .put("rule", 8)
+          .put("repeatcnt", 20)
+          .put("sport", 21)
+          .put("dport", 22)
+          .put("proto", 26)
+          .put("action", 27)
+          .put("bytes_sent", 29)
+          .put("bytes_received", 30)
+          .put("start", 32)
+          .put("elapsed", 33)
+          .put("pkts_sent", 41)
+          .put("pkts_received", 42)
+          .buildOrThrow();
 
   /** One more than is read, which shows that the last of those is whole. */
   private static final int VALUES_NEEDED = 44;
@@ -63,7 +78,9 @@ public final class PaloAltoParser extends LineParser {
   @Override
   void parse(String line, ParsedRecord parsed) {
     int type = line.indexOf(TYPE);
-    if (type < 0 || !BEFORE_THE_TYPE.matcher(line).region(0, type).matches() || SyslogTag.isQuotedByAProcess(line.substring(0, line.indexOf(',')))) {
+    if (type < 0
+        || !BEFORE_THE_TYPE.matcher(line).region(0, type).matches()
+        || SyslogTag.isQuotedByAProcess(line.substring(0, line.indexOf(',')))) {
       parsed.skipped();
       return;
     }
@@ -79,7 +96,8 @@ public final class PaloAltoParser extends LineParser {
       long repeats = Math.max(1, fields.numberOrZero("repeatcnt"));
       Collections.nCopies((int) Math.min(repeats, MOST_REPEATS), denial).forEach(parsed::row);
       if (repeats > MOST_REPEATS) {
-        throw new MalformedException(DropReason.TOO_LONG, "only " + MOST_REPEATS + " repeats were stored");
+        throw new MalformedException(
+            DropReason.TOO_LONG, "only " + MOST_REPEATS + " repeats were stored");
       }
     }
   }
@@ -89,28 +107,50 @@ public final class PaloAltoParser extends LineParser {
       case "deny" -> "deny";
       case "drop" -> "drop";
       case "drop-icmp", "reset-client", "reset-server", "reset-both" -> "reject";
-      default -> throw new MalformedException(DropReason.NO_VERDICT, "unknown action '" + action + "'");
+      default ->
+          throw new MalformedException(DropReason.NO_VERDICT, "unknown action '" + action + "'");
     };
   }
 
   private FirewallEvent denial(Fields fields, String verdict, ParsedRecord parsed) {
     int protocol = Protocols.number(fields.text("proto"));
-    return new FirewallEvent(generated(fields, parsed), fields.address("src"), fields.address("dst"),
-        fields.port("sport", protocol), fields.port("dport", protocol), protocol, verdict, fields.find("rule"));
+    return new FirewallEvent(
+        generated(fields, parsed),
+        fields.address("src"),
+        fields.address("dst"),
+        fields.port("sport", protocol),
+        fields.port("dport", protocol),
+        protocol,
+        verdict,
+        fields.find("rule"));
   }
 
   private List<Flow> session(Fields fields, ParsedRecord parsed) {
     int protocol = Protocols.number(fields.text("proto"));
     long millis = Math.multiplyExact(fields.numberOrZero("elapsed"), 1000);
-    return new Flow(start(fields, generated(fields, parsed) - millis), Flow.duration(millis), fields.address("src"), fields.address("dst"),
-            fields.port("sport", protocol), fields.port("dport", protocol), protocol, fields.numberOrZero("pkts_sent"),
-            fields.number("bytes_sent"), null, null, false, null)
-        .withReply(fields.numberOrZero("pkts_received"), fields.numberOrZero("bytes_received"), null);
+    return new Flow(
+            start(fields, generated(fields, parsed) - millis),
+            Flow.duration(millis),
+            fields.address("src"),
+            fields.address("dst"),
+            fields.port("sport", protocol),
+            fields.port("dport", protocol),
+            protocol,
+            fields.numberOrZero("pkts_sent"),
+            fields.number("bytes_sent"),
+            null,
+            null,
+            false,
+            null)
+        .withReply(
+            fields.numberOrZero("pkts_received"), fields.numberOrZero("bytes_received"), null);
   }
 
   /** A session is logged only once it has aged out, so the log's time less its duration is late. */
   private long start(Fields fields, long latestMillis) {
-    return TimeValues.millis(fields.text("start").replace('/', '-'), local -> {
+    return TimeValues.millis(
+        fields.text("start").replace('/', '-'),
+        local -> {
           long later = LocalTimes.later(local.atZone(zone));
           // Each of the three values is rounded to a second.
           return later <= latestMillis + 2_000 ? later : LocalTimes.earlier(local.atZone(zone));
@@ -123,11 +163,13 @@ public final class PaloAltoParser extends LineParser {
 
   private static Fields fields(String fromTheType) {
     List<String> values = new ArrayList<>();
-    for (Matcher value = VALUE.matcher(fromTheType); values.size() < VALUES_NEEDED && value.find(); ) {
+    for (Matcher value = VALUE.matcher(fromTheType);
+        values.size() < VALUES_NEEDED && value.find(); ) {
       values.add(value.group(1) == null ? value.group(2) : value.group(1).replace("\"\"", "\""));
     }
     if (values.size() < VALUES_NEEDED) {
-      throw new MalformedException(DropReason.TRUNCATED, "the line ends before its packet counts do");
+      throw new MalformedException(
+          DropReason.TRUNCATED, "the line ends before its packet counts do");
     }
     return name -> Strings.emptyToNull(values.get(PLACES.getOrDefault(name, 0)));
   }

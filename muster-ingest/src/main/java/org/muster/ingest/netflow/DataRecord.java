@@ -13,12 +13,12 @@ final class DataRecord {
   private final long[] highHalves = new long[ELEMENTS];
   private final boolean[] present = new boolean[ELEMENTS];
   private int templateId;
-private @Nullable ByteBuffer section;
+  private @Nullable ByteBuffer section;
 
   /** Begins a record of this template. */
   void clear(int template) {
     templateId = template;
-section = null;
+    section = null;
     Arrays.fill(present, false);
   }
 

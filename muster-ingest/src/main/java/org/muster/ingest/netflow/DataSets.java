@@ -77,7 +77,7 @@ final class DataSets {
         Template.parse(
             held.getTemplate().asReadOnlyByteBuffer(), header.exporter().isIpfix(), false);
     template.read(held.getRecord().asReadOnlyByteBuffer(), record);
-var _ = SampledPacket.expand(record);
+    var _ = SampledPacket.expand(record);
     sink.begin(() -> textOf(header.exportMillis(), held.getRecord().asReadOnlyByteBuffer()));
     Applied applied = options.new OfSet(header, null).of(record);
     Replies.Reading reply = replies.read(header.exporter(), template, record);

@@ -23,9 +23,9 @@ enum Element {
   IP_LENGTH,
   IPV6_PAYLOAD_LENGTH,
   FRAME_LENGTH,
-FRAME_SECTION,
-IP_SECTION,
-TCP_FLAGS,
+  FRAME_SECTION,
+  IP_SECTION,
+  TCP_FLAGS,
   REVERSE_BYTES,
   REVERSE_PACKETS,
   REVERSE_TOTAL_BYTES,
@@ -99,7 +99,7 @@ TCP_FLAGS,
       case SOURCE_V4, DESTINATION_V4 -> length == 4;
       case SOURCE_V6, DESTINATION_V6 -> length == 16;
       case FRAME_SECTION, IP_SECTION -> true;
-default -> length >= 1 && length <= Long.BYTES;
+      default -> length >= 1 && length <= Long.BYTES;
     };
   }
 
@@ -164,8 +164,8 @@ default -> length >= 1 && length <= Long.BYTES;
       case 311 -> SAMPLING_PROBABILITY;
       case 242, 312 -> FRAME_LENGTH;
       case 313 -> IP_SECTION;
-case 315 -> FRAME_SECTION;
-case 322 -> EVENT_SECONDS;
+      case 315 -> FRAME_SECTION;
+      case 322 -> EVENT_SECONDS;
       case 323 -> EVENT_MILLIS;
       case 324, 325 -> EVENT_NTP;
       case 352 -> LAYER_2_BYTES;

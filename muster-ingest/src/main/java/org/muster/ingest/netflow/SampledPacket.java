@@ -1,11 +1,11 @@
 package org.muster.ingest.netflow;
 
+import com.google.common.primitives.Ints;
+import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.IpAddress;
-import com.google.common.primitives.Ints;
-import java.util.Optional;
 import org.muster.ingest.packets.IpPacket;
-import java.nio.ByteBuffer;
 
 /** Reads a record that has the first bytes of a sampled packet in place of addresses (RFC 5477). */
 final class SampledPacket {
@@ -20,7 +20,8 @@ final class SampledPacket {
     if (bytes == null || record.has(Element.SOURCE_V4) || record.has(Element.SOURCE_V6)) {
       return true;
     }
-    Optional<IpPacket> packet = record.has(Element.FRAME_SECTION) ? IpPacket.ofEthernet(bytes) : IpPacket.ofIp(bytes);
+    Optional<IpPacket> packet =
+        record.has(Element.FRAME_SECTION) ? IpPacket.ofEthernet(bytes) : IpPacket.ofIp(bytes);
     packet.ifPresent(ip -> fill(record, ip));
     return packet.isPresent();
   }
@@ -35,7 +36,8 @@ final class SampledPacket {
     setIfKnown(record, Element.TCP_FLAGS, ip.tcpFlags());
   }
 
-  private static void setAddress(DataRecord record, IpAddress address, Element narrow, Element wide) {
+  private static void setAddress(
+      DataRecord record, IpAddress address, Element narrow, Element wide) {
     byte[] bytes = address.toBytes();
     if (bytes.length == Integer.BYTES) {
       record.set(narrow, Integer.toUnsignedLong(Ints.fromByteArray(bytes)));

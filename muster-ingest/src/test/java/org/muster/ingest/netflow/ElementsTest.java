@@ -1,7 +1,6 @@
 package org.muster.ingest.netflow;
 
 import static java.util.stream.Collectors.joining;
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.ingest.Exports.flowSets;
 import static org.muster.ingest.Exports.ipfix;
@@ -14,6 +13,7 @@ import static org.muster.ingest.netflow.ExportForms.NOON;
 import com.google.common.base.Splitter;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -47,17 +47,32 @@ class ElementsTest {
   void aSampledFrameIsOnePacketAndOneThatIsNotIpSpoilsNoOther() {
     String macs = "00".repeat(12);
     String tcp = "c35101bb" + "00".repeat(8) + "5002";
-    String frames = Stream.of(
+    String frames =
+        Stream.of(
                 macs + "0806" + "0001",
                 macs + "810000070800" + "450004b0000140003c060000c0000201c000020a" + tcp,
-                macs + "86dd" + "600000000064063c" + "00".repeat(15) + "01" + "00".repeat(15) + "02" + tcp)
-            .map(frame -> "05ee%02x%s".formatted(frame.length() / 2, frame)).collect(joining());
-    decode(Exports.ipfix(NOON, 0, 0, Exports.set(2, Exports.words(256 << 16 | 2, 312 << 16 | 2, 315 << 16 | 0xffff)),
+                macs
+                    + "86dd"
+                    + "600000000064063c"
+                    + "00".repeat(15)
+                    + "01"
+                    + "00".repeat(15)
+                    + "02"
+                    + tcp)
+            .map(frame -> "05ee%02x%s".formatted(frame.length() / 2, frame))
+            .collect(joining());
+    decode(
+        Exports.ipfix(
+            NOON,
+            0,
+            0,
+            Exports.set(2, Exports.words(256 << 16 | 2, 312 << 16 | 2, 315 << 16 | 0xffff)),
             Exports.set(256, HexFormat.of().parseHex(frames))));
     assertThat(found.problems).isEmpty();
-    assertThat(found.lines()).satisfiesExactly(
-        line -> assertThat(line).contains(",192.0.2.1,192.0.2.10,50001,443,6,1,1200,2,"),
-        line -> assertThat(line).contains(",::1,::2,50001,443,6,1,140,2,"));
+    assertThat(found.lines())
+        .satisfiesExactly(
+            line -> assertThat(line).contains(",192.0.2.1,192.0.2.10,50001,443,6,1,1200,2,"),
+            line -> assertThat(line).contains(",::1,::2,50001,443,6,1,140,2,"));
   }
 
   @Test

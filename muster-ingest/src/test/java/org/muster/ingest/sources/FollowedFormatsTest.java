@@ -66,7 +66,7 @@ class FollowedFormatsTest {
       case FORTIGATE -> "fortigate.log";
       case MIKROTIK -> "mikrotik.log";
       case PALOALTO -> "paloalto.log";
-case PROXMOX -> "proxmox.log";
+      case PROXMOX -> "proxmox.log";
       default -> throw new AssertionError("Name a sample of " + format);
     };
   }

@@ -1,7 +1,5 @@
 package org.muster.peer.api;
 
-import java.util.Map;
-import org.muster.lab.testpact.Launcher;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -13,11 +11,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.muster.lab.testpact.Launcher;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
@@ -43,13 +43,18 @@ class HttpApiIT {
         curl -s --request-target "$0/v1/status" --oauth2-bearer "$1" "$0"
         curl -si -X DELETE --oauth2-bearer "$1" "$0/v1/status"
         """;
-    String replies = Launcher.run(Map.of(), List.of("sh", "-c", script, pact.site(0).url().toString(), pact.site(0).token())).out();
+    String replies =
+        Launcher.run(
+                Map.of(),
+                List.of("sh", "-c", script, pact.site(0).url().toString(), pact.site(0).token()))
+            .out();
     assertThat(replies).containsSubsequence("200 OK", "site-0000", "405", "Allow: GET, HEAD");
   }
 
   @Test
   void aQuestionWithAParameterIsNotSaved() throws Exception {
-    Reply reply = api(0).call("PUT /v1/saved-questions/who", "{\"question\": {\"sql\": \"SELECT $1\"}}");
+    Reply reply =
+        api(0).call("PUT /v1/saved-questions/who", "{\"question\": {\"sql\": \"SELECT $1\"}}");
     assertThat(reply.text()).contains("takes no parameters");
   }
 

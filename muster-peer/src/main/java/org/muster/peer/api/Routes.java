@@ -1,9 +1,9 @@
 package org.muster.peer.api;
 
 import static java.util.stream.Collectors.joining;
-import java.util.regex.Pattern;
-import io.netty.handler.codec.http.HttpMethod;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
@@ -25,8 +26,8 @@ public final class Routes implements RequestRouter {
   private static final String BEARER = "Bearer ";
   private static final long SMALL_BODY_BYTES = 256 << 10;
 
-/** A proxy may send the whole URL. */
-private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*/?");
+  /** A proxy may send the whole URL. */
+  private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   /**
    * A request that has found its route.
@@ -157,9 +158,15 @@ private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^
         .orElseThrow(
             () ->
                 new HttpException(
-                    405,
-                    "wrong_method",
-                    "Use " + atPath.getFirst().method() + " for " + path + ".").withHeader("Allow", atPath.stream().map(route -> route.method().replace("GET", "GET, HEAD")).distinct().collect(joining(", "))));
+                        405,
+                        "wrong_method",
+                        "Use " + atPath.getFirst().method() + " for " + path + ".")
+                    .withHeader(
+                        "Allow",
+                        atPath.stream()
+                            .map(route -> route.method().replace("GET", "GET, HEAD"))
+                            .distinct()
+                            .collect(joining(", "))));
   }
 
   private HttpException notFound(String path) {

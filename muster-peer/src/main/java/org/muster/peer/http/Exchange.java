@@ -149,8 +149,8 @@ public final class Exchange {
       endEvents("error", json);
     } else {
       HttpResponse response = response(error.status(), JSON, json);
-error.headers().forEach(response.headers()::set);
-end(response, json, json.size());
+      error.headers().forEach(response.headers()::set);
+      end(response, json, json.size());
     }
   }
 

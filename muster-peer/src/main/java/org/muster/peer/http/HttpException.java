@@ -1,9 +1,9 @@
 package org.muster.peer.http;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * An error reply of the form {@code {"error": {"code", "message"}}}. A handler may throw it or send
@@ -11,7 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
  */
 public final class HttpException extends Exception {
   private final int status;
-private final Map<String, String> headers = new HashMap<>();
+  private final Map<String, String> headers = new HashMap<>();
   private final ObjectNode body = JsonNodeFactory.instance.objectNode();
   private final ObjectNode error = body.putObject("error");
 

@@ -1,13 +1,12 @@
 package org.muster.peer.saved;
 
-import org.muster.sql.syntax.Lexeme;
-import com.google.common.collect.Streams;
 import static org.muster.peer.saved.JsonFiles.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -19,6 +18,7 @@ import org.muster.peer.api.LargeRequests;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.HttpException;
+import org.muster.sql.syntax.Lexeme;
 
 /** The HTTP calls that save, list, read and delete the site's saved questions. */
 public final class SavedQuestionCalls {
@@ -72,8 +72,10 @@ public final class SavedQuestionCalls {
     String now = Timestamps.format(System.currentTimeMillis());
     SavedQuestion entry = new SavedQuestion(call.name(), description, analyst, now, question);
     // Reading it checks its terms. Its SQL is not planned, so that a draft can be saved.
-    if (Streams.stream(Lexeme.iterate(entry.askedBy(analyst).sql())).anyMatch(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)) {
-      throw HttpException.badRequest("A saved question takes no parameters. Write the value in the place of $1.");
+    if (Streams.stream(Lexeme.iterate(entry.askedBy(analyst).sql()))
+        .anyMatch(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)) {
+      throw HttpException.badRequest(
+          "A saved question takes no parameters. Write the value in the place of $1.");
     }
     saved.save(call.caller(), entry);
     return JSON.valueToTree(entry.withoutTables());

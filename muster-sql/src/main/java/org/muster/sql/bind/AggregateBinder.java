@@ -51,7 +51,9 @@ final class AggregateBinder {
           "stddev_pop",
           "percentile_cont",
           "percentile_disc",
-          "mode", "median", "corr",
+          "mode",
+          "median",
+          "corr",
           "covar_pop",
           "covar_samp",
           "regr_slope",
@@ -96,9 +98,12 @@ final class AggregateBinder {
             : Terms.and(written, Terms.isNotNull(tableRow.getFirst()));
     List<Term> guarded = terms.stream().map(this::guard).toList();
     arguments = binder.arguments(name, countsRows && !distinct ? List.of() : guarded);
-    order = name.equals("median") && !call.child("order_bys").has("orders") ? List.of(Order.ascending(summand())) : call.child("order_bys").children("orders").stream()
-            .map(key -> Modifiers.order(key, guard(binder.bind(key.child("expression")))))
-            .toList();
+    order =
+        name.equals("median") && !call.child("order_bys").has("orders")
+            ? List.of(Order.ascending(summand()))
+            : call.child("order_bys").children("orders").stream()
+                .map(key -> Modifiers.order(key, guard(binder.bind(key.child("expression")))))
+                .toList();
   }
 
   static boolean isAggregate(Syntax call) {
@@ -108,7 +113,8 @@ final class AggregateBinder {
   /** The collector computes an aggregation, and gives the column that holds it. */
   static Term bind(Syntax call, TermBinder binder, Function<Aggregation, Term> collector) {
     if (call.is("class", "WINDOW") && FunctionCalls.nameOf(call).equals("median")) {
-      throw new Rejection("median cannot be used with OVER; group by the partition's keys, and join");
+      throw new Rejection(
+          "median cannot be used with OVER; group by the partition's keys, and join");
     }
     return new AggregateBinder(call, binder, collector).bind();
   }
@@ -154,7 +160,7 @@ final class AggregateBinder {
       case "string_agg" -> stringAggregate();
       case "array_agg" -> arrayAggregate();
       case "percentile_cont", "percentile_disc", "mode" -> orderStatistic(name);
-case "median" -> median();
+      case "median" -> median();
       case "corr",
           "covar_pop",
           "covar_samp",
