@@ -79,7 +79,8 @@ final class StixIndicators {
 
   /** Other kinds of object may have any JSON as their value. */
   private record Entry(String type, String pattern, @Nullable Object value, boolean revoked) {
-    Entry {
+    @SuppressWarnings("UnusedMethod") // Jackson calls it.
+Entry {
       type = Strings.nullToEmpty(type);
       pattern = Strings.nullToEmpty(pattern);
     }

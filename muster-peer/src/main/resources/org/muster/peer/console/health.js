@@ -24,7 +24,8 @@ async function examine() {
     return { summary: `${status.site} is ${state}, one of ${count(status.members)} members`, problems };
   } catch (error) {
     const isRevoked = error.details?.code === "unauthorized";
-    return { summary: isRevoked ? "This token has been revoked" : "This peer cannot be reached", problems: [error.message] };
+    const summary = isRevoked ? "This token has been revoked" : "This peer cannot be reached";
+    return { summary, problems: [error.message] };
   }
 }
 

@@ -25,7 +25,8 @@ export function dialogForm(submitLabel, submit, ...fields) {
       await submit();
       closeDialog();
     } catch (error) {
-      problem.textContent = error instanceof TypeError ? `The peer cannot be reached (${error.message}).` : error.message;
+      const isOutOfReach = error instanceof TypeError;
+      problem.textContent = isOutOfReach ? `The peer cannot be reached (${error.message}).` : error.message;
     } finally {
       confirm.disabled = false;
     }

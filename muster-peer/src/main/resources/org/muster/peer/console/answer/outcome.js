@@ -89,7 +89,7 @@ function showCoverage(answer, timing) {
   const { members, covered, missing } = answer.manifest;
   showVerdict(
     missing.length ? "partial" : "whole",
-    `Covers ${share(covered.length, members)}${answer.sites ? " that were asked" : ""}; ${count(missing.length)} missing`,
+    `Covers ${share(covered.length, members)}${answer.sites ? " asked" : ""}; ${count(missing.length)} missing`,
     paragraph(
       "",
       `${plural(rows.length, "row")}${timing}, exact over those sites as of ${time(as_of)} ${zone.get()}. `,

@@ -1,0 +1,51 @@
+# Local questions, and questions for some sites
+
+[docs/scopes.md](../docs/scopes.md) has the result.
+
+## The problem
+
+Used as a newcomer would use it, the product failed three times before speed mattered. A site that held 200 flows of its own host found 0, since it masked
+them from itself. A question about hospitals waited 18.7 s and was refused, because two ISPs were frozen. And an ISP's audit log held that question's indicator.
+
+The options below were argued, and not measured against one another.
+
+## Local questions
+
+| option | verdict |
+| --- | --- |
+| A question for one site, with masking and budgets switched off | It needs witnesses and 12 replicas, so it fails when the site is cut off. And one wrong flag would send real addresses into the dataflow |
+| Give the SQL to the store's DuckDB | A second dialect, which knows neither segments nor withdrawals |
+| **Run the usual plan's stages one after another, in one task** | Chosen. No code that can send is ever given unmasked rows |
+
+The site's copy in memory is masked, so a site that masks reads its store. For pages, running the question again with an offset would repeat and skip rows wherever
+the order has ties, and take quadratic time. So all pages are written at once, to the spool.
+
+**Wrong guess:** that any plan would do. A plan for the pact keeps only 100,001 raw rows at a site, which is enough to fail as too long. Without that failure, a question over 200,001 flows
+gave 100,001 and no error. `LocalQuestionsIT` found it, and `Planner.planLocally` now leaves the bound out.
+
+| a site with 614,000 flows, on three shared cores; one run each | HTTP | psql | `muster query` |
+| --- | --- | --- | --- |
+| local, 800 rows of one host | 0.08 s | 0.14 s | 2.0 s |
+| local, 300,000 whole rows | 2.2 s | 3.1 s | 5.7 s |
+| one site of three, 31,000 rows | 0.29 s | 0.33 s | 1.8 s |
+
+The command line first took over 9 s for a page of two columns that the peer computed in under one. The JDK's subscriber for lines was the cause: an answer is one line of
+its event stream. `QueryEvents` now splits the bytes itself, which serves every large answer. Most of what remains for a small one is the start of a JVM.
+
+## Some sites
+
+| option | verdict |
+| --- | --- |
+| The usual roles, and only the addressed sites contribute | Every link exists already, but 64 aggregators read the question |
+| New cells, for a pact of the audience's size | Fewer seals, but a question for 1,000 hospitals would dial about 1,000 new links |
+| **The same cells and keys, with only addressed members as owners** | Chosen. An aggregator still talks only to its cell-mates, so a root dials one peer in each cell at most. Failover is unchanged |
+
+Roles are not the only way to a third party. A relay can read what it passes on, and a reply goes back by the way that the last renewal came. So a call names the members that may relay it,
+and while the route leads through another it is neither sent nor renewed. That can cost a site that some other relay would have reached. Encrypting relayed frames end to end would not, and is not built.
+
+Two rules rested on the asker's not choosing its company:
+
+- An asker may hold roles in a small pact. That goes by the roster's size, and not the audience's. Otherwise "you and me" would make any member the aggregator of any other.
+- Totals for addresses that ten sites saw are cheap, since they name no site. Asked with and without one site, they differ by that site's totals. So they are charged in full.
+
+**Wrong guess:** that the simulator's storm would test the relays. With every relay allowed, a run without firewalls gave the very same trace. So `Scopes` cuts a link on purpose.
