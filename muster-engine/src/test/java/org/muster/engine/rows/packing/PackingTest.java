@@ -2,6 +2,8 @@ package org.muster.engine.rows.packing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -14,9 +16,11 @@ import org.muster.core.plan.Type;
 import org.muster.core.query.Batch;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.QueryException;
+import org.muster.engine.rows.RandomRows;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
+import org.muster.engine.rows.ordering.RowOrder;
 
 class PackingTest {
   private static final Exchange ADDRESSES =
@@ -88,6 +92,41 @@ class PackingTest {
       }
     }
     assertThat(rejected).isPositive();
+  }
+
+  /** Audit logs hold digests of packed rows, which a replay must give again. */
+  @Test
+  void theBytesAreThoseOfTheFirstRelease() {
+    Hasher digest = Hashing.sha256().newHasher();
+    for (int round = 0; round < 300; round++) {
+      digest.putBytes(
+          BatchWriter.pack(RandomRows.draw(random, 1 + random.nextInt(5000)))
+              .getData()
+              .toByteArray());
+    }
+    assertThat(digest.hash())
+        .hasToString("1f9d761c43c40a185d8c4e619c52fa2f86e0cf692d540f7a2d037fd565ef4415");
+  }
+
+  @Test
+  void theBytesDoNotDependOnWhereRunsEnd() {
+    Exchange exchange = Exchange.newBuilder().addAllTypes(RandomRows.TYPES).build();
+    for (int round = 0; round < 30; round++) {
+      Rows rows = RandomRows.draw(random, 7000);
+      int[] order = new RowOrder().sort(rows, RowOrder.fieldsOf(exchange));
+      Packer whole = new Packer(0, exchange, false, new OutputBudget(null));
+      Packer inRuns = new Packer(0, exchange, false, new OutputBudget(null));
+      Rows run = Rows.empty(rows.fields());
+
+      whole.accept(rows);
+      for (int from = 0; from < rows.size(); from += run.size()) {
+        run.clear();
+        run.append(rows, order, from, Math.min(rows.size(), from + random.nextInt(3000)));
+        inRuns.accept(run);
+      }
+
+      assertThat(inRuns.finish()).isEqualTo(whole.finish());
+    }
   }
 
   private Batch addresses(int count) {
