@@ -40,6 +40,8 @@ its event stream. `QueryEvents` now splits the bytes itself, which serves every 
 | New cells, for a pact of the audience's size | Fewer seals, but a question for 1,000 hospitals would dial about 1,000 new links |
 | **The same cells and keys, with only addressed members as owners** | Chosen. An aggregator still talks only to its cell-mates, so a root dials one peer in each cell at most. Failover is unchanged |
 
+In a simulated pact of 3,000 (`./muster simulate scopes --seed 1 --sites 3000`), a question for 30 sites took 187 frames and 1.5 s, storing included. One for all took 23,345 and 2.1 s. Probes and handshakes were not counted.
+
 Roles are not the only way to a third party. A relay can read what it passes on, and a reply goes back by the way that the last renewal came. So a call names the members that may relay it,
 and while the route leads through another it is neither sent nor renewed. That can cost a site that some other relay would have reached. Encrypting relayed frames end to end would not, and is not built.
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.Addressees.Sites;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSites;
 
@@ -26,7 +27,7 @@ public record Answer(
     List<List<JsonNode>> rows,
     List<Warning> warnings,
     Manifest manifest,
-    Addressees.@Nullable Sites sites,
+    @Nullable Sites sites,
     boolean local,
     long totalRows,
     @Nullable String nextPage,
