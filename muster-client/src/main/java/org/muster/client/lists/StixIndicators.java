@@ -80,7 +80,7 @@ final class StixIndicators {
   /** Other kinds of object may have any JSON as their value. */
   private record Entry(String type, String pattern, @Nullable Object value, boolean revoked) {
     @SuppressWarnings("UnusedMethod") // Jackson calls it.
-Entry {
+    Entry {
       type = Strings.nullToEmpty(type);
       pattern = Strings.nullToEmpty(pattern);
     }

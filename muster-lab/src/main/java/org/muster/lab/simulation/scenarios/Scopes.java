@@ -52,7 +52,8 @@ final class Scopes {
     trial.world.runFor(SETTLING_MILLIS);
     var _ = trial.world.network().observe(new Discretion());
     Scopes scopes = new Scopes(trial);
-    scopes.askWhileHealthy(); scopes.askAcrossACut();
+    scopes.askWhileHealthy();
+    scopes.askAcrossACut();
     scopes.askDuring(
         new SimulatedChurn(trial.pact, trial.faults).start(0.05), run.millis(30), "churn");
     scopes.askDuring(new Storm(trial).start(), run.millis(30), "a storm");
@@ -83,19 +84,22 @@ final class Scopes {
     counting.cancel();
   }
 
-  /** Neighbours offer a way round the cut, which the question must not take. Nor may it stay blocked. */
-private void askAcrossACut() {
-List<Site> dialable = sites.stream().filter(site -> !site.host().blocksInbound()).toList();
-Site asker = dialable.getLast();
-Terms terms = termsFor(List.of(dialable.getFirst()));
-Cancellable cut = trial.faults.cutPair(asker, dialable.getFirst());
-trial.faults.repairAfter(terms.getDeadlineMillis() / 2, cut);
-trial.clients.ask(asker, Shape.REGROUPED, terms, _ -> {});
-trial.world.runFor(terms.getDeadlineMillis());
-demandAll(asker, terms);
-}
+  /**
+   * Neighbours offer a way round the cut, which the question must not take. Nor may it stay
+   * blocked.
+   */
+  private void askAcrossACut() {
+    List<Site> dialable = sites.stream().filter(site -> !site.host().blocksInbound()).toList();
+    Site asker = dialable.getLast();
+    Terms terms = termsFor(List.of(dialable.getFirst()));
+    Cancellable cut = trial.faults.cutPair(asker, dialable.getFirst());
+    trial.faults.repairAfter(terms.getDeadlineMillis() / 2, cut);
+    trial.clients.ask(asker, Shape.REGROUPED, terms, _ -> {});
+    trial.world.runFor(terms.getDeadlineMillis());
+    demandAll(asker, terms);
+  }
 
-private void demandAll(Site asker, Terms terms) {
+  private void demandAll(Site asker, Terms terms) {
     long framesBefore = frames;
     long start = trial.world.now();
     // Two sites that cannot be dialled need a relay between them, which may not be addressed.
