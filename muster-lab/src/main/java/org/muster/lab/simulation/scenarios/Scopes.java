@@ -53,6 +53,7 @@ final class Scopes {
     var _ = trial.world.network().observe(new Discretion());
     Scopes scopes = new Scopes(trial);
     scopes.askWhileHealthy();
+    scopes.askAcrossACut();
     scopes.askDuring(
         new SimulatedChurn(trial.pact, trial.faults).start(0.05), run.millis(30), "churn");
     scopes.askDuring(new Storm(trial).start(), run.millis(30), "a storm");
@@ -81,6 +82,21 @@ final class Scopes {
                   .toList()));
     }
     counting.cancel();
+  }
+
+  /**
+   * Neighbours offer a way round the cut, which the question must not take. Nor may it stay
+   * blocked.
+   */
+  private void askAcrossACut() {
+    List<Site> dialable = sites.stream().filter(site -> !site.host().blocksInbound()).toList();
+    Site asker = dialable.getLast();
+    Terms terms = termsFor(List.of(dialable.getFirst()));
+    Cancellable cut = trial.faults.cutPair(asker, dialable.getFirst());
+    trial.faults.repairAfter(terms.getDeadlineMillis() / 2, cut);
+    trial.clients.ask(asker, Shape.REGROUPED, terms, _ -> {});
+    trial.world.runFor(terms.getDeadlineMillis());
+    demandAll(asker, terms);
   }
 
   private void demandAll(Site asker, Terms terms) {
