@@ -94,6 +94,28 @@ final class SqlFilesTest {
         each -> each.expecting(oneSiteReference.ask(each.sql())).check(oneSite.ask(each.sql(), 1)));
   }
 
+  @Test
+  void anArraysElementsAreFoundAsPostgresFindsThem() throws SQLException {
+    String arrays =
+        """
+        WITH a AS (
+          SELECT site, proto, array_agg(dst_port ORDER BY dst_port DESC) AS ports,
+            array_agg(DISTINCT dst_port) FILTER (WHERE proto = 6) AS tcp,
+            array_agg('a,%2C' || packets ORDER BY packets) AS texts
+          FROM flows GROUP BY 1, 2)
+        """;
+    for (String select :
+        List.of(
+            "SELECT site, proto, ports[1] a, ports[4] b, ports[0] c, ports[-1] d, ports[9999] e, tcp[2] + 1 f, texts[2] g FROM a",
+            "SELECT site, proto, ports @> ARRAY[22, 443] a, ports @> ARRAY[2] b, tcp @> ARRAY[22] c,"
+                + " coalesce(tcp, '{}') @> ARRAY[NULL::integer] g, (coalesce(tcp, '{}'))[1] h,"
++ " ports @> ARRAY[NULL::integer] d, texts @> ARRAY[texts[1]] e, texts @> ARRAY['a'] f FROM a",
+            "SELECT site, proto FROM flows GROUP BY 1, 2 HAVING array_agg(DISTINCT dst_port) @> ARRAY[22]")) {
+      String sql = arrays + select + " ORDER BY 1, 2";
+      assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), true)).as(select).isEmpty();
+    }
+  }
+
   /** PostgreSQL has no such function, so the files cannot hold it. */
   @Test
   void theMedianIsTheMiddlePercentile() throws SQLException {

@@ -1,5 +1,8 @@
 """Uses Python's PostgreSQL clients as their manuals do, on the pact of five at the given URL."""
 
+# The drivers are in the environment that scripts/test-packages.sh makes, and not in the checker's.
+# pyright: reportMissingImports=false, reportMissingModuleSource=false
+
 import asyncio
 import datetime
 import io
@@ -17,7 +20,7 @@ SITES = ["site-0000", "site-0001", "site-0002", "site-0003"]
 ALL_SITES = "SELECT site FROM sites ORDER BY site"
 
 
-def use_sqlalchemy(driver):
+def use_sqlalchemy(driver: str) -> None:
     engine = sqlalchemy.create_engine(URL.replace("postgresql:", f"postgresql+{driver}:"))
     inspector = sqlalchemy.inspect(engine)
     assert sorted(inspector.get_table_names()) == ["blocklist", "firewall", "flows", "sites"]
@@ -36,7 +39,7 @@ def use_sqlalchemy(driver):
         assert [len(part) for part in pd.read_sql_query(ALL_SITES, streaming, chunksize=3)] == [3, 1]
 
 
-def use_psycopg():
+def use_psycopg() -> None:
     with psycopg.connect(URL) as connection, connection.cursor("named") as cursor:
         cursor.execute("SELECT site FROM sites WHERE site > %s ORDER BY site", [SITES[0]])
         assert cursor.fetchmany(2) == [(SITES[1],), (SITES[2],)]
@@ -49,7 +52,7 @@ def use_psycopg():
     assert sorted(file.getvalue().split()) == SITES
 
 
-async def use_asyncpg():
+async def use_asyncpg() -> None:
     async with asyncpg.create_pool(URL, min_size=1, max_size=1) as pool:
         assert await pool.fetchval("SELECT array_agg(DISTINCT length(site)) FROM sites") == [9]
         rows = await pool.fetch(

@@ -48,6 +48,9 @@ final class FunctionCalls {
       throw new Rejection("arguments cannot be passed by name");
     }
 
+    if (name.equals("@>") && children.size() == 2) {
+      return new ArrayElements(children.getFirst(), binder).containsAll(children.getLast());
+    }
     if (name.equals("network") && children.size() == 1) {
       return CastBinder.network(children.getFirst(), binder);
     }
@@ -64,12 +67,9 @@ final class FunctionCalls {
 
   /** {@code array[subscript]}. */
   static Term element(Syntax array, Syntax subscript, TermBinder binder) {
-    if (!isCallOf("regexp_match", array)) {
-      throw new Rejection("a subscript is supported only on regexp_match");
-    }
-    Constant position = TermBinder.constant(subscript, binder.scope(), SqlType.INTEGER);
-    return PatternFunctions.matchElement(
-        argumentsOf(array, binder), position.isNull() ? 0 : position.asLong());
+    Constant written = TermBinder.constant(subscript, binder.scope(), SqlType.INTEGER);
+    long position = written.isNull() ? 0 : written.asLong();
+    return isCallOf("regexp_match", array) ? PatternFunctions.matchElement(argumentsOf(array, binder), position) : new ArrayElements(array, binder).at(position);
   }
 
   private static boolean isCallOf(String name, Syntax syntax) {

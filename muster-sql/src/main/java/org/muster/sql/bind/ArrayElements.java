@@ -1,0 +1,84 @@
+package org.muster.sql.bind;
+import java.util.ArrayList;
+import java.util.List;
+import com.google.common.collect.ImmutableSet;
+import java.util.Map;
+import org.muster.sql.typing.IntervalParts;
+import org.muster.sql.typing.Conversions;
+import org.muster.sql.typing.ArrayValues;
+import org.muster.sql.typing.Arithmetic;
+import org.muster.sql.tree.Variable;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Order;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.Aggregation.Kind;
+import org.muster.sql.tree.Aggregation;
+import org.muster.sql.syntax.Syntax;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.functions.Arguments;
+import org.muster.core.plan.Call.Operator;
+import org.muster.core.plan.ArrayText;
+
+/** Binds the operators that look at an array's elements, as searches in its {@link ArrayText}. */
+final class ArrayElements {
+  /** Two values of these are equal just when their texts are, and can be read back from them. */
+  private static final ImmutableSet<SqlType> READABLE =
+      ImmutableSet.of(SqlType.INTEGER, SqlType.BIGINT, SqlType.TEXT);
+
+  private static final Constant SEPARATOR = Constant.text(ArrayText.SEPARATOR);
+
+  private final TermBinder binder;
+  private final SqlType type;
+  private final Term text;
+
+  ArrayElements(Syntax array, TermBinder binder) {
+    this.binder = binder;
+    Term bound = binder.bind(array);
+    SqlType element = bound.type().element();
+    if (element == null || !READABLE.contains(element)) {
+      throw new Rejection(
+          "a subscript is supported only on regexp_match, or like @> on an array_agg of integers or texts");
+    }
+    type = element;
+    text = Terms.cast(bound, SqlType.TEXT);
+  }
+
+  /** {@code array[position]}, which is NULL beyond either end. */
+  Term at(long position) {
+    // No array is so long, and split_part would count a negative position from the end.
+    Constant part = new Constant(SqlType.INTEGER, position < 1 ? Integer.MAX_VALUE : position);
+    Term element = call("split_part", text, SEPARATOR, part);
+    Term value = call("substr", element, new Constant(SqlType.INTEGER, ArrayText.VALUE.length() + 1L));
+    if (type.equals(SqlType.TEXT)) {
+      for (Map.Entry<String, String> escape : ArrayText.ESCAPES.entrySet().asList().reverse()) {
+        value = call("replace", value, Constant.text(escape.getValue()), Constant.text(escape.getKey()));
+      }
+    }
+    return Conversions.cast(Terms.onlyIf(call("starts_with", element, Constant.text(ArrayText.VALUE)), value), type);
+  }
+
+  /** {@code array @> ARRAY[...]}. As in PostgreSQL, no array contains NULL. */
+  Term containsAll(Syntax others) {
+    if (!others.is("type", "ARRAY_CONSTRUCTOR") || others.children("children").isEmpty()) {
+      throw new Rejection("write the values that are sought as in ports @> ARRAY[22, 443]");
+    }
+    List<Term> tests = new ArrayList<>();
+    for (Term other : binder.bindAll(others.children("children"))) {
+      Term value = type.isInteger() && other.type().isInteger() ? other : binder.arguments("@>", List.of(other)).as(0, type);
+      // No element's text is a question mark.
+      Term sought = Terms.coalesce(Terms.onlyIf(Terms.isNotNull(value), ArrayValues.element(value)), Constant.text("?"));
+      tests.add(Terms.test(Operator.GREATER, call("strpos", enclosed(text), enclosed(sought)), new Constant(SqlType.INTEGER, 0L)));
+    }
+    return Terms.and(tests);
+  }
+
+  private static Term enclosed(Term text) {
+    return Terms.compute(Operator.CONCAT, Terms.compute(Operator.CONCAT, SEPARATOR, text), SEPARATOR);
+  }
+
+  private Term call(String function, Term... arguments) {
+    return FunctionCalls.apply(binder.arguments(function, List.of(arguments)));
+  }
+}
