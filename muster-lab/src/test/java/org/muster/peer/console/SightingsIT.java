@@ -121,7 +121,8 @@ class SightingsIT {
     browser.see("#dialog", "Records held in doubt: 0");
     browser.screenshot("sources");
     browser.click("#tab-grants");
-    browser.fill("#grant-names", "site-0000");
+    browser.see("#dialog", "Times the usual limits");
+browser.fill("#grant-names", "site-0000");
     browser.click("#grant");
     browser.see("#grants", "10 times the limits for site-0000");
     browser.screenshot("grants");

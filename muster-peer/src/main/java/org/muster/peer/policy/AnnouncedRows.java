@@ -71,7 +71,7 @@ public final class AnnouncedRows {
   /**
    * What to announce instead, if this outcome says that too few were. It leaves room for growth.
    */
-  public static OptionalInt correction(Outcome outcome) {
+  static OptionalInt correction(Outcome outcome) {
     int rows = Math.min(outcome.getCause().getAnswerRows(), (int) Disclosure.MOST_RESULT_ROWS);
     if (!outcome.hasFailure() || rows <= 0) {
       return OptionalInt.empty();

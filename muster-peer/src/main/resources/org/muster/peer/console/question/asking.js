@@ -28,7 +28,7 @@ export function startAsking() {
     withParameters(editor.text(), askPact);
   };
   byId("cancel").onclick = cancel;
-  byId("explain").onclick = () => withParameters(editor.text(), explain);
+  byId("explain").onclick = explain;
   byId("whom").onchange = () => {
     showFields();
     get("/v1/members").then(({ members }) => suggestAddressees(members), () => {});
@@ -193,7 +193,9 @@ function showFailure(error) {
 
 const messageOf = (error) => (error.details ? error.message : `The peer cannot be reached (${error.message}).`);
 
-async function explain(terms = {}) {
+const explain = () => withParameters(editor.text(), explainWith);
+
+async function explainWith(terms) {
   const plan = element("pre", { id: "plan" }, "Planning …");
   showDialog("The plan, its cost, and what leaves each site", plan);
   try {
