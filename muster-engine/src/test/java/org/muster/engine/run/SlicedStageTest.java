@@ -33,7 +33,7 @@ import org.muster.sql.Planner;
 
 /** A stage that runs in slices gives what DuckDB gives for all its rows at once. */
 class SlicedStageTest {
-  private static final int SITES = 3;
+  private static final int SITES = 6;
   private static final int ROWS_OF_A_SITE = 70_000;
   private static final Layout ONE_PARTITION = Layout.newBuilder().setPartitions(1).build();
 
@@ -47,6 +47,9 @@ class SlicedStageTest {
         """
         SELECT n, count(*) FROM (SELECT count(DISTINCT dst_port) AS n FROM flows GROUP BY src_ip) g
         GROUP BY 1 ORDER BY 1""",
+        """
+        SELECT f.src_ip, f.bytes, w.proto FROM flows f JOIN firewall w ON f.src_ip = w.dst_ip
+        WHERE (f.bytes + w.proto) % 50 = 0 ORDER BY 1, 2, 3""",
         "SELECT count(*) FROM (SELECT src_ip FROM flows EXCEPT SELECT dst_ip FROM firewall) g",
         """
         SELECT count(*), sum(bytes) FROM flows f

@@ -51,7 +51,7 @@ public final class Combiner {
   }
 
   public Totals totals(int groups) {
-    return new Totals(steps, further, measureFields, groups);
+    return new Totals(steps, further, groups);
   }
 
   private boolean add(Measure measure, List<Type> inputTypes) {

@@ -53,9 +53,7 @@ class TotalsTest {
   private static Totals countsOf(int field) {
     return new Totals(
         List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())),
-        List.of(),
-        List.of(Field.BIGINT),
-        2);
+        List.of(), 2);
   }
 
   private static long onlyResult(Totals totals) {
