@@ -29,8 +29,10 @@ import org.muster.protocol.dataflow.engine.Submission;
 /** An engine that computes {@link Provenance} in the time that DuckDB would take over the rows. */
 public final class ModelEngine implements Engine {
   private static final double MILLIS_PER_JOB = 1;
-  private static final double MILLIS_PER_ROW = 110e-6;
-  private static final double MILLIS_PER_DEALT_ROW = 70e-6;
+  private static final double MILLIS_PER_ROW = 75e-6;
+  
+/** Over the hunt. It is so small because a large merge is dealt as it is made. */
+ private static final double MILLIS_PER_DEALT_ROW = 2e-6;
 
   private static final long SPILL_MILLIS = 3;
   private static final String FAILING = "This peer's disk is failing.";
