@@ -43,6 +43,7 @@ import org.muster.ingest.progress.BlocklistNotes;
 import org.muster.ingest.progress.RecordBatch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -63,8 +64,8 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--format",
       required = true,
       description =
-          "zeek, suricata, netfilter (also ufw), pf, asa, fortigate, mikrotik, proxmox, netflow"
-              + " (also ipfix), sflow, nfdump, aws-vpc, csv, jsonl, parquet, or"
+          "zeek, suricata, netfilter (also ufw), pf, asa, fortigate, mikrotik, proxmox, paloalto,"
+              + " netflow (also ipfix), sflow, nfdump, aws-vpc, csv, jsonl, parquet, or"
               + " blocklist, which replaces the site's list with the union of the files.")
   private String format;
 
@@ -127,8 +128,19 @@ public final class ImportCommand implements Callable<Integer> {
               + " kept apart from those of others. Use it for all of a router's files, or for none.")
   private @Nullable String exporter;
 
-  @Parameters(paramLabel = "FILE", arity = "1..*")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      converter = FileOrInput.class,
+      description = "A file, or - for standard input.")
   private List<Path> files;
+
+  private static final class FileOrInput implements ITypeConverter<Path> {
+    @Override
+    public Path convert(String name) {
+      return Path.of(name.equals("-") ? "/dev/stdin" : name);
+    }
+  }
 
   private record RemoteSite(MusterClient client) implements Importer.Site {
     @Override

@@ -209,6 +209,7 @@ record StoredConditions(CodedRows rows) {
                               search.column(),
                               rows.dictionaryOf(search.column()).codesIn(search.networks())));
         };
+    found.ifPresent(test -> rows.reserve(test.codes().mostBytes()));
     return found.map(
         test ->
             truth == (operator != Call.Operator.NOT_EQUAL)
