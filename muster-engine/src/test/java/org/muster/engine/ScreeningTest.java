@@ -119,7 +119,7 @@ class ScreeningTest {
     rejectsRows(SPREAD, rows -> rows.vectors().getLast().setNull(0));
     // A second spelling of one address would let the site count itself twice.
     rejectsRows(SPREAD, rows -> rows.vector(1).values()[0] = 1);
- rejectsRows(SPREAD, rows -> rows.vector(2).values()[0] += 1L << 32);
+    rejectsRows(SPREAD, rows -> rows.vector(2).values()[0] += 1L << 32);
   }
 
   @Test

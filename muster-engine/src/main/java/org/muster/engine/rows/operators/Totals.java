@@ -42,15 +42,15 @@ public final class Totals {
   private final Total[] totals;
   private final List<Further> further;
   private final Accumulator[] accumulators;
-  
+
   private long[] rowCounts = {};
 
   /** Whether the rows that are being added have yet to be counted. */
   private boolean uncounted;
 
-  Totals(List<Step> steps, List<Further> further,  int groups) {
+  Totals(List<Step> steps, List<Further> further, int groups) {
     this.further = further;
-    
+
     accumulators = new Accumulator[further.size()];
     Arrays.setAll(accumulators, measure -> further.get(measure).maker.get());
     totals = steps.stream().map(Total::new).toArray(Total[]::new);

@@ -52,8 +52,7 @@ class TotalsTest {
 
   private static Totals countsOf(int field) {
     return new Totals(
-        List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())),
-        List.of(), 2);
+        List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())), List.of(), 2);
   }
 
   private static long onlyResult(Totals totals) {

@@ -1,13 +1,14 @@
 package org.muster.engine.rows.ordering;
 
-import org.muster.core.plan.Exchange;
-import org.muster.engine.rows.Field;
-import java.util.Random;
-import org.muster.engine.rows.Rows;
-import org.junit.jupiter.api.Test;
-import org.muster.core.plan.Type;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Exchange;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
 import org.muster.engine.rows.RandomRows;
+import org.muster.engine.rows.Rows;
 
 /** Ranges are cut by comparing single keys, so that must agree with how rows are sorted. */
 class RowKeyTest {
@@ -23,7 +24,8 @@ class RowKeyTest {
 
       for (int row = 1; row < rows.size(); row++) {
         RowKey before = key.at(rows, row - 1).copy();
-        assertThat(Integer.signum(key.at(row).compareWith(before))).isEqualTo(Integer.compare(groups[row], groups[row - 1]));
+        assertThat(Integer.signum(key.at(row).compareWith(before)))
+            .isEqualTo(Integer.compare(groups[row], groups[row - 1]));
       }
     }
   }

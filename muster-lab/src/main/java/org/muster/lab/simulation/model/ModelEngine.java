@@ -30,9 +30,9 @@ import org.muster.protocol.dataflow.engine.Submission;
 public final class ModelEngine implements Engine {
   private static final double MILLIS_PER_JOB = 1;
   private static final double MILLIS_PER_ROW = 75e-6;
-  
-/** Over the hunt. It is so small because a large merge is dealt as it is made. */
- private static final double MILLIS_PER_DEALT_ROW = 2e-6;
+
+  /** Over the hunt. It is so small because a large merge is dealt as it is made. */
+  private static final double MILLIS_PER_DEALT_ROW = 2e-6;
 
   private static final long SPILL_MILLIS = 3;
   private static final String FAILING = "This peer's disk is failing.";
