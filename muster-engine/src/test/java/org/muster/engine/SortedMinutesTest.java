@@ -98,13 +98,9 @@ class SortedMinutesTest {
                 "SELECT %s %s, %2$s FROM flows f WHERE %s AND %s GROUP BY %1$s ()"
                     .formatted(keys, MEASURE, WINDOW, FILTER),
                 random);
-        Query query = query(sql);
-        Contribution expected = inDuckDb.contribute(0, query);
-        assertThat(expected.hasRows()).as(sql).isTrue();
-        assertThat(inMemory.contribute(0, query).getRows().getBundle())
-            .as("round %d: %s", round, sql)
-            .isEqualTo(expected.getRows().getBundle());
-      }
+        assertAgreed(sql, round);
+}
+assertAgreed("SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '14 minutes'", round);
     }
     assertThat(Fallback.Reason.values())
         .allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
@@ -171,6 +167,13 @@ class SortedMinutesTest {
         .isEqualTo(inDuckDb.contribute(0, query))
         .matches(Contribution::hasRows);
     assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.HEAP_FULL)).isPositive();
+  }
+
+  private void assertAgreed(String sql, int round) {
+    Query query = query(sql);
+    Contribution expected = inDuckDb.contribute(0, query);
+    assertThat(expected.hasRows()).as(sql).isTrue();
+    assertThat(inMemory.contribute(0, query).getRows().getBundle()).as("round %d: %s", round, sql).isEqualTo(expected.getRows().getBundle());
   }
 
   private Query query(String sql) {

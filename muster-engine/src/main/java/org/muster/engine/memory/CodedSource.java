@@ -26,15 +26,18 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
   /** Whether one of the networks holds the address in a column. */
   record Search(int column, NetworkSet networks) {}
 
-  List<Type> columns();
+  CodedLayout layout();
+
+default List<Type> columns() {
+return layout().columns();
+}
 
   List<Search> searches();
 
   CodedSource withSearches(List<Search> searches);
 
   /** The columns of texts that are held as codes in a {@link TextDictionary}. */
-  default List<Integer> codedTexts() {
-    return List.of();
+  default List<Integer> codedTexts() { return layout().texts();
   }
 
   /** The column of its codes if the expression is one of those. They are NULL where it is. */
@@ -43,29 +46,32 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
     return text < 0
         ? Optional.empty()
         : Optional.of(
-            Expressions.column(columns().size() + addressesBefore(columns().size()) + text));
+            Expressions.column(columns().size() + layout().addresses().size() + text));
   }
 
   @Override
   default List<Type> types() {
-    List<Type> types = new ArrayList<>(columns());
-    types.addAll(
-        Collections.nCopies(2 * addressesBefore(types.size()) + codedTexts().size(), CODE));
+    if (searches().isEmpty()) {
+return layout().withCodes();
+}
+List<Type> types = new ArrayList<>(layout().withCodes());
     types.addAll(Collections.nCopies(searches().size(), Expressions.truth().getType()));
     return types;
   }
 
   /** The types of rows that have codes in these columns. */
   static List<Type> asHeld(List<Type> columns, Set<Integer> coded) {
-    return IntStream.range(0, columns.size())
-        .mapToObj(column -> coded.contains(column) ? CODE : columns.get(column))
-        .toList();
+    List<Type> held = new ArrayList<>(columns);
+for (int column : coded) {
+held.set(column, CODE);
+}
+return held;
   }
 
   /** The column of its codes if the expression is a column of addresses, and otherwise itself. */
   default Expression coded(Expression expression) {
     return expression.hasColumn() && isAddress(expression.getColumn())
-        ? Expressions.column(columns().size() + addressesBefore(expression.getColumn()))
+        ? Expressions.column(columns().size() + layout().addresses().indexOf(expression.getColumn()))
         : expression;
   }
 
@@ -74,7 +80,7 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
     Expression codes = coded(expression);
     return expression.hasColumn() && isAddress(expression.getColumn())
         ? Expressions.column(
-            codes.getColumn() + addressesBefore(columns().size()) + codedTexts().size())
+            codes.getColumn() + layout().addresses().size() + codedTexts().size())
         : expression;
   }
 
@@ -82,29 +88,18 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
   default Optional<Search> searchOf(Expression expression) {
     int search =
         expression.getColumn()
-            - columns().size()
-            - 2 * addressesBefore(columns().size())
-            - codedTexts().size();
+            - layout().withCodes().size();
     return expression.hasColumn() && search >= 0
         ? Optional.of(searches().get(search))
         : Optional.empty();
   }
 
   default boolean isAddress(int column) {
-    return column < columns().size() && columns().get(column).getKind() == Type.Kind.INET;
+    return layout().addresses().contains(column);
   }
 
   /** The place of a column's first vector in rows as they are held, where an address has one. */
   default int vectorOf(int column) {
-    return Field.of(columns().subList(0, column)).size()
-        - (AddressDictionary.FIELDS.size() - 1) * addressesBefore(column);
-  }
-
-  private int addressesBefore(int end) {
-    int count = 0;
-    for (int column = 0; column < end; column++) {
-      count += isAddress(column) ? 1 : 0;
-    }
-    return count;
-  }
+    return layout().vectorOf(column);
+}
 }

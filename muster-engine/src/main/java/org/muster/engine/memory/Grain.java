@@ -27,8 +27,13 @@ final class Grain {
   private final Set<Long> cuts = new HashSet<>();
 
   Grain(Pipeline.Stored log) {
-    this.log = log;
-  }
+    this.log = log.weighted(this);
+}
+
+/** The log as weighted rows of this grain. It is these that the expressions must read. */
+Pipeline.Stored log() {
+return log;
+}
 
   /** Makes the grain fine enough for one more expression. False if no roll-up is that fine. */
   boolean include(Expression expression) {
@@ -51,7 +56,16 @@ final class Grain {
       widths.add(operands.getFirst().getLiteral().getInteger());
       return true;
     }
-    return Iterables.all(operands, operand -> operand.hasLiteral() || include(operand));
+    return includeAll(operands);
+  }
+
+  boolean includeAll(List<Expression> expressions) {
+    for (Expression each : expressions) {
+      if (!each.hasLiteral() && !include(each)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean include(int column) {
@@ -72,7 +86,9 @@ final class Grain {
    */
   boolean allows(RollUp rollUp) {
     boolean bySecond = rollUp.by() == RollUp.By.SECOND;
-    if ((bySecond && bySource) || !places.stream().allMatch(rollUp.keys()::get)) {
+    BitSet lacking = places.get(0, places.length());
+lacking.andNot(rollUp.keys());
+if ((bySecond && bySource) || !lacking.isEmpty()) {
       return false;
     }
     long earliest = Long.MAX_VALUE;

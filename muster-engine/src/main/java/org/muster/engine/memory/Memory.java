@@ -35,9 +35,9 @@ public final class Memory {
    * a query on disk does, so sites that took turns would all be slower.
    */
   public TableCopy table(SiteStore store, Table table) {
-    return tables
-        .asMap()
-        .computeIfAbsent(new TableKey(store, table), _ -> new TableCopy(table, this::room, ticker));
+    TableKey key = new TableKey(store, table);
+    TableCopy known = tables.getIfPresent(key);
+    return known != null ? known : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, ticker));
   }
 
   /** The key must name all that the value depends on. */

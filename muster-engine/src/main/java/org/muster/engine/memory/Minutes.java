@@ -39,8 +39,11 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   /** So many open segments are let be. With more, the newest are merged. */
   private static final int FEW_OPEN = 12;
 
-  List<Segment> segments() {
-    return Stream.concat(sealed.stream(), open.stream()).toList();
+  /** In a new list. */
+List<Segment> segments() {
+List<Segment> all = new ArrayList<>(sealed);
+all.addAll(open);
+return all;
   }
 
   Minutes plus(Rows rows, SegmentFormat format) {

@@ -45,67 +45,58 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    * @param grain present if roll-ups that are this fine may be read in place of records
    */
   record Stored(
-      Table table,
-      List<Type> columns,
-      List<Search> searches,
+      Table table, List<Search> searches,
       Optional<Selection> selection,
       Optional<Grain> grain)
       implements CodedSource {
     Stored(Table table) {
       this(
           table,
-          Schema.ingestedColumns(table).stream().map(Column::getType).toList(),
+          
           List.of(),
           Optional.empty(),
           Optional.empty());
     }
 
-    /** The column of times, if the table is a log. */
+    @Override
+public CodedLayout layout() {
+return grain.isPresent() ? StoredTable.of(table).weighted() : StoredTable.of(table).records();
+}
+
+/** The column of times, if the table is a log. */
     Optional<Integer> time() {
-      return Schema.definition(table).storedTime();
+      return StoredTable.of(table).time();
     }
 
     /** The column of addresses by which each segment is sorted, if the table has such. */
     Optional<Integer> source() {
-      TableDefinition definition = Schema.definition(table);
-      return definition.endpoints().map(ends -> definition.position(ends.source()) - 1);
+      return StoredTable.of(table).source();
     }
 
     @Override
     public Stored withSearches(List<Search> others) {
-      return new Stored(table, columns, others, selection, grain);
+      return new Stored(table, others, selection, grain);
     }
 
     Stored only(Selection rows) {
-      return new Stored(table, columns, searches, Optional.of(rows), grain);
+      return new Stored(table, searches, Optional.of(rows), grain);
     }
 
-    @Override
-    public List<Integer> codedTexts() {
-      List<Integer> texts = new ArrayList<>();
-      for (int column = 0; column < columns.size(); column++) {
-        if (columns.get(column).getKind() == Type.Kind.TEXT) {
-          texts.add(column);
-        }
-      }
-      return texts;
-    }
+    
 
     /** With the two further columns of a {@link RollUp}. */
-    Stored weighted(Optional<Grain> finest) {
-      Stream<Type> more =
-          Stream.of(Type.Kind.BIGINT, Type.Kind.TIMESTAMP)
-              .map(kind -> Type.newBuilder().setKind(kind).build());
-      return new Stored(
-          table, Stream.concat(columns.stream(), more).toList(), searches, selection, finest);
-    }
+    Stored weighted(Grain finest) {
+return new Stored(table, searches, selection, Optional.of(finest));
+}
 
     /** The times that some conditions on these rows ask for. */
     TimeWindow windowOf(List<Expression> conditions) {
       Optional<Integer> time = time();
-      return conditions.stream()
-          .flatMap(each -> time.flatMap(column -> TimeWindow.of(each, column)).stream())
-          .reduce(TimeWindow.ALL, TimeWindow::and);
+      TimeWindow window = TimeWindow.ALL;
+      for (int i = 0; time.isPresent() && i < conditions.size(); i++) {
+        window = window.and(TimeWindow.of(conditions.get(i), time.get()).orElse(TimeWindow.ALL));
+      }
+      return window;
     }
   }
 
@@ -117,8 +108,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    *
    * @param codes the same rows, with a column of integers for each of addresses
    */
-  record Encoded(
-      List<Type> columns,
+  record Encoded( CodedLayout layout,
       Computed codes,
       Map<Integer, AddressDictionary> dictionaries,
       List<Search> searches)
@@ -126,12 +116,12 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     /** Just the rows, if they have no addresses. */
     static Source of(
         List<Type> columns, Computed codes, Map<Integer, AddressDictionary> dictionaries) {
-      return dictionaries.isEmpty() ? codes : new Encoded(columns, codes, dictionaries, List.of());
+      return dictionaries.isEmpty() ? codes : new Encoded(new CodedLayout(columns, false), codes, dictionaries, List.of());
     }
 
     @Override
     public Encoded withSearches(List<Search> others) {
-      return new Encoded(columns, codes, dictionaries, others);
+      return new Encoded(layout, codes, dictionaries, others);
     }
   }
 
@@ -184,12 +174,12 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   public static Pipeline of(Scan scan, String site) {
-    return new Pipeline(
-        new Stored(scan.getTable()),
-        List.of(),
-        scan.getColumnsList().stream()
-            .map(column -> column == 0 ? Expressions.text(site) : Expressions.column(column - 1))
-            .toList());
+    List<Expression> outputs = new ArrayList<>();
+    for (int i = 0; i < scan.getColumnsCount(); i++) {
+      int column = scan.getColumns(i);
+      outputs.add(column == 0 ? Expressions.text(site) : Expressions.column(column - 1));
+    }
+    return new Pipeline(new Stored(scan.getTable()), List.of(), outputs);
   }
 
   /** Stands for rows that an operator will give. It has none. */
@@ -225,21 +215,31 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   /** Whether the in-memory engine can compute these expressions of the outputs. */
   public boolean supports(List<Expression> expressions) {
-    return expressions.stream().allMatch(each -> Expressions.readsOnly(each, outputs.size()))
-        && overSource(expressions).stream()
-            .allMatch(each -> Interpreter.supports(each, source.types()));
+    for (Expression each : expressions) {
+      if (!Expressions.readsOnly(each, outputs.size())) {
+        return false;
+      }
+    }
+    for (Expression each : overSource(expressions)) {
+      if (!Interpreter.supports(each, source.types())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean supportsCondition(Expression condition) {
     return supports(List.of(condition))
-        && Expressions.typesOf(List.of(condition), types()).getFirst().getKind()
+        && (condition.hasColumn() ? types().get(condition.getColumn()) : condition.getType()).getKind()
             == Type.Kind.BOOLEAN;
   }
 
   public Pipeline filter(List<Expression> more) {
-    Stream<Expression> added =
-        overSource(more).stream().flatMap(condition -> Expressions.conjuncts(condition).stream());
-    return new Pipeline(source, Stream.concat(conditions.stream(), added).toList(), outputs);
+    List<Expression> all = new ArrayList<>(conditions);
+    for (Expression condition : overSource(more)) {
+      all.addAll(Expressions.conjuncts(condition));
+    }
+    return new Pipeline(source, all, outputs);
   }
 
   public Pipeline project(List<Expression> expressions) {
@@ -273,6 +273,6 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
           Fallback.unless(bytes[0] <= MOST_EXPRESSION_BYTES, Fallback.Reason.EXPRESSION);
           return outputs.get(column);
         };
-    return expressions.stream().map(each -> Expressions.substitute(each, output)).toList();
+    return Expressions.substitute(expressions, output);
   }
 }

@@ -47,8 +47,8 @@ public final class RecentRows {
    * The segments that reach into a window. Given a grain, they are weighted and may be roll-ups.
    */
   List<Segment> segments(TimeWindow window, Optional<Grain> grain) {
-    List<Segment> records =
-        minutes.segments().stream().filter(each -> each.overlaps(window)).toList();
+    List<Segment> records = minutes.segments();
+    records.removeIf(segment -> !segment.overlaps(window));
     return grain
         .map(finest -> minutes.rollUps().inPlaceOf(records, finest, format))
         .orElse(records);

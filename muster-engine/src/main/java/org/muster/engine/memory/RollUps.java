@@ -90,8 +90,15 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
   List<Segment> inPlaceOf(List<Segment> segments, Grain grain, SegmentFormat format) {
     Set<Segment> left = new LinkedHashSet<>(segments);
     List<Segment> chosen = new ArrayList<>();
-    Iterable<RollUp> bySecond = Iterables.filter(ofMinutes, each -> each.by() == RollUp.By.SECOND);
-    for (RollUp rollUp : Iterables.concat(bySecond, ofStretches, ofMinutes)) {
+    List<RollUp> bestFirst = new ArrayList<>();
+    for (RollUp rollUp : ofMinutes) {
+      if (rollUp.by() == RollUp.By.SECOND) {
+        bestFirst.add(rollUp);
+      }
+    }
+    bestFirst.addAll(ofStretches);
+    bestFirst.addAll(ofMinutes);
+    for (RollUp rollUp : bestFirst) {
       if (rollUp.rows().isPresent() && left.containsAll(rollUp.of()) && grain.allows(rollUp)) {
         rollUp.of().forEach(left::remove);
         chosen.add(rollUp.rows().get());

@@ -28,7 +28,15 @@ record StoredConditions(CodedRows rows) {
 
   /** The conjuncts that the rows must meet, from the cheapest on. */
   List<StoredCondition> of(List<Expression> conditions) {
-    return combined(conditions.stream().map(each -> where(each, true)).toList(), true);
+    return combined(whereEach(conditions, true), true);
+  }
+
+  private List<StoredCondition> whereEach(List<Expression> expressions, boolean truth) {
+    List<StoredCondition> parts = new ArrayList<>();
+    for (Expression each : expressions) {
+      parts.add(where(each, truth));
+    }
+    return parts;
   }
 
   /** Passes the rows for which the expression has this truth, and so is not NULL. */
@@ -46,7 +54,7 @@ record StoredConditions(CodedRows rows) {
       case NOT -> where(operands.getFirst(), !truth);
       case AND, OR ->
           joined(
-              operands.stream().map(each -> where(each, truth)).toList(),
+              whereEach(operands, truth),
               truth == (operator == Call.Operator.AND));
       case IS_NOT_DISTINCT_FROM -> {
         Literal constant = operands.getLast().getLiteral();
@@ -144,11 +152,16 @@ record StoredConditions(CodedRows rows) {
     List<Expression> ordered = mirrored ? operands.reversed() : operands;
     Expression subject = withoutWidening(ordered.getFirst());
     List<Expression> constants = ordered.subList(1, ordered.size());
-    if (!isColumnOf(subject, WHOLE)
-        || !constants.stream().allMatch(each -> each.getLiteral().hasInteger())) {
+    if (!isColumnOf(subject, WHOLE)) {
       return Optional.empty();
     }
-    long[] numbers = constants.stream().mapToLong(each -> each.getLiteral().getInteger()).toArray();
+    long[] numbers = new long[constants.size()];
+    for (int i = 0; i < numbers.length; i++) {
+      if (!constants.get(i).getLiteral().hasInteger()) {
+        return Optional.empty();
+      }
+      numbers[i] = constants.get(i).getLiteral().getInteger();
+    }
     ValueSet whereTrue =
         switch (operator) {
           case IS_NULL -> ValueSet.NULL;

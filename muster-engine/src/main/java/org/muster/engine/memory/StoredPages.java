@@ -67,35 +67,25 @@ final class StoredPages implements Pages {
     Optional<Pipeline.Selection> selection = source.selection();
     SegmentFilter filter = new SegmentFilter(stored, recent.format());
     List<Segment> segments = recent.segments(window, source.grain());
-    Map<Boolean, List<Expression>> byTime =
-        conditions.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    each -> !source.windowOf(List.of(each)).equals(TimeWindow.ALL)));
-    List<Expression> timeless = byTime.getOrDefault(false, List.of());
-    List<StoredCondition> ofWindow =
-        new StoredConditions(stored).of(byTime.getOrDefault(true, List.of()));
+    List<Expression> ofTime = new ArrayList<>();
+    List<Expression> timeless = new ArrayList<>();
+    boolean mayBeKnown = selection.isEmpty() && source.grain().isEmpty();
+    for (Expression each : conditions) {
+      (source.windowOf(List.of(each)).equals(TimeWindow.ALL) ? timeless : ofTime).add(each);
+      // A search's column means something else in each query.
+      mayBeKnown = mayBeKnown && Expressions.readsOnly(each, source.columns().size());
+    }
+    List<StoredCondition> ofWindow = new StoredConditions(stored).of(ofTime);
     List<StoredCondition> others = new StoredConditions(stored).of(timeless);
-    List<StoredCondition> all = Stream.concat(ofWindow.stream(), others.stream()).toList();
-    // Addresses are found quickly as it is, and a search's column means something else in each
-    // query.
-    boolean mayBeKnown =
-        !others.isEmpty()
-            && others.stream().noneMatch(StoredCondition.HasAddress.class::isInstance)
-            && timeless.stream()
-                .allMatch(each -> Expressions.readsOnly(each, source.columns().size()));
+    List<StoredCondition> all = new ArrayList<>(ofWindow);
+    all.addAll(others);
+    // Tests of addresses come first, and are quick as it is.
     Map<Segment, int[]> known =
-        resources
-            .memory()
-            .filter(_ -> mayBeKnown && selection.isEmpty() && source.grain().isEmpty())
-            .flatMap(memory -> KnownRows.of(source.table(), timeless, memory))
-            .map(
-                rows ->
-                    rows.in(
-                        segments,
-                        each ->
-                            new SegmentScan(each, recent.format(), stored, filter, others, null)))
-            .orElse(Map.of());
+        !mayBeKnown || others.isEmpty() || others.getFirst() instanceof StoredCondition.HasAddress
+            ? Map.of()
+            : KnownRows.of(source.table(), timeless, resources.memory().orElseThrow())
+                .map(rows -> rows.in(segments, each -> new SegmentScan(each, recent.format(), stored, filter, others, null)))
+                .orElse(Map.of());
     for (Segment segment : segments) {
       int[] chosen = selection.map(Pipeline.Selection::rows).orElse(known).get(segment);
       if (selection.isEmpty() || chosen != null) {

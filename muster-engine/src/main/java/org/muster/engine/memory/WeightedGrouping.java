@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.function.IntFunction;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,16 +37,15 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
         || log.grain().isPresent()) {
       return Optional.empty();
     }
-    Grain grain = new Grain(log.weighted(Optional.empty()));
-    Pipeline.Stored weighted = log.weighted(Optional.of(grain));
-    List<Expression> conditions =
-        input.conditions().stream().map(each -> moved(each, log, weighted)).toList();
-    List<Expression> read =
-        input.project(grouping.columns()).outputs().stream()
-            .map(each -> moved(each, log, weighted))
-            .toList();
+    Grain grain = new Grain(log);
+    Pipeline.Stored weighted = grain.log();
+    // The two further columns come before those that no plan can name.
+    int width = log.columns().size();
+    IntFunction<Expression> moved = column -> Expressions.column(column < width ? column : column + weighted.columns().size() - width);
+    List<Expression> conditions = Expressions.substitute(input.conditions(), moved);
+    List<Expression> read = Expressions.substitute(input.project(grouping.columns()).outputs(), moved);
     List<Expression> columns = new ArrayList<>(read.subList(0, grouping.keyCount()));
-    if (!Iterables.all(Iterables.concat(columns, conditions), grain::include)) {
+    if (!grain.includeAll(columns) || !grain.includeAll(conditions)) {
       return Optional.empty();
     }
     Aggregate.Builder aggregate = grouping.aggregate().toBuilder();
@@ -98,28 +98,17 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
   private static boolean readsRollUps(
       Pipeline rows, Pipeline.Stored log, Grain grain, Resources resources) {
     TimeWindow window = log.windowOf(rows.conditions());
-    return resources
-        .recentRows(log.table(), window.from())
-        .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK))
-        .minutes()
-        .rollUps()
-        .ofMinutes()
-        .stream()
-        .anyMatch(
-            each ->
-                each.rows().isPresent()
-                    && each.of().getFirst().overlaps(window)
-                    && grain.allows(each));
+    Optional<RecentRows> recent = resources.recentRows(log.table(), window.from());
+    Fallback.unless(recent.isPresent(), Fallback.Reason.ROWS_ON_DISK);
+    for (RollUp each : recent.orElseThrow().minutes().rollUps().ofMinutes().reversed()) {
+      if (each.rows().isPresent() && each.of().getFirst().overlaps(window) && grain.allows(each)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** The two further columns come before those that no plan can name. */
-  private static Expression moved(Expression expression, Pipeline.Stored from, Pipeline.Stored to) {
-    int width = from.columns().size();
-    return Expressions.substitute(
-        expression,
-        column ->
-            Expressions.column(column < width ? column : column + to.columns().size() - width));
-  }
+  
 
   private record Weighing(Pipeline.Stored log, Grain grain) {
     /** What the measure must read of weighted rows. That of a plain count is to be added up. */

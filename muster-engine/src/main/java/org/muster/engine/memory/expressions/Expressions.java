@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,14 +15,23 @@ import org.muster.core.plan.Type;
 
 /** Builds and takes apart the expressions of a plan. */
 public final class Expressions {
+  /** Every query needs these many times, and a message remembers its size and its hash. */
+  private static final ImmutableList<Expression> FIRST_COLUMNS = IntStream.range(0, 64).mapToObj(Expressions::newColumn).collect(ImmutableList.toImmutableList());
+
+  private static final Expression TRUTH = literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true));
+
   private Expressions() {}
 
   public static Expression column(int position) {
+    return position >= 0 && position < FIRST_COLUMNS.size() ? FIRST_COLUMNS.get(position) : newColumn(position);
+  }
+
+  private static Expression newColumn(int position) {
     return Expression.newBuilder().setColumn(position).build();
   }
 
   public static List<Expression> columns(int count) {
-    return IntStream.range(0, count).mapToObj(Expressions::column).toList();
+    return count <= FIRST_COLUMNS.size() ? FIRST_COLUMNS.subList(0, count) : IntStream.range(0, count).mapToObj(Expressions::column).toList();
   }
 
   public static Expression literal(Type.Kind kind, Literal.Builder value) {
@@ -36,7 +46,7 @@ public final class Expressions {
   }
 
   public static Expression truth() {
-    return literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true));
+    return TRUTH;
   }
 
   public static Expression text(String text) {
@@ -51,7 +61,7 @@ public final class Expressions {
   }
 
   public static Expression condition(Call.Operator operator, Expression... arguments) {
-    return call(Type.newBuilder().setKind(Type.Kind.BOOLEAN).build(), operator, List.of(arguments));
+    return call(TRUTH.getType(), operator, List.of(arguments));
   }
 
   public static List<Type> typesOf(List<Expression> expressions, List<Type> columns) {
@@ -69,15 +79,28 @@ public final class Expressions {
   /** The conditions that must all hold for this one to. */
   public static List<Expression> conjuncts(Expression condition) {
     Call call = condition.getCall();
-    return call.getOperator() == Call.Operator.AND && call.getArgumentsCount() > 0
-        ? call.getArgumentsList().stream().flatMap(part -> conjuncts(part).stream()).toList()
-        : List.of(condition);
+    if (call.getOperator() != Call.Operator.AND || call.getArgumentsCount() == 0) {
+      return List.of(condition);
+    }
+    List<Expression> parts = new ArrayList<>();
+    for (int i = 0; i < call.getArgumentsCount(); i++) {
+      parts.addAll(conjuncts(call.getArguments(i)));
+    }
+    return parts;
   }
 
   /** The expression with another in the place of each column. */
   public static Expression substitute(Expression expression, IntFunction<Expression> ofColumn) {
     return mapLeaves(
         expression, leaf -> leaf.hasColumn() ? ofColumn.apply(leaf.getColumn()) : leaf);
+  }
+
+  public static List<Expression> substitute(List<Expression> expressions, IntFunction<Expression> ofColumn) {
+    List<Expression> results = new ArrayList<>(expressions.size());
+    for (Expression each : expressions) {
+      results.add(each.hasColumn() ? ofColumn.apply(each.getColumn()) : substitute(each, ofColumn));
+    }
+    return results;
   }
 
   /** The expression with the site's name written out. */
@@ -89,7 +112,13 @@ public final class Expressions {
 
   /** Whether every column that it reads is among the first so many. */
   public static boolean readsOnly(Expression expression, int width) {
-    return columnsOf(expression).stream().allMatch(column -> column >= 0 && column < width);
+    Call call = expression.getCall();
+    for (int i = 0; i < call.getArgumentsCount(); i++) {
+      if (!readsOnly(call.getArguments(i), width)) {
+        return false;
+      }
+    }
+    return !expression.hasColumn() || (expression.getColumn() >= 0 && expression.getColumn() < width);
   }
 
   /** In ascending order, and each once. */
@@ -103,7 +132,10 @@ public final class Expressions {
     if (expression.hasColumn()) {
       columns.add(expression.getColumn());
     }
-    expression.getCall().getArgumentsList().forEach(argument -> addColumns(argument, columns));
+    Call call = expression.getCall();
+    for (int i = 0; i < call.getArgumentsCount(); i++) {
+      addColumns(call.getArguments(i), columns);
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A tree in which no leaf is replaced is not built again.
