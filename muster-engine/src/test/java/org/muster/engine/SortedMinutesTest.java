@@ -99,8 +99,8 @@ class SortedMinutesTest {
                     .formatted(keys, MEASURE, WINDOW, FILTER),
                 random);
         assertAgreed(sql, round);
-}
-assertAgreed("SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '14 minutes'", round);
+      }
+      assertAgreed("SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '14 minutes'", round);
     }
     assertThat(Fallback.Reason.values())
         .allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
@@ -173,7 +173,9 @@ assertAgreed("SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '14 minutes
     Query query = query(sql);
     Contribution expected = inDuckDb.contribute(0, query);
     assertThat(expected.hasRows()).as(sql).isTrue();
-    assertThat(inMemory.contribute(0, query).getRows().getBundle()).as("round %d: %s", round, sql).isEqualTo(expected.getRows().getBundle());
+    assertThat(inMemory.contribute(0, query).getRows().getBundle())
+        .as("round %d: %s", round, sql)
+        .isEqualTo(expected.getRows().getBundle());
   }
 
   private Query query(String sql) {

@@ -2,10 +2,14 @@ package org.muster.engine.memory;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import org.muster.engine.rows.Field;
 import java.util.List;
 import org.muster.core.plan.Type;
-/** Where the columns of a {@link CodedSource} are. Every step of a query asks, so it is worked out once. */
+import org.muster.engine.rows.Field;
+
+/**
+ * Where the columns of a {@link CodedSource} are. Every step of a query asks, so it is worked out
+ * once.
+ */
 final class CodedLayout {
   private final List<Type> columns;
   private final List<Type> withCodes;

@@ -5,11 +5,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.rows.Field;
 import org.muster.engine.rows.operators.NetworkSet;
 
 /**
@@ -28,16 +26,17 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
 
   CodedLayout layout();
 
-default List<Type> columns() {
-return layout().columns();
-}
+  default List<Type> columns() {
+    return layout().columns();
+  }
 
   List<Search> searches();
 
   CodedSource withSearches(List<Search> searches);
 
   /** The columns of texts that are held as codes in a {@link TextDictionary}. */
-  default List<Integer> codedTexts() { return layout().texts();
+  default List<Integer> codedTexts() {
+    return layout().texts();
   }
 
   /** The column of its codes if the expression is one of those. They are NULL where it is. */
@@ -45,16 +44,15 @@ return layout().columns();
     int text = expression.hasColumn() ? codedTexts().indexOf(expression.getColumn()) : -1;
     return text < 0
         ? Optional.empty()
-        : Optional.of(
-            Expressions.column(columns().size() + layout().addresses().size() + text));
+        : Optional.of(Expressions.column(columns().size() + layout().addresses().size() + text));
   }
 
   @Override
   default List<Type> types() {
     if (searches().isEmpty()) {
-return layout().withCodes();
-}
-List<Type> types = new ArrayList<>(layout().withCodes());
+      return layout().withCodes();
+    }
+    List<Type> types = new ArrayList<>(layout().withCodes());
     types.addAll(Collections.nCopies(searches().size(), Expressions.truth().getType()));
     return types;
   }
@@ -62,16 +60,17 @@ List<Type> types = new ArrayList<>(layout().withCodes());
   /** The types of rows that have codes in these columns. */
   static List<Type> asHeld(List<Type> columns, Set<Integer> coded) {
     List<Type> held = new ArrayList<>(columns);
-for (int column : coded) {
-held.set(column, CODE);
-}
-return held;
+    for (int column : coded) {
+      held.set(column, CODE);
+    }
+    return held;
   }
 
   /** The column of its codes if the expression is a column of addresses, and otherwise itself. */
   default Expression coded(Expression expression) {
     return expression.hasColumn() && isAddress(expression.getColumn())
-        ? Expressions.column(columns().size() + layout().addresses().indexOf(expression.getColumn()))
+        ? Expressions.column(
+            columns().size() + layout().addresses().indexOf(expression.getColumn()))
         : expression;
   }
 
@@ -79,16 +78,13 @@ return held;
   default Expression identity(Expression expression) {
     Expression codes = coded(expression);
     return expression.hasColumn() && isAddress(expression.getColumn())
-        ? Expressions.column(
-            codes.getColumn() + layout().addresses().size() + codedTexts().size())
+        ? Expressions.column(codes.getColumn() + layout().addresses().size() + codedTexts().size())
         : expression;
   }
 
   /** The search whose result the expression is, if it is one. */
   default Optional<Search> searchOf(Expression expression) {
-    int search =
-        expression.getColumn()
-            - layout().withCodes().size();
+    int search = expression.getColumn() - layout().withCodes().size();
     return expression.hasColumn() && search >= 0
         ? Optional.of(searches().get(search))
         : Optional.empty();
@@ -101,5 +97,5 @@ return held;
   /** The place of a column's first vector in rows as they are held, where an address has one. */
   default int vectorOf(int column) {
     return layout().vectorOf(column);
-}
+  }
 }

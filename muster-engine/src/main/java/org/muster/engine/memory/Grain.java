@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.Iterables;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -28,12 +27,12 @@ final class Grain {
 
   Grain(Pipeline.Stored log) {
     this.log = log.weighted(this);
-}
+  }
 
-/** The log as weighted rows of this grain. It is these that the expressions must read. */
-Pipeline.Stored log() {
-return log;
-}
+  /** The log as weighted rows of this grain. It is these that the expressions must read. */
+  Pipeline.Stored log() {
+    return log;
+  }
 
   /** Makes the grain fine enough for one more expression. False if no roll-up is that fine. */
   boolean include(Expression expression) {
@@ -87,8 +86,8 @@ return log;
   boolean allows(RollUp rollUp) {
     boolean bySecond = rollUp.by() == RollUp.By.SECOND;
     BitSet lacking = places.get(0, places.length());
-lacking.andNot(rollUp.keys());
-if ((bySecond && bySource) || !lacking.isEmpty()) {
+    lacking.andNot(rollUp.keys());
+    if ((bySecond && bySource) || !lacking.isEmpty()) {
       return false;
     }
     long earliest = Long.MAX_VALUE;

@@ -37,7 +37,9 @@ public final class Memory {
   public TableCopy table(SiteStore store, Table table) {
     TableKey key = new TableKey(store, table);
     TableCopy known = tables.getIfPresent(key);
-    return known != null ? known : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, ticker));
+    return known != null
+        ? known
+        : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, ticker));
   }
 
   /** The key must name all that the value depends on. */

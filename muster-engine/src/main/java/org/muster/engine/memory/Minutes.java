@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.muster.engine.rows.Picks;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ValueSet;
@@ -40,10 +39,10 @@ record Minutes(List<Segment> sealed, List<Segment> open, long openMinute, RollUp
   private static final int FEW_OPEN = 12;
 
   /** In a new list. */
-List<Segment> segments() {
-List<Segment> all = new ArrayList<>(sealed);
-all.addAll(open);
-return all;
+  List<Segment> segments() {
+    List<Segment> all = new ArrayList<>(sealed);
+    all.addAll(open);
+    return all;
   }
 
   Minutes plus(Rows rows, SegmentFormat format) {

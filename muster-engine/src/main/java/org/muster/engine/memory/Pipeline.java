@@ -8,14 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
-import org.muster.core.plan.Column;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Table;
 import org.muster.core.plan.Type;
-import org.muster.core.schema.Schema;
-import org.muster.core.schema.TableDefinition;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
@@ -45,25 +41,18 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    * @param grain present if roll-ups that are this fine may be read in place of records
    */
   record Stored(
-      Table table, List<Search> searches,
-      Optional<Selection> selection,
-      Optional<Grain> grain)
+      Table table, List<Search> searches, Optional<Selection> selection, Optional<Grain> grain)
       implements CodedSource {
     Stored(Table table) {
-      this(
-          table,
-          
-          List.of(),
-          Optional.empty(),
-          Optional.empty());
+      this(table, List.of(), Optional.empty(), Optional.empty());
     }
 
     @Override
-public CodedLayout layout() {
-return grain.isPresent() ? StoredTable.of(table).weighted() : StoredTable.of(table).records();
-}
+    public CodedLayout layout() {
+      return grain.isPresent() ? StoredTable.of(table).weighted() : StoredTable.of(table).records();
+    }
 
-/** The column of times, if the table is a log. */
+    /** The column of times, if the table is a log. */
     Optional<Integer> time() {
       return StoredTable.of(table).time();
     }
@@ -82,12 +71,10 @@ return grain.isPresent() ? StoredTable.of(table).weighted() : StoredTable.of(tab
       return new Stored(table, searches, Optional.of(rows), grain);
     }
 
-    
-
     /** With the two further columns of a {@link RollUp}. */
     Stored weighted(Grain finest) {
-return new Stored(table, searches, selection, Optional.of(finest));
-}
+      return new Stored(table, searches, selection, Optional.of(finest));
+    }
 
     /** The times that some conditions on these rows ask for. */
     TimeWindow windowOf(List<Expression> conditions) {
@@ -108,7 +95,8 @@ return new Stored(table, searches, selection, Optional.of(finest));
    *
    * @param codes the same rows, with a column of integers for each of addresses
    */
-  record Encoded( CodedLayout layout,
+  record Encoded(
+      CodedLayout layout,
       Computed codes,
       Map<Integer, AddressDictionary> dictionaries,
       List<Search> searches)
@@ -116,7 +104,9 @@ return new Stored(table, searches, selection, Optional.of(finest));
     /** Just the rows, if they have no addresses. */
     static Source of(
         List<Type> columns, Computed codes, Map<Integer, AddressDictionary> dictionaries) {
-      return dictionaries.isEmpty() ? codes : new Encoded(new CodedLayout(columns, false), codes, dictionaries, List.of());
+      return dictionaries.isEmpty()
+          ? codes
+          : new Encoded(new CodedLayout(columns, false), codes, dictionaries, List.of());
     }
 
     @Override
@@ -230,7 +220,8 @@ return new Stored(table, searches, selection, Optional.of(finest));
 
   public boolean supportsCondition(Expression condition) {
     return supports(List.of(condition))
-        && (condition.hasColumn() ? types().get(condition.getColumn()) : condition.getType()).getKind()
+        && (condition.hasColumn() ? types().get(condition.getColumn()) : condition.getType())
+                .getKind()
             == Type.Kind.BOOLEAN;
   }
 

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -52,10 +52,7 @@ record StoredConditions(CodedRows rows) {
     }
     return switch (operator) {
       case NOT -> where(operands.getFirst(), !truth);
-      case AND, OR ->
-          joined(
-              whereEach(operands, truth),
-              truth == (operator == Call.Operator.AND));
+      case AND, OR -> joined(whereEach(operands, truth), truth == (operator == Call.Operator.AND));
       case IS_NOT_DISTINCT_FROM -> {
         Literal constant = operands.getLast().getLiteral();
         if (!constant.hasBoolean() || operands.getFirst().hasColumn()) {

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Expressions;
@@ -84,7 +82,13 @@ final class StoredPages implements Pages {
         !mayBeKnown || others.isEmpty() || others.getFirst() instanceof StoredCondition.HasAddress
             ? Map.of()
             : KnownRows.of(source.table(), timeless, resources.memory().orElseThrow())
-                .map(rows -> rows.in(segments, each -> new SegmentScan(each, recent.format(), stored, filter, others, null)))
+                .map(
+                    rows ->
+                        rows.in(
+                            segments,
+                            each ->
+                                new SegmentScan(
+                                    each, recent.format(), stored, filter, others, null)))
                 .orElse(Map.of());
     for (Segment segment : segments) {
       int[] chosen = selection.map(Pipeline.Selection::rows).orElse(known).get(segment);

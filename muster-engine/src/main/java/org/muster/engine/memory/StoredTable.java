@@ -1,16 +1,18 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Column;
-import com.google.common.collect.ImmutableMap;
-import java.util.List;
-import com.google.common.collect.Maps;
-import java.util.Optional;
-import org.muster.core.schema.Schema;
-import java.util.stream.Stream;
-import org.muster.core.plan.Table;
-import org.muster.core.schema.TableDefinition;
-import org.muster.core.plan.Type;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.muster.core.plan.Column;
+import org.muster.core.plan.Table;
+import org.muster.core.plan.Type;
+import org.muster.core.schema.Schema;
+import org.muster.core.schema.TableDefinition;
+
 /**
  * What scans of the copy in memory need of a {@link TableDefinition}. Columns are counted without
  * {@code site}.
@@ -19,8 +21,10 @@ import static java.util.Objects.requireNonNull;
  * @param source the column of addresses by which each segment is sorted, if there is such
  * @param weighted with the two further columns of a {@link RollUp}
  */
-record StoredTable(Optional<Integer> time, Optional<Integer> source, CodedLayout records, CodedLayout weighted) {
-  private static final ImmutableMap<Table, StoredTable> ALL = Maps.toMap(Schema.TABLES, StoredTable::workOut);
+record StoredTable(
+    Optional<Integer> time, Optional<Integer> source, CodedLayout records, CodedLayout weighted) {
+  private static final ImmutableMap<Table, StoredTable> ALL =
+      Maps.toMap(Schema.TABLES, StoredTable::workOut);
 
   static StoredTable of(Table table) {
     return requireNonNull(ALL.get(table));
@@ -29,7 +33,9 @@ record StoredTable(Optional<Integer> time, Optional<Integer> source, CodedLayout
   private static StoredTable workOut(Table table) {
     TableDefinition definition = Schema.definition(table);
     List<Type> columns = Schema.ingestedColumns(table).stream().map(Column::getType).toList();
-    Stream<Type> more = Stream.of(Type.Kind.BIGINT, Type.Kind.TIMESTAMP).map(kind -> Type.newBuilder().setKind(kind).build());
+    Stream<Type> more =
+        Stream.of(Type.Kind.BIGINT, Type.Kind.TIMESTAMP)
+            .map(kind -> Type.newBuilder().setKind(kind).build());
     return new StoredTable(
         definition.storedTime(),
         definition.endpoints().map(ends -> definition.position(ends.source()) - 1),

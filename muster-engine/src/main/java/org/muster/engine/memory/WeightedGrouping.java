@@ -1,11 +1,10 @@
 package org.muster.engine.memory;
 
-import java.util.function.IntFunction;
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.muster.core.plan.Aggregate;
@@ -41,9 +40,13 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     Pipeline.Stored weighted = grain.log();
     // The two further columns come before those that no plan can name.
     int width = log.columns().size();
-    IntFunction<Expression> moved = column -> Expressions.column(column < width ? column : column + weighted.columns().size() - width);
+    IntFunction<Expression> moved =
+        column ->
+            Expressions.column(
+                column < width ? column : column + weighted.columns().size() - width);
     List<Expression> conditions = Expressions.substitute(input.conditions(), moved);
-    List<Expression> read = Expressions.substitute(input.project(grouping.columns()).outputs(), moved);
+    List<Expression> read =
+        Expressions.substitute(input.project(grouping.columns()).outputs(), moved);
     List<Expression> columns = new ArrayList<>(read.subList(0, grouping.keyCount()));
     if (!grain.includeAll(columns) || !grain.includeAll(conditions)) {
       return Optional.empty();
@@ -107,8 +110,6 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     }
     return false;
   }
-
-  
 
   private record Weighing(Pipeline.Stored log, Grain grain) {
     /** What the measure must read of weighted rows. That of a plain count is to be added up. */

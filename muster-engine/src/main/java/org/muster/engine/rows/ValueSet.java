@@ -33,12 +33,12 @@ public final class ValueSet {
   public static ValueSet of(long... values) {
     LongArrayList edges = new LongArrayList();
     long[] sorted = values.clone();
-Arrays.sort(sorted);
-for (int i = 0; i < sorted.length; i++) {
-long value = sorted[i];
-if (i > 0 && value == sorted[i - 1]) {
-continue;
-}
+    Arrays.sort(sorted);
+    for (int i = 0; i < sorted.length; i++) {
+      long value = sorted[i];
+      if (i > 0 && value == sorted[i - 1]) {
+        continue;
+      }
       if (!edges.isEmpty() && edges.topLong() == value) {
         edges.popLong();
       } else {

@@ -16,14 +16,20 @@ import org.muster.core.plan.Type;
 /** Builds and takes apart the expressions of a plan. */
 public final class Expressions {
   /** Every query needs these many times, and a message remembers its size and its hash. */
-  private static final ImmutableList<Expression> FIRST_COLUMNS = IntStream.range(0, 64).mapToObj(Expressions::newColumn).collect(ImmutableList.toImmutableList());
+  private static final ImmutableList<Expression> FIRST_COLUMNS =
+      IntStream.range(0, 64)
+          .mapToObj(Expressions::newColumn)
+          .collect(ImmutableList.toImmutableList());
 
-  private static final Expression TRUTH = literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true));
+  private static final Expression TRUTH =
+      literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true));
 
   private Expressions() {}
 
   public static Expression column(int position) {
-    return position >= 0 && position < FIRST_COLUMNS.size() ? FIRST_COLUMNS.get(position) : newColumn(position);
+    return position >= 0 && position < FIRST_COLUMNS.size()
+        ? FIRST_COLUMNS.get(position)
+        : newColumn(position);
   }
 
   private static Expression newColumn(int position) {
@@ -31,7 +37,9 @@ public final class Expressions {
   }
 
   public static List<Expression> columns(int count) {
-    return count <= FIRST_COLUMNS.size() ? FIRST_COLUMNS.subList(0, count) : IntStream.range(0, count).mapToObj(Expressions::column).toList();
+    return count <= FIRST_COLUMNS.size()
+        ? FIRST_COLUMNS.subList(0, count)
+        : IntStream.range(0, count).mapToObj(Expressions::column).toList();
   }
 
   public static Expression literal(Type.Kind kind, Literal.Builder value) {
@@ -95,7 +103,8 @@ public final class Expressions {
         expression, leaf -> leaf.hasColumn() ? ofColumn.apply(leaf.getColumn()) : leaf);
   }
 
-  public static List<Expression> substitute(List<Expression> expressions, IntFunction<Expression> ofColumn) {
+  public static List<Expression> substitute(
+      List<Expression> expressions, IntFunction<Expression> ofColumn) {
     List<Expression> results = new ArrayList<>(expressions.size());
     for (Expression each : expressions) {
       results.add(each.hasColumn() ? ofColumn.apply(each.getColumn()) : substitute(each, ofColumn));
@@ -118,7 +127,8 @@ public final class Expressions {
         return false;
       }
     }
-    return !expression.hasColumn() || (expression.getColumn() >= 0 && expression.getColumn() < width);
+    return !expression.hasColumn()
+        || (expression.getColumn() >= 0 && expression.getColumn() < width);
   }
 
   /** In ascending order, and each once. */
