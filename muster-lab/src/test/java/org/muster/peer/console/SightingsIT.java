@@ -122,7 +122,7 @@ class SightingsIT {
     browser.screenshot("sources");
     browser.click("#tab-grants");
     browser.see("#dialog", "Times the usual limits");
-browser.fill("#grant-names", "site-0000");
+    browser.fill("#grant-names", "site-0000");
     browser.click("#grant");
     browser.see("#grants", "10 times the limits for site-0000");
     browser.screenshot("grants");
