@@ -17,7 +17,7 @@ import org.muster.core.query.Layout;
  */
 final class Layouts {
   /** The fewest rows worth a partition. With fewer, a reducer's fixed costs outweigh its work. */
-  private static final long ROWS_PER_PARTITION = 64_000;
+  private static final long ROWS_PER_PARTITION = 16_000;
 
   /** The fewest rows worth a block. Each partition costs one block from every cell. */
   private static final long ROWS_PER_BLOCK = 1_000;

@@ -28,7 +28,7 @@ class LayoutsTest {
 
   @Test
   void aSampleStandsForTheSitesThatHaveNotSealedYet() {
-    List<Bundle> sample = List.of(Bundle.newBuilder().addBatches(batch(0, 64_000)).build());
+    List<Bundle> sample = List.of(Bundle.newBuilder().addBatches(batch(0, 16_000)).build());
     assertThat(Layouts.choose(JOIN, sample, 1, 8, 100).getPartitions()).isOne();
     assertThat(Layouts.choose(JOIN, sample, 1 / 8.0, 8, 100).getPartitions()).isEqualTo(8);
   }
