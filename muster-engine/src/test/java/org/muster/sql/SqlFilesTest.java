@@ -109,7 +109,7 @@ final class SqlFilesTest {
             "SELECT site, proto, ports[1] a, ports[4] b, ports[0] c, ports[-1] d, ports[9999] e, tcp[2] + 1 f, texts[2] g FROM a",
             "SELECT site, proto, ports @> ARRAY[22, 443] a, ports @> ARRAY[2] b, tcp @> ARRAY[22] c,"
                 + " coalesce(tcp, '{}') @> ARRAY[NULL::integer] g, (coalesce(tcp, '{}'))[1] h,"
-+ " ports @> ARRAY[NULL::integer] d, texts @> ARRAY[texts[1]] e, texts @> ARRAY['a'] f FROM a",
+                + " ports @> ARRAY[NULL::integer] d, texts @> ARRAY[texts[1]] e, texts @> ARRAY['a'] f FROM a",
             "SELECT site, proto FROM flows GROUP BY 1, 2 HAVING array_agg(DISTINCT dst_port) @> ARRAY[22]")) {
       String sql = arrays + select + " ORDER BY 1, 2";
       assertThat(pact.ask(sql, 3).differenceFrom(reference.ask(sql), true)).as(select).isEmpty();

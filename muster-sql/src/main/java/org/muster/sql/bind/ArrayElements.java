@@ -1,25 +1,19 @@
 package org.muster.sql.bind;
+
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.List;
-import com.google.common.collect.ImmutableSet;
 import java.util.Map;
-import org.muster.sql.typing.IntervalParts;
-import org.muster.sql.typing.Conversions;
-import org.muster.sql.typing.ArrayValues;
-import org.muster.sql.typing.Arithmetic;
-import org.muster.sql.tree.Variable;
-import org.muster.sql.tree.Terms;
-import org.muster.sql.tree.Term;
-import org.muster.sql.tree.SqlType;
-import org.muster.sql.tree.Order;
-import org.muster.sql.tree.Constant;
-import org.muster.sql.tree.Aggregation.Kind;
-import org.muster.sql.tree.Aggregation;
-import org.muster.sql.syntax.Syntax;
-import org.muster.sql.syntax.Rejection;
-import org.muster.sql.functions.Arguments;
-import org.muster.core.plan.Call.Operator;
 import org.muster.core.plan.ArrayText;
+import org.muster.core.plan.Call.Operator;
+import org.muster.sql.syntax.Rejection;
+import org.muster.sql.syntax.Syntax;
+import org.muster.sql.tree.Constant;
+import org.muster.sql.tree.SqlType;
+import org.muster.sql.tree.Term;
+import org.muster.sql.tree.Terms;
+import org.muster.sql.typing.ArrayValues;
+import org.muster.sql.typing.Conversions;
 
 /** Binds the operators that look at an array's elements, as searches in its {@link ArrayText}. */
 final class ArrayElements {
@@ -50,13 +44,17 @@ final class ArrayElements {
     // No array is so long, and split_part would count a negative position from the end.
     Constant part = new Constant(SqlType.INTEGER, position < 1 ? Integer.MAX_VALUE : position);
     Term element = call("split_part", text, SEPARATOR, part);
-    Term value = call("substr", element, new Constant(SqlType.INTEGER, ArrayText.VALUE.length() + 1L));
+    Term value =
+        call("substr", element, new Constant(SqlType.INTEGER, ArrayText.VALUE.length() + 1L));
     if (type.equals(SqlType.TEXT)) {
       for (Map.Entry<String, String> escape : ArrayText.ESCAPES.entrySet().asList().reverse()) {
-        value = call("replace", value, Constant.text(escape.getValue()), Constant.text(escape.getKey()));
+        value =
+            call(
+                "replace", value, Constant.text(escape.getValue()), Constant.text(escape.getKey()));
       }
     }
-    return Conversions.cast(Terms.onlyIf(call("starts_with", element, Constant.text(ArrayText.VALUE)), value), type);
+    return Conversions.cast(
+        Terms.onlyIf(call("starts_with", element, Constant.text(ArrayText.VALUE)), value), type);
   }
 
   /** {@code array @> ARRAY[...]}. As in PostgreSQL, no array contains NULL. */
@@ -66,16 +64,26 @@ final class ArrayElements {
     }
     List<Term> tests = new ArrayList<>();
     for (Term other : binder.bindAll(others.children("children"))) {
-      Term value = type.isInteger() && other.type().isInteger() ? other : binder.arguments("@>", List.of(other)).as(0, type);
+      Term value =
+          type.isInteger() && other.type().isInteger()
+              ? other
+              : binder.arguments("@>", List.of(other)).as(0, type);
       // No element's text is a question mark.
-      Term sought = Terms.coalesce(Terms.onlyIf(Terms.isNotNull(value), ArrayValues.element(value)), Constant.text("?"));
-      tests.add(Terms.test(Operator.GREATER, call("strpos", enclosed(text), enclosed(sought)), new Constant(SqlType.INTEGER, 0L)));
+      Term sought =
+          Terms.coalesce(
+              Terms.onlyIf(Terms.isNotNull(value), ArrayValues.element(value)), Constant.text("?"));
+      tests.add(
+          Terms.test(
+              Operator.GREATER,
+              call("strpos", enclosed(text), enclosed(sought)),
+              new Constant(SqlType.INTEGER, 0L)));
     }
     return Terms.and(tests);
   }
 
   private static Term enclosed(Term text) {
-    return Terms.compute(Operator.CONCAT, Terms.compute(Operator.CONCAT, SEPARATOR, text), SEPARATOR);
+    return Terms.compute(
+        Operator.CONCAT, Terms.compute(Operator.CONCAT, SEPARATOR, text), SEPARATOR);
   }
 
   private Term call(String function, Term... arguments) {

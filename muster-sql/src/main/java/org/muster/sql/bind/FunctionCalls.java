@@ -69,7 +69,9 @@ final class FunctionCalls {
   static Term element(Syntax array, Syntax subscript, TermBinder binder) {
     Constant written = TermBinder.constant(subscript, binder.scope(), SqlType.INTEGER);
     long position = written.isNull() ? 0 : written.asLong();
-    return isCallOf("regexp_match", array) ? PatternFunctions.matchElement(argumentsOf(array, binder), position) : new ArrayElements(array, binder).at(position);
+    return isCallOf("regexp_match", array)
+        ? PatternFunctions.matchElement(argumentsOf(array, binder), position)
+        : new ArrayElements(array, binder).at(position);
   }
 
   private static boolean isCallOf(String name, Syntax syntax) {
