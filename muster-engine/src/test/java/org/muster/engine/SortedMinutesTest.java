@@ -193,7 +193,7 @@ class SortedMinutesTest {
     for (int row = 0; row < count; row++) {
       long millis = now - random.nextLong(spanMillis);
       millis -= row % 25 == 0 ? millis % MINUTE + row % 2 : row % 5 == 0 ? millis % 1000 : 0;
-      int host = millis / MINUTE % 7 == 3 ? random.nextInt(200) : -1;
+      int host = millis / MINUTE % 7 == 3 ? random.nextInt(50) : -1;
       csv.append(
               Joiner.on(',')
                   .join(
