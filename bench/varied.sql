@@ -136,3 +136,7 @@ SELECT f.proto, w.action, count(*), count(DISTINCT f.src_ip) FROM flows f LEFT J
 -- verdicts_with_and_without_a_flow
 SELECT w.action, count(*), count(f.bytes), count(DISTINCT w.src_ip) FROM firewall w LEFT JOIN flows f ON w.site = f.site AND w.src_ip = f.src_ip
   AND w.dst_ip = f.dst_ip AND w.src_port = f.src_port AND f.{recent} WHERE w.{recent} GROUP BY 1;
+
+-- top_rate_of_each_site
+WITH s AS (SELECT site, src_ip, sum(packets / 7::float) AS x FROM flows WHERE {recent} GROUP BY 1, 2)
+SELECT DISTINCT site FROM s WHERE x >= (SELECT max(x) FROM s t WHERE t.site = s.site);

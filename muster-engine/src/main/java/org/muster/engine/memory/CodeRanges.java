@@ -1,5 +1,8 @@
 package org.muster.engine.memory;
 
+import java.util.Arrays;
+
+import com.google.common.collect.Streams;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
@@ -20,7 +23,7 @@ final class CodeRanges {
   private final boolean isSorted;
   private final AddressDictionary dictionary;
   private final Scalar codes;
-  private final Supplier<int[]> rowsOfCode = Suppliers.memoize(this::countRows);
+  private final Supplier<int[]> rowsOfCode = Suppliers.memoize(this::countEachCode);
 
   private CodeRanges(OpenInput side, Expression address, AddressDictionary dictionary) {
     pages = side.pages();
@@ -74,7 +77,13 @@ final class CodeRanges {
         });
   }
 
-  private int[] countRows() {
+  long countRows(int fromCode, int toCode) {
+    return isSorted
+        ? Streams.stream(pages.read(fromCode, toCode)).mapToLong(Page::size).sum()
+        : Arrays.stream(rowsOfCode.get(), fromCode, toCode).sum();
+  }
+
+  private int[] countEachCode() {
     int[] counts = new int[dictionary.size()];
     pages
         .read()

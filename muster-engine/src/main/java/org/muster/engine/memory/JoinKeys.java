@@ -1,5 +1,9 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
+import org.muster.engine.rows.ordering.KeyHashes;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -104,6 +108,27 @@ final class JoinKeys {
     }
     table.ifPresent(hashed -> hashed.add(all, numbers));
     dropNulls(strict, numbers);
+  }
+
+  /** The rows of either side whose keys hash to one of so many parts. */
+  Iterator<Page> within(int part, int parts, Iterator<Page> pages, boolean areBuilt) {
+    if (parts == 1) {
+      return pages;
+    }
+    int[] places = new int[Page.MOST_ROWS];
+    long[] hashes = new long[Page.MOST_ROWS];
+    return Iterators.filter(
+        pages,
+        page -> {
+          Arrays.fill(hashes, 0, page.size(), 0);
+          for (Scalar key : areBuilt ? builtKeys : List.of(probingKeys)) {
+            key.evaluate(page).forEach(field -> KeyHashes.include(hashes, field));
+          }
+          for (int row = 0; row < page.size(); row++) {
+            hashes[row] = KeyHashes.bucket(hashes[row], parts);
+          }
+          return page.narrowTo(places, Matching.selectBetween(hashes, page.size(), part, part + 1, places)).size() > 0;
+        });
   }
 
   static void dropNulls(List<Vector> fields, int[] numbers) {

@@ -99,8 +99,8 @@ final class JoinProbe {
         toCode,
         ranges::endOfRange,
         (from, to) -> {
-          table.build(from, to);
-          return probe(() -> ranges.probing().read(from, to));
+          int parts = ranges.partsOf(from, to);
+          return OpenInput.inSteps(0, parts, part -> part + 1, (part, _) -> probe(table.build(from, to, part, parts)));
         });
   }
 

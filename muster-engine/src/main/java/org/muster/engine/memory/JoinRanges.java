@@ -59,6 +59,16 @@ record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
     return areSorted() ? Math.min(fromCode + CODES_IF_SORTED, end) : end;
   }
 
+  /** Into how many parts a range is cut by its keys' hashes. One address can have most rows. */
+  int partsOf(int fromCode, int toCode) {
+    int from = ownCode(fromCode);
+    int to = ownCode(toCode);
+    if (to - from > 1 && built.endOfRange(from, ROWS_IF_UNSORTED) > to) {
+      return 1;
+    }
+    return (int) Math.max(1, built.countRows(from, to) / ROWS_IF_UNSORTED);
+  }
+
   Iterator<Page> builtRows(int fromCode, int toCode) {
     return built.read(ownCode(fromCode), ownCode(toCode));
   }

@@ -112,8 +112,11 @@ final class JoinTable {
     return ranges;
   }
 
-  void build(int fromCode, int toCode) {
-    fill(ranges.orElseThrow().builtRows(fromCode, toCode), fromCode, toCode);
+  /** Holds one part of a range, and gives the probing side's rows of that part. */
+  Iterable<Page> build(int fromCode, int toCode, int part, int parts) {
+    JoinRanges cut = ranges.orElseThrow();
+    fill(keys.within(part, parts, cut.builtRows(fromCode, toCode), true), fromCode, toCode);
+    return () -> keys.within(part, parts, cut.probing().read(fromCode, toCode), false);
   }
 
   void buildWhole() {

@@ -98,6 +98,15 @@ public final class Trees {
         leaf -> leaf.hasScan() && tableOf(leaf.getScan()).kind() == TableDefinition.Kind.LIST);
   }
 
+  /** Whether the relation's values may depend on the order in which an engine meets its rows. */
+  static boolean dependsOnOrder(Relation relation) {
+    return relation.hasWindow()
+        || relation.hasSort()
+        || relation.getAggregate().getMeasuresList().stream()
+            .anyMatch(each -> each.getType().getKind() == Type.Kind.DOUBLE || each.getFunction() == Measure.Function.STRING_AGG)
+        || RelationTrees.inputs(relation).stream().anyMatch(Trees::dependsOnOrder);
+  }
+
   public static boolean allLeaves(Relation relation, Predicate<Relation> test) {
     List<Relation> inputs = RelationTrees.inputs(relation);
     return inputs.isEmpty()
