@@ -18,6 +18,7 @@ import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Vector;
 
 /**
@@ -36,10 +37,10 @@ final class CodedRows {
   private final IntFunction<AddressDictionary> dictionaries;
   private final Map<Integer, List<String>> texts;
   private final Vector textCodes = new Vector(Field.INTEGER);
+  private final Heap heap;
   private final Interpreter interpreter;
   private final List<Origin> fields = new ArrayList<>();
   private final int[] vectors;
-  private final int[] fieldsOfCodes;
 
   /** The function gives the dictionary of a column of addresses. */
   CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Resources resources) {
@@ -53,15 +54,15 @@ final class CodedRows {
       Map<Integer, List<String>> texts,
       Resources resources) {
     this.texts = texts;
+    heap = resources;
     this.source = source;
     this.dictionaries = dictionaries;
     List<Origin> codes = new ArrayList<>();
     vectors = new int[source.columns().size()];
-    fieldsOfCodes = new int[vectors.length];
-    int firstCode = Field.of(source.columns()).size();
+
     for (int column = 0, vector = 0; column < vectors.length; column++) {
       vectors[column] = vector;
-      fieldsOfCodes[column] = firstCode + codes.size();
+
       for (int part = 0; part < Field.of(source.columns().get(column)).size(); part++) {
         fields.add(
             source.isAddress(column)
@@ -92,6 +93,13 @@ final class CodedRows {
     return requireNonNull(texts.get(column));
   }
 
+  /**
+   * Counts what a condition keeps. A plan may have thousands, and a dictionary millions of codes.
+   */
+  void reserve(long bytes) {
+    heap.requireHeap(bytes, 1);
+  }
+
   Interpreter interpreter() {
     return interpreter;
   }
@@ -99,11 +107,6 @@ final class CodedRows {
   /** As {@link CodedSource#vectorOf}. */
   int vectorOf(int column) {
     return vectors[column];
-  }
-
-  /** The field that has the codes of a column of addresses. */
-  int fieldOfCodes(int column) {
-    return fieldsOfCodes[column];
   }
 
   private void appendFound(
@@ -176,6 +179,7 @@ final class CodedRows {
                     Expressions.call(
                         CodedSource.CODE, Call.Operator.COALESCE, List.of(nullable, ofNull)))
             .orElseGet(() -> source.identity(subject));
+    reserve(count);
     return new OncePerCode(
         condition, interpreter.compile(codes), count + 1, new Page(source.types()));
   }

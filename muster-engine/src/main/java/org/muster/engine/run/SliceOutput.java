@@ -10,6 +10,7 @@ import org.muster.core.plan.Stage;
 import org.muster.core.plan.Type;
 import org.muster.engine.physical.Target;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rules.PhysicalPlanner;
@@ -57,8 +58,8 @@ interface SliceOutput {
     private final int exchange;
 
     private final Reduction reduction;
+    private final HeapPeak room;
     private Rows kept;
-    private long reservedBytes;
 
     private Leaders(Reduction original, Target target, Relation sort, List<Type> types) {
       this.target = target;
@@ -66,6 +67,7 @@ interface SliceOutput {
       this.types = types;
       exchange = original.plan().getExchangesCount();
       reduction = original.with(Exchange.newBuilder().addAllTypes(types).build());
+      room = new HeapPeak(reduction.heap());
       kept = Rows.empty(Field.of(types));
     }
 
@@ -76,8 +78,7 @@ interface SliceOutput {
 
     @Override
     public void endSlice() throws SQLException {
-      reduction.heap().requireHeap(Math.max(0, kept.bytes() - reservedBytes), 1);
-      reservedBytes = Math.max(reservedBytes, kept.bytes());
+      room.reach(kept.bytes());
       if (kept.size() > Math.max(FEW_ROWS, 2 * sort.getSort().getLimit())) {
         Rows fewer = Rows.empty(Field.of(types));
         rank(new Target(sort, types, fewer::append));

@@ -7,8 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.NetworkDirectory;
+import org.muster.sql.syntax.Rejection;
 import org.muster.sql.syntax.Syntax;
 import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.Node;
@@ -32,6 +34,19 @@ final class ListTables {
         new Node.ListScan(list.reference(), columns),
         List.copyOf(columns.keySet()),
         list.columnNames());
+  }
+
+  static QueryTree storedAnswer(List<Syntax> arguments, NameScope scope) {
+    Object id =
+        arguments.size() == 1
+            ? TermBinder.constant(arguments.getFirst(), scope, SqlType.TEXT).value()
+            : null;
+    return scan(
+        scope
+            .statement()
+            .attachments()
+            .find(AnswerReferences.listName(String.valueOf(id)))
+            .orElseThrow(() -> new Rejection("write muster_answer('ID'), with the ID in quotes")));
   }
 
   /** The table, if the function is one of those that select networks. */

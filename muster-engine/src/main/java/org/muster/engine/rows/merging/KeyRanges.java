@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.ordering.RowKey;
 
@@ -14,6 +15,7 @@ import org.muster.engine.rows.ordering.RowKey;
  * key is in two ranges, so each range can be worked on alone, inside the processor's cache.
  */
 public final class KeyRanges {
+
   /** An input is taken in steps of this share of a range. Finer steps make ranges more even. */
   private static final int STEPS_IN_A_RANGE = 32;
 
@@ -29,11 +31,12 @@ public final class KeyRanges {
   private final List<Rows> targets = new ArrayList<>();
   private final int leastRows;
   private final Heap heap;
-  private long reservedBytes;
+  private final HeapPeak room;
 
   public KeyRanges(int leastRows, Heap heap) {
     this.leastRows = leastRows;
     this.heap = heap;
+    room = new HeapPeak(heap);
   }
 
   /**
@@ -95,10 +98,7 @@ public final class KeyRanges {
       bytes +=
           ROOM_FOR_EACH_BYTE * target.usedBytes() + (long) SORTING_BYTES_PER_ROW * target.size();
     }
-    if (bytes > reservedBytes) {
-      heap.requireHeap(bytes - reservedBytes, 1);
-      reservedBytes = bytes;
-    }
+    room.reach(bytes);
   }
 
   private final class Cursor {

@@ -141,15 +141,6 @@ public final class Totals {
     }
   }
 
-  /** Ends the work, and gives a row for every group. Row i of the keys, if any, is group i. */
-  Rows finish(List<Vector> keys) {
-    List<Vector> vectors = new ArrayList<>(keys);
-    vectors.addAll(Rows.empty(resultFields).vectors());
-    int groups = rowCounts.length;
-    drain(Rows.numbers(0, groups), groups, vectors.subList(keys.size(), vectors.size()));
-    return new Rows(vectors);
-  }
-
   private final class Total {
     private final Step step;
     private final @Nullable FirstOccurrences firstOccurrences;
