@@ -101,6 +101,7 @@ class InMemoryEngineTest {
         "SELECT kind, src_ip, region, max(bytes), count(DISTINCT proto) FROM sites JOIN flows USING (site) WHERE %s GROUP BY 1, 2, 3",
         "SELECT kind, count(*) FROM sites JOIN flows USING (site) WHERE %s AND bytes < 0 GROUP BY 1",
         "SELECT * FROM flows WHERE %s ORDER BY tcp_flags DESC LIMIT 7",
+        "SELECT DISTINCT src_ip, nullif(dst_ip, src_ip), greatest(src_ip, dst_ip) FROM firewall WHERE %s",
         "SELECT * FROM flows WHERE %s ORDER BY tcp_flags NULLS LAST LIMIT 7",
         """
         SELECT * FROM (

@@ -208,6 +208,10 @@ final class GroupKeys {
 
   private Expression plain(Expression key) {
     Type type = Expressions.typesOf(List.of(key), source.types()).getFirst();
+    if (type.getKind() == Type.Kind.INET && pages.coded().isPresent()) {
+      // Among coded rows every address is a code, and a computed one has none.
+      return Expressions.call(type, Call.Operator.CAST, List.of(plain(Grouping.comparable(key, type))));
+    }
     Optional<Bounds> bounds =
         switch (type.getKind()) {
           case BOOLEAN -> Optional.of(TRUTHS);

@@ -116,7 +116,7 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
     return type.getKind() == Type.Kind.DECIMAL ? Decimals.toUnits(value, type) : value;
   }
 
-  private static Expression comparable(Expression value, Type type) {
+  static Expression comparable(Expression value, Type type) {
     return type.getKind() == Type.Kind.INET
         ? Expressions.call(
             Type.newBuilder().setKind(Type.Kind.CIDR).setNullable(true).build(),
