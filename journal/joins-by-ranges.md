@@ -19,16 +19,20 @@ Thread CPU at the largest site, in ms, from 2 to 8 questions each, with differen
 
 | step | `flows_with_their_verdicts` | `flows_soon_after_a_denial` | `unanswered` (an anti join, source to destination) | `round_trips` (all flows with their replies) |
 | --- | --- | --- | --- | --- |
-| before | 614 | 407 | 3,659 | ROUND_OLD |
+| before | 614 | 407 | 3,659 | 4,194 |
 | ranges of sources, on codes, with optimised kernels | 356 | 128 | 2,069, by falling back | |
 | no buckets of time; ranges of any address | 209 | 85 | 344 | 3,412, by falling back |
 | ranges half as long, and the table used again | | | 302 | 2,662, by falling back |
-| a heavy address cut by hash | | | | ROUND_NEW |
+| a heavy address cut by hash | | | 252 | 3,587, by falling back |
 
 **Buckets of time.** The planner offers each row of a band join to two buckets, so that DuckDB can hash. Here that doubled the built side, and made the key two words. `BandWithoutBuckets` undoes it where the
 conditions prove that nothing changes. Taking it out of the planner would have made a join over older rows quadratic for a busy source.
 
-**A wrong guess.** I took `round_trips`' full heap for ranges that were too long, and halved them. It still fell back.
+**Two wrong guesses.** I took `round_trips`' full heap first for ranges that were too long, and then for one heavy address. Only then did I read its plan: both sides are the same million groups, and
+only one is joined by its source. Groups are not scanned again and again, so that join has no ranges, and still falls back.
+
+With the same draws as 3acf31bf, three of each, and equal rows: `tried_another_port` went from 2,973 ms to 126, `unanswered` from 2,909 to 252, `denied_and_then_silent` from 1,224 to 97,
+and the two outer joins of flows and verdicts from 2,430 and 2,277 to 369 and 342.
 
 ## What is left
 

@@ -49,11 +49,13 @@ final class CodeRanges {
     return dictionary;
   }
 
-  /** Where a range may end, so as to have about so many rows. */
+  /** Where a range may end, so as to have at most about so many rows. It may have far fewer. */
   int endOfRange(int fromCode, int mostRows) {
-    if (isSorted && fromCode < dictionary.size()) {
-      return pages.endOfRange(fromCode, dictionary.size(), mostRows);
-    }
+    return isSorted && fromCode < dictionary.size() ? pages.endOfRange(fromCode, dictionary.size(), mostRows) : endOfFullRange(fromCode, mostRows);
+  }
+
+  /** The same for a range with no fewer, which costs one scan in all. */
+  int endOfFullRange(int fromCode, int mostRows) {
     int end = fromCode;
     for (int rows = 0; end < dictionary.size() && rows < mostRows; end++) {
       rows += rowsOfCode.get()[end];
