@@ -1,10 +1,9 @@
 package org.muster.engine.memory;
 
-import java.util.Arrays;
-
-import com.google.common.collect.Streams;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -51,7 +50,9 @@ final class CodeRanges {
 
   /** Where a range may end, so as to have at most about so many rows. It may have far fewer. */
   int endOfRange(int fromCode, int mostRows) {
-    return isSorted && fromCode < dictionary.size() ? pages.endOfRange(fromCode, dictionary.size(), mostRows) : endOfFullRange(fromCode, mostRows);
+    return isSorted && fromCode < dictionary.size()
+        ? pages.endOfRange(fromCode, dictionary.size(), mostRows)
+        : endOfFullRange(fromCode, mostRows);
   }
 
   /** The same for a range with no fewer, which costs one scan in all. */

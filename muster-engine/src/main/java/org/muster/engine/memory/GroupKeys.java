@@ -210,7 +210,8 @@ final class GroupKeys {
     Type type = Expressions.typesOf(List.of(key), source.types()).getFirst();
     if (type.getKind() == Type.Kind.INET && pages.coded().isPresent()) {
       // Among coded rows every address is a code, and a computed one has none.
-      return Expressions.call(type, Call.Operator.CAST, List.of(plain(Grouping.comparable(key, type))));
+      return Expressions.call(
+          type, Call.Operator.CAST, List.of(plain(Grouping.comparable(key, type))));
     }
     Optional<Bounds> bounds =
         switch (type.getKind()) {

@@ -1,11 +1,9 @@
 package org.muster.engine.memory;
 
 import com.google.common.collect.Iterators;
-import java.util.Iterator;
-import org.muster.engine.rows.ordering.KeyHashes;
-
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -18,6 +16,7 @@ import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
+import org.muster.engine.rows.ordering.KeyHashes;
 
 /**
  * Numbers the keys of a join's built side, and finds those of the probing side among them.
@@ -127,7 +126,10 @@ final class JoinKeys {
           for (int row = 0; row < page.size(); row++) {
             hashes[row] = KeyHashes.bucket(hashes[row], parts);
           }
-          return page.narrowTo(places, Matching.selectBetween(hashes, page.size(), part, part + 1, places)).size() > 0;
+          return page.narrowTo(
+                      places, Matching.selectBetween(hashes, page.size(), part, part + 1, places))
+                  .size()
+              > 0;
         });
   }
 

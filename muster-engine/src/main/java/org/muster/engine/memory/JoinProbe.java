@@ -100,7 +100,8 @@ final class JoinProbe {
         ranges::endOfRange,
         (from, to) -> {
           int parts = ranges.partsOf(from, to);
-          return OpenInput.inSteps(0, parts, part -> part + 1, (part, _) -> probe(table.build(from, to, part, parts)));
+          return OpenInput.inSteps(
+              0, parts, part -> part + 1, (part, _) -> probe(table.build(from, to, part, parts)));
         });
   }
 

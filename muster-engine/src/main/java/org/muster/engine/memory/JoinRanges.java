@@ -54,7 +54,10 @@ record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
 
   int endOfRange(int fromCode) {
     int from = ownCode(fromCode);
-    int ownEnd = areSorted() ? built.endOfRange(from, ROWS_IF_SORTED) : built.endOfFullRange(from, ROWS_IF_UNSORTED);
+    int ownEnd =
+        areSorted()
+            ? built.endOfRange(from, ROWS_IF_SORTED)
+            : built.endOfFullRange(from, ROWS_IF_UNSORTED);
     int end = probing.dictionary().countBefore(built.dictionary(), ownEnd);
     return areSorted() ? Math.min(fromCode + CODES_IF_SORTED, end) : end;
   }

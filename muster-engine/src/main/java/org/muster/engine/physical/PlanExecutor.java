@@ -206,8 +206,12 @@ public final class PlanExecutor {
 
   /** An input can be read again, which costs less than DuckDB's copy of a shared relation does. */
   private void share(Step step) {
-    // If one reader fell back later, DuckDB might give it other ties or last bits than the rest had.
-    StepResult rows = Trees.dependsOnOrder(step.relation()) ? ofInput(resultOf(step).forDuckDb()) : resultOf(step);
+    // If one reader fell back later, DuckDB might give it other ties or last bits than the rest
+    // had.
+    StepResult rows =
+        Trees.dependsOnOrder(step.relation())
+            ? ofInput(resultOf(step).forDuckDb())
+            : resultOf(step);
     rows.pipeline().ifPresent(each -> shortcut(() -> Optional.of(each.keepingGroups())));
     int number = shared.size();
     // This keeps the place of a relation that DuckDB may never need.

@@ -103,7 +103,10 @@ public final class Trees {
     return relation.hasWindow()
         || relation.hasSort()
         || relation.getAggregate().getMeasuresList().stream()
-            .anyMatch(each -> each.getType().getKind() == Type.Kind.DOUBLE || each.getFunction() == Measure.Function.STRING_AGG)
+            .anyMatch(
+                each ->
+                    each.getType().getKind() == Type.Kind.DOUBLE
+                        || each.getFunction() == Measure.Function.STRING_AGG)
         || RelationTrees.inputs(relation).stream().anyMatch(Trees::dependsOnOrder);
   }
 

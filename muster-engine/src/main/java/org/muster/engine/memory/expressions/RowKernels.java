@@ -99,7 +99,9 @@ final class RowKernels {
       case DOUBLE_DIGITS ->
           when(is(TEXT, DOUBLE), in -> Numerics.of(in.floating(0)).toPlainString());
       case INTERVAL_TEXT ->
-          when(is(TEXT, INTERVAL, BIGINT), in -> JsonRows.interval(in.number(0), in.exact(1).intValueExact()));
+          when(
+              is(TEXT, INTERVAL, BIGINT),
+              in -> JsonRows.interval(in.number(0), in.exact(1).intValueExact()));
       case FORMAT_TIME ->
           is(TEXT, TIMESTAMP, TEXT) && call.getArguments(1).getLiteral().hasText()
               ? Dates.formatter(call.getArguments(1).getLiteral().getText())
