@@ -990,7 +990,8 @@ class PostgresServerTest {
     connect("secret", "sslmode=require").close();
 
     // A cancel request. Like libpq, this fails if the connection ends without TLS's closing alert.
-    String cancel = "printf '\\0\\0\\0\\20\\4\\322\\26\\56some key' | openssl s_client -quiet -starttls postgres -connect 127.0.0.1:";
+    String cancel =
+        "printf '\\0\\0\\0\\20\\4\\322\\26\\56some key' | openssl s_client -quiet -starttls postgres -connect 127.0.0.1:";
     assertThat(new ProcessBuilder("sh", "-c", cancel + server.port()).start().waitFor()).isZero();
   }
 
