@@ -134,8 +134,9 @@ public final class Workers implements AutoCloseable {
   }
 
   long backlogMillis() {
-    return lanes.backlogMillis();
-  }
+    return lanes.backlogMillis(); }
+
+long processorWaitMillis() { return lanes.processorWaitMillis(); }
 
   /** See {@link Lanes#longestStuck}. */
   public Duration longestStuck() {

@@ -150,7 +150,8 @@ public final class Lanes implements AutoCloseable {
     final long threadId = Thread.currentThread().threadId();
     final String threadName = Thread.currentThread().getName();
     final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
-    long chargedNanos;
+    final long startedAtNanos = System.nanoTime();
+long chargedNanos;
     volatile Lane lane;
     long enteredLaneAtNanos = System.nanoTime();
 
@@ -186,7 +187,8 @@ public final class Lanes implements AutoCloseable {
 
   private final List<Lane> lanes;
   private final Set<Run> stuck = new LinkedHashSet<>();
-  private final Duration timeToStop;
+  private final ProcessorWait processorWait = new ProcessorWait(System.nanoTime());
+private final Duration timeToStop;
   private final int maxWaiting;
   private final int niceness;
   private final Thread.Builder threadBuilder;
@@ -292,7 +294,10 @@ public final class Lanes implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis((long) nanos);
   }
 
-  /** For how long the oldest stuck job has been told to stop. Zero if no job is stuck. */
+  /** See {@link ProcessorWait}. */
+public synchronized long processorWaitMillis() { return processorWait.meanMillis(System.nanoTime()); }
+
+/** For how long the oldest stuck job has been told to stop. Zero if no job is stuck. */
   public synchronized Duration longestStuck() {
     return stuck.stream()
         .map(run -> run.sinceToldToStop)
@@ -413,6 +418,8 @@ public final class Lanes implements AutoCloseable {
 
   private synchronized void finish(Run run, boolean stopped) {
     run.job.isRunning = false;
+long now = System.nanoTime();
+processorWait.add(now - run.startedAtNanos - run.processorNanos(), now);
     stuck.remove(run);
     leaveLane(run);
     idleThreads++;

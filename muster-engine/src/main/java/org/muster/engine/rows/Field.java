@@ -1,5 +1,6 @@
 package org.muster.engine.rows;
 
+import com.google.common.primitives.ImmutableIntArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +41,7 @@ public enum Field {
 
   public static List<Field> of(List<Type> types) {
     List<Field> fields = new ArrayList<>();
-    types.forEach(type -> fields.addAll(of(type)));
+    for (Type type : types) { fields.addAll(of(type)); }
     return fields;
   }
 

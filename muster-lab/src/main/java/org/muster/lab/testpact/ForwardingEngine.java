@@ -81,6 +81,8 @@ public abstract class ForwardingEngine implements Engine {
 
   @Override
   public long backlogMillis() {
-    return engine.backlogMillis();
-  }
+    return engine.backlogMillis(); }
+
+@Override
+public long processorWaitMillis() { return engine.processorWaitMillis(); }
 }

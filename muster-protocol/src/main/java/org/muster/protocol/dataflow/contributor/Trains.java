@@ -8,11 +8,11 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 
 /**
- * Has a site of a busy pact take each step for several queries in a row.
+ * Has a site of a slow pact, or on a saturated machine, take each step for several queries in a row.
  *
  * <p>A step that runs alone finds none of its code in the processor's caches, and needs wake-ups
- * and a sync of the audit log for itself. In a train, only the first step pays for those. No step
- * waits for more than a small share of what queries take anyway, and in a quick pact none waits.
+ * and a sync of the audit log for itself. In a train, only the first step pays for those. Elsewhere
+ * no step waits.
  * journal/fixed-cost.md has the measurements.
  */
 final class Trains {
@@ -22,23 +22,29 @@ final class Trains {
   private static final long SLOW_PACT_MILLIS = 2_000;
   private static final int GAPS_IN_A_WAIT = 16;
 
-  private final Loop loop;
+  private static final long SATURATED_MILLIS = 20;
+
+private final Loop loop;
   private final LongSupplier usualWaitMillis;
-  private final Train requests = new Train();
+  private final LongSupplier processorWaitMillis;
+private final Train requests = new Train();
   private final Train results = new Train();
   private int scans;
 
   /**
    * @param usualWaitMillis how long the pact's queries have lately taken
-   */
-  Trains(Loop loop, LongSupplier usualWaitMillis) {
+ * @param processorWaitMillis how long this site's jobs have lately waited for a processor
+ */
+  Trains(Loop loop, LongSupplier usualWaitMillis, LongSupplier processorWaitMillis) {
+this.processorWaitMillis = processorWaitMillis;
     this.loop = loop;
     this.usualWaitMillis = usualWaitMillis;
   }
 
   boolean areRunning() {
-    return usualWaitMillis.getAsLong() >= SLOW_PACT_MILLIS;
-  }
+    return usualWaitMillis.getAsLong() >= SLOW_PACT_MILLIS || isSaturated(); }
+
+private boolean isSaturated() { return processorWaitMillis.getAsLong() >= SATURATED_MILLIS; }
 
   /** Runs the step that takes a request up, which may be before this returns. */
   Cancellable takeUp(Runnable step) {
@@ -69,7 +75,7 @@ final class Trains {
       } else if (steps.size() == 1) {
         long gap = Math.min(usualWaitMillis.getAsLong() / GAPS_IN_A_WAIT, LONGEST_GAP_MILLIS);
         timer.cancel();
-        timer = loop.schedule(gap, this::depart);
+        timer = loop.schedule(isSaturated() ? LONGEST_GAP_MILLIS : gap, this::depart);
       }
       return () -> steps.remove(step);
     }

@@ -92,4 +92,7 @@ public interface Engine {
 
   /** About how long a contribution asked for now would wait for its turn. */
   long backlogMillis();
+
+/** How long each job has lately waited for a processor, after its turn had come. */
+default long processorWaitMillis() { return 0; }
 }

@@ -11,7 +11,8 @@ import org.muster.testkit.world.World;
 class TrainsTest {
   private final World world = new World(1);
   private long usualWaitMillis = 60_000;
-  private final Trains trains = new Trains(world.addHost("site").loop(), () -> usualWaitMillis);
+  private long processorWaitMillis;
+private final Trains trains = new Trains(world.addHost("site").loop(), () -> usualWaitMillis, () -> processorWaitMillis);
   private final List<String> done = new ArrayList<>();
 
   @Test
@@ -37,7 +38,19 @@ class TrainsTest {
   }
 
   @Test
-  void aFullTrainLeavesAtOnce() {
+void aSaturatedMachineRunsTrainsEvenInAQuickPact() {
+usualWaitMillis = 0;
+processorWaitMillis = 50;
+trains.takeUp(step("request"));
+world.runFor(Trains.LONGEST_GAP_MILLIS - 10);
+assertThat(done).isEmpty();
+
+world.runFor(20);
+assertThat(done).containsExactly("request");
+}
+
+@Test
+void aFullTrainLeavesAtOnce() {
     for (int seat = 0; seat <= Trains.SEATS; seat++) {
       trains.takeUp(step("request"));
     }
