@@ -22,7 +22,7 @@ final class Trains {
   private static final long SLOW_PACT_MILLIS = 2_000;
   private static final int GAPS_IN_A_WAIT = 16;
 
-  private static final long SATURATED_MILLIS = 20;
+  private static final long SATURATED_MILLIS = 25;
 
 private final Loop loop;
   private final LongSupplier usualWaitMillis;
