@@ -79,6 +79,7 @@ final class StixIndicators {
 
   /** Other kinds of object may have any JSON as their value. */
   private record Entry(String type, String pattern, @Nullable Object value, boolean revoked) {
+    @SuppressWarnings("UnusedMethod") // Jackson calls it.
     Entry {
       type = Strings.nullToEmpty(type);
       pattern = Strings.nullToEmpty(pattern);

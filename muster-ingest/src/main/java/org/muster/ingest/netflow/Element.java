@@ -23,6 +23,8 @@ enum Element {
   IP_LENGTH,
   IPV6_PAYLOAD_LENGTH,
   FRAME_LENGTH,
+  FRAME_SECTION,
+  IP_SECTION,
   TCP_FLAGS,
   REVERSE_BYTES,
   REVERSE_PACKETS,
@@ -96,6 +98,7 @@ enum Element {
     return switch (this) {
       case SOURCE_V4, DESTINATION_V4 -> length == 4;
       case SOURCE_V6, DESTINATION_V6 -> length == 16;
+      case FRAME_SECTION, IP_SECTION -> true;
       default -> length >= 1 && length <= Long.BYTES;
     };
   }
@@ -160,6 +163,8 @@ enum Element {
       case 310 -> SAMPLING_POPULATION;
       case 311 -> SAMPLING_PROBABILITY;
       case 242, 312 -> FRAME_LENGTH;
+      case 313 -> IP_SECTION;
+      case 315 -> FRAME_SECTION;
       case 322 -> EVENT_SECONDS;
       case 323 -> EVENT_MILLIS;
       case 324, 325 -> EVENT_NTP;
