@@ -2,6 +2,8 @@ package org.muster.engine.memory;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +22,7 @@ final class CodeRanges {
   private final boolean isSorted;
   private final AddressDictionary dictionary;
   private final Scalar codes;
-  private final Supplier<int[]> rowsOfCode = Suppliers.memoize(this::countRows);
+  private final Supplier<int[]> rowsOfCode = Suppliers.memoize(this::countEachCode);
 
   private CodeRanges(OpenInput side, Expression address, AddressDictionary dictionary) {
     pages = side.pages();
@@ -46,11 +48,15 @@ final class CodeRanges {
     return dictionary;
   }
 
-  /** Where a range may end, so as to have about so many rows. */
+  /** Where a range may end, so as to have at most about so many rows. It may have far fewer. */
   int endOfRange(int fromCode, int mostRows) {
-    if (isSorted && fromCode < dictionary.size()) {
-      return pages.endOfRange(fromCode, dictionary.size(), mostRows);
-    }
+    return isSorted && fromCode < dictionary.size()
+        ? pages.endOfRange(fromCode, dictionary.size(), mostRows)
+        : endOfFullRange(fromCode, mostRows);
+  }
+
+  /** The same for a range with no fewer, which costs one scan in all. */
+  int endOfFullRange(int fromCode, int mostRows) {
     int end = fromCode;
     for (int rows = 0; end < dictionary.size() && rows < mostRows; end++) {
       rows += rowsOfCode.get()[end];
@@ -74,7 +80,13 @@ final class CodeRanges {
         });
   }
 
-  private int[] countRows() {
+  long countRows(int fromCode, int toCode) {
+    return isSorted
+        ? Streams.stream(pages.read(fromCode, toCode)).mapToLong(Page::size).sum()
+        : Arrays.stream(rowsOfCode.get(), fromCode, toCode).sum();
+  }
+
+  private int[] countEachCode() {
     int[] counts = new int[dictionary.size()];
     pages
         .read()
