@@ -168,10 +168,13 @@ public final class LocalEngine implements Engine {
 
   @Override
   public long backlogMillis() {
-    return workers.backlogMillis(); }
+    return workers.backlogMillis();
+  }
 
-@Override
-public long processorWaitMillis() { return workers.processorWaitMillis(); }
+  @Override
+  public long processorWaitMillis() {
+    return workers.processorWaitMillis();
+  }
 
   public PlanCounts planCounts() {
     return planCounts;

@@ -134,9 +134,12 @@ public final class Workers implements AutoCloseable {
   }
 
   long backlogMillis() {
-    return lanes.backlogMillis(); }
+    return lanes.backlogMillis();
+  }
 
-long processorWaitMillis() { return lanes.processorWaitMillis(); }
+  long processorWaitMillis() {
+    return lanes.processorWaitMillis();
+  }
 
   /** See {@link Lanes#longestStuck}. */
   public Duration longestStuck() {

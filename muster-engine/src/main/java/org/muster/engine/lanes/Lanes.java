@@ -151,7 +151,7 @@ public final class Lanes implements AutoCloseable {
     final String threadName = Thread.currentThread().getName();
     final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
     final long startedAtNanos = System.nanoTime();
-long chargedNanos;
+    long chargedNanos;
     volatile Lane lane;
     long enteredLaneAtNanos = System.nanoTime();
 
@@ -188,7 +188,7 @@ long chargedNanos;
   private final List<Lane> lanes;
   private final Set<Run> stuck = new LinkedHashSet<>();
   private final ProcessorWait processorWait = new ProcessorWait(System.nanoTime());
-private final Duration timeToStop;
+  private final Duration timeToStop;
   private final int maxWaiting;
   private final int niceness;
   private final Thread.Builder threadBuilder;
@@ -295,9 +295,11 @@ private final Duration timeToStop;
   }
 
   /** See {@link ProcessorWait}. */
-public synchronized long processorWaitMillis() { return processorWait.meanMillis(System.nanoTime()); }
+  public synchronized long processorWaitMillis() {
+    return processorWait.meanMillis(System.nanoTime());
+  }
 
-/** For how long the oldest stuck job has been told to stop. Zero if no job is stuck. */
+  /** For how long the oldest stuck job has been told to stop. Zero if no job is stuck. */
   public synchronized Duration longestStuck() {
     return stuck.stream()
         .map(run -> run.sinceToldToStop)
@@ -418,8 +420,8 @@ public synchronized long processorWaitMillis() { return processorWait.meanMillis
 
   private synchronized void finish(Run run, boolean stopped) {
     run.job.isRunning = false;
-long now = System.nanoTime();
-processorWait.add(now - run.startedAtNanos - run.processorNanos(), now);
+    long now = System.nanoTime();
+    processorWait.add(now - run.startedAtNanos - run.processorNanos(), now);
     stuck.remove(run);
     leaveLane(run);
     idleThreads++;

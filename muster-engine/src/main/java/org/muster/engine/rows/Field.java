@@ -1,6 +1,5 @@
 package org.muster.engine.rows;
 
-import com.google.common.primitives.ImmutableIntArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +40,9 @@ public enum Field {
 
   public static List<Field> of(List<Type> types) {
     List<Field> fields = new ArrayList<>();
-    for (Type type : types) { fields.addAll(of(type)); }
+    for (Type type : types) {
+      fields.addAll(of(type));
+    }
     return fields;
   }
 

@@ -81,8 +81,11 @@ public abstract class ForwardingEngine implements Engine {
 
   @Override
   public long backlogMillis() {
-    return engine.backlogMillis(); }
+    return engine.backlogMillis();
+  }
 
-@Override
-public long processorWaitMillis() { return engine.processorWaitMillis(); }
+  @Override
+  public long processorWaitMillis() {
+    return engine.processorWaitMillis();
+  }
 }

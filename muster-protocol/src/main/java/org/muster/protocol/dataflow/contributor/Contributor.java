@@ -79,7 +79,11 @@ public final class Contributor {
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.queue = new DeltaQueue(context);
-    this.trains = new Trains(context.loop(), context.admission()::usualWaitMillis, context.engine()::processorWaitMillis);
+    this.trains =
+        new Trains(
+            context.loop(),
+            context.admission()::usualWaitMillis,
+            context.engine()::processorWaitMillis);
     context.admission().watch(queue::backlogMillis);
   }
 

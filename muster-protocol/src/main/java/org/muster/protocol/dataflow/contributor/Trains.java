@@ -8,12 +8,12 @@ import org.muster.core.runtime.Loop;
 import org.muster.core.runtime.Scope;
 
 /**
- * Has a site of a slow pact, or on a saturated machine, take each step for several queries in a row.
+ * Has a site of a slow pact, or on a saturated machine, take each step for several queries in a
+ * row.
  *
  * <p>A step that runs alone finds none of its code in the processor's caches, and needs wake-ups
  * and a sync of the audit log for itself. In a train, only the first step pays for those. Elsewhere
- * no step waits.
- * journal/fixed-cost.md has the measurements.
+ * no step waits. journal/fixed-cost.md has the measurements.
  */
 final class Trains {
   static final long LONGEST_GAP_MILLIS = 200;
@@ -24,27 +24,30 @@ final class Trains {
 
   private static final long SATURATED_MILLIS = 25;
 
-private final Loop loop;
+  private final Loop loop;
   private final LongSupplier usualWaitMillis;
   private final LongSupplier processorWaitMillis;
-private final Train requests = new Train();
+  private final Train requests = new Train();
   private final Train results = new Train();
   private int scans;
 
   /**
    * @param usualWaitMillis how long the pact's queries have lately taken
- * @param processorWaitMillis how long this site's jobs have lately waited for a processor
- */
+   * @param processorWaitMillis how long this site's jobs have lately waited for a processor
+   */
   Trains(Loop loop, LongSupplier usualWaitMillis, LongSupplier processorWaitMillis) {
-this.processorWaitMillis = processorWaitMillis;
+    this.processorWaitMillis = processorWaitMillis;
     this.loop = loop;
     this.usualWaitMillis = usualWaitMillis;
   }
 
   boolean areRunning() {
-    return usualWaitMillis.getAsLong() >= SLOW_PACT_MILLIS || isSaturated(); }
+    return usualWaitMillis.getAsLong() >= SLOW_PACT_MILLIS || isSaturated();
+  }
 
-private boolean isSaturated() { return processorWaitMillis.getAsLong() >= SATURATED_MILLIS; }
+  private boolean isSaturated() {
+    return processorWaitMillis.getAsLong() >= SATURATED_MILLIS;
+  }
 
   /** Runs the step that takes a request up, which may be before this returns. */
   Cancellable takeUp(Runnable step) {

@@ -93,6 +93,8 @@ public interface Engine {
   /** About how long a contribution asked for now would wait for its turn. */
   long backlogMillis();
 
-/** How long each job has lately waited for a processor, after its turn had come. */
-default long processorWaitMillis() { return 0; }
+  /** How long each job has lately waited for a processor, after its turn had come. */
+  default long processorWaitMillis() {
+    return 0;
+  }
 }

@@ -110,10 +110,13 @@ public final class WatchedEngine implements Engine {
 
   @Override
   public long backlogMillis() {
-    return engine.backlogMillis(); }
+    return engine.backlogMillis();
+  }
 
-@Override
-public long processorWaitMillis() { return engine.processorWaitMillis(); }
+  @Override
+  public long processorWaitMillis() {
+    return engine.processorWaitMillis();
+  }
 
   private <T> Cancellable step(Consumer<T> done, Function<Consumer<T>, Cancellable> work) {
     if (stepsOfRoles++ == 0) {

@@ -12,7 +12,8 @@ class TrainsTest {
   private final World world = new World(1);
   private long usualWaitMillis = 60_000;
   private long processorWaitMillis;
-private final Trains trains = new Trains(world.addHost("site").loop(), () -> usualWaitMillis, () -> processorWaitMillis);
+  private final Trains trains =
+      new Trains(world.addHost("site").loop(), () -> usualWaitMillis, () -> processorWaitMillis);
   private final List<String> done = new ArrayList<>();
 
   @Test
@@ -38,19 +39,19 @@ private final Trains trains = new Trains(world.addHost("site").loop(), () -> usu
   }
 
   @Test
-void aSaturatedMachineRunsTrainsEvenInAQuickPact() {
-usualWaitMillis = 0;
-processorWaitMillis = 50;
-trains.takeUp(step("request"));
-world.runFor(Trains.LONGEST_GAP_MILLIS - 10);
-assertThat(done).isEmpty();
+  void aSaturatedMachineRunsTrainsEvenInAQuickPact() {
+    usualWaitMillis = 0;
+    processorWaitMillis = 50;
+    trains.takeUp(step("request"));
+    world.runFor(Trains.LONGEST_GAP_MILLIS - 10);
+    assertThat(done).isEmpty();
 
-world.runFor(20);
-assertThat(done).containsExactly("request");
-}
+    world.runFor(20);
+    assertThat(done).containsExactly("request");
+  }
 
-@Test
-void aFullTrainLeavesAtOnce() {
+  @Test
+  void aFullTrainLeavesAtOnce() {
     for (int seat = 0; seat <= Trains.SEATS; seat++) {
       trains.takeUp(step("request"));
     }
