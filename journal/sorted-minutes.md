@@ -28,7 +28,7 @@ The machine was busy, and equal runs differed by up to a third. The new build al
 | --- | --- | --- | --- | --- | --- |
 | median | 8.4, 7.5, 9.0 | 4.5, 4.4, 4.8 | 1.8 | 3 | 91 and 59 |
 | largest | 38.8, 45.5, 37.8 | 13.2, 14.2, 10.5 | 3.2 | 4 | 143 and 128 |
-| flooded | FLOODOLD | FLOODNEW | FLOODGAIN | 8 | 131 and 126 |
+| flooded | 152, 144, 154 | 22.6, 26.6, 23.1 | 6.2 | 8 | 131 and 126 |
 
 **So all three targets were missed.** A look-up went from 3.0, 10.9 and 14.8 ms to 1.7, 2.3 and 2.6.
 
