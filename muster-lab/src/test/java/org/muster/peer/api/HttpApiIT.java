@@ -51,12 +51,7 @@ class HttpApiIT {
     assertThat(replies).containsSubsequence("200 OK", "site-0000", "405", "Allow: GET, HEAD");
   }
 
-  @Test
-  void aQuestionWithAParameterIsNotSaved() throws Exception {
-    Reply reply =
-        api(0).call("PUT /v1/saved-questions/who", "{\"question\": {\"sql\": \"SELECT $1\"}}");
-    assertThat(reply.text()).contains("takes no parameters");
-  }
+  
 
   @Test
   void theDescriptionNamesJustTheCallsThatAreServed() throws Exception {

@@ -72,11 +72,7 @@ public final class SavedQuestionCalls {
     String now = Timestamps.format(System.currentTimeMillis());
     SavedQuestion entry = new SavedQuestion(call.name(), description, analyst, now, question);
     // Reading it checks its terms. Its SQL is not planned, so that a draft can be saved.
-    if (Streams.stream(Lexeme.iterate(entry.askedBy(analyst).sql()))
-        .anyMatch(lexeme -> lexeme.kind() == Lexeme.Kind.PARAMETER)) {
-      throw HttpException.badRequest(
-          "A saved question takes no parameters. Write the value in the place of $1.");
-    }
+    entry.askedBy(analyst);
     saved.save(call.caller(), entry);
     return JSON.valueToTree(entry.withoutTables());
   }
