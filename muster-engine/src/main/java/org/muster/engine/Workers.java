@@ -137,6 +137,10 @@ public final class Workers implements AutoCloseable {
     return lanes.backlogMillis();
   }
 
+  long processorWaitMillis() {
+    return lanes.processorWaitMillis();
+  }
+
   /** See {@link Lanes#longestStuck}. */
   public Duration longestStuck() {
     return lanes.longestStuck();

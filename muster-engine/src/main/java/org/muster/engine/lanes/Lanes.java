@@ -150,6 +150,7 @@ public final class Lanes implements AutoCloseable {
     final long threadId = Thread.currentThread().threadId();
     final String threadName = Thread.currentThread().getName();
     final long processorNanosAtStart = THREAD_TIMES.getCurrentThreadCpuTime();
+    final long startedAtNanos = System.nanoTime();
     long chargedNanos;
     volatile Lane lane;
     long enteredLaneAtNanos = System.nanoTime();
@@ -186,6 +187,7 @@ public final class Lanes implements AutoCloseable {
 
   private final List<Lane> lanes;
   private final Set<Run> stuck = new LinkedHashSet<>();
+  private final ProcessorWait processorWait = new ProcessorWait(System.nanoTime());
   private final Duration timeToStop;
   private final int maxWaiting;
   private final int niceness;
@@ -290,6 +292,11 @@ public final class Lanes implements AutoCloseable {
       nanos += lane.waiting.size() * lane.typicalNanos / lane.places;
     }
     return TimeUnit.NANOSECONDS.toMillis((long) nanos);
+  }
+
+  /** See {@link ProcessorWait}. */
+  public synchronized long processorWaitMillis() {
+    return processorWait.meanMillis(System.nanoTime());
   }
 
   /** For how long the oldest stuck job has been told to stop. Zero if no job is stuck. */
@@ -413,6 +420,8 @@ public final class Lanes implements AutoCloseable {
 
   private synchronized void finish(Run run, boolean stopped) {
     run.job.isRunning = false;
+    long now = System.nanoTime();
+    processorWait.add(now - run.startedAtNanos - run.processorNanos(), now);
     stuck.remove(run);
     leaveLane(run);
     idleThreads++;

@@ -40,7 +40,9 @@ public enum Field {
 
   public static List<Field> of(List<Type> types) {
     List<Field> fields = new ArrayList<>();
-    types.forEach(type -> fields.addAll(of(type)));
+    for (Type type : types) {
+      fields.addAll(of(type));
+    }
     return fields;
   }
 

@@ -83,4 +83,9 @@ public abstract class ForwardingEngine implements Engine {
   public long backlogMillis() {
     return engine.backlogMillis();
   }
+
+  @Override
+  public long processorWaitMillis() {
+    return engine.processorWaitMillis();
+  }
 }
