@@ -103,7 +103,9 @@ class BatchesIT {
 
     Answer lacking = ask("SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '2' HOUR");
     String when = Timestamps.format(time);
-    assertThat(lacking.warnings()).map(Answer.Warning::code).containsExactly("partial_window", "gaps");
+    assertThat(lacking.warnings())
+        .map(Answer.Warning::code)
+        .containsExactly("partial_window", "gaps");
     assertThat(lacking.manifest().covered().getLast().gaps())
         .containsExactly(new Answer.Gap(when, when, "queue_full", 7L));
     assertThat(new DescribedApi(site).call("GET /v1/answers/" + lacking.id(), "").text())
@@ -116,7 +118,10 @@ class BatchesIT {
           GROUP BY src_ip HAVING count(DISTINCT site) > 1)
         SELECT sum(bytes) FROM flows f JOIN widespread USING (src_ip)
         WHERE f.ts >= now() - INTERVAL '15' MINUTE
-          AND EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND ip_in(f.src_ip, b.network))""").warnings()).map(Answer.Warning::code).containsExactly("partial_window");
+          AND EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND ip_in(f.src_ip, b.network))""")
+                .warnings())
+        .map(Answer.Warning::code)
+        .containsExactly("partial_window");
 
     assertThat(muster(site, "status")).contains("1 as possibly_cut");
     assertThat(muster(site, "held", "list")).contains("router", "a cut line");

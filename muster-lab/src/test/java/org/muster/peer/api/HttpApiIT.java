@@ -51,8 +51,6 @@ class HttpApiIT {
     assertThat(replies).containsSubsequence("200 OK", "site-0000", "405", "Allow: GET, HEAD");
   }
 
-  
-
   @Test
   void theDescriptionNamesJustTheCallsThatAreServed() throws Exception {
     DescribedApi api = api(0);

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
-import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -18,7 +17,6 @@ import org.muster.peer.api.LargeRequests;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.HttpException;
-import org.muster.sql.syntax.Lexeme;
 
 /** The HTTP calls that save, list, read and delete the site's saved questions. */
 public final class SavedQuestionCalls {
