@@ -1,5 +1,7 @@
 package org.muster.engine;
 
+import org.muster.engine.rows.Fallback;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -90,6 +92,27 @@ class GroupingTest {
       })
   void groupsOfGroupsAndLeadersAreThoseOfDuckDb(String sql) {
     check(sql.formatted(FLOWS));
+  }
+
+  @Test
+  void groupsThatHaveNoRoomTogetherAreMadeInPartitions() {
+    check(
+        """
+        SELECT n, count(*), sum(a), sum(b), sum(c), sum(d), sum(e), sum(f) FROM (
+          SELECT count(*) AS n, sum(bytes) AS a, max(packets) AS b, min(dst_port) AS c,
+            sum(duration_ms) AS d, count(tcp_flags) AS e, count(DISTINCT proto) AS f
+          FROM %s GROUP BY site, ts, src_port, bytes) s
+        GROUP BY 1"""
+            .formatted(FLOWS));
+  }
+
+  @Test
+  void rowsThatWerePackedBeforeALateOverflowAreNotSentTwice() {
+    String sql =
+        """
+        SELECT site, src_ip FROM %s GROUP BY 1, 2
+        HAVING sum(CASE WHEN src_ip > '200.0.0.0' THEN 4611686018427387904 ELSE 1 END) %% 7 < 6""";
+    assertThat(twins.fallbacksOf(sql.formatted(FLOWS))).containsExactly(Fallback.Reason.UNUSUAL_VALUE);
   }
 
   private void check(String sql) {

@@ -89,11 +89,7 @@ final class Aggregation {
     Pipeline input = pipeline.project(grouping.columns());
     List<Type> sourceTypes = input.source().types();
     pages = Pages.of(input, resources);
-    Interpreter interpreter =
-        pages
-            .coded()
-            .map(CodedRows::interpreter)
-            .orElseGet(() -> new Interpreter(sourceTypes, resources));
+    Interpreter interpreter = pages.interpreter(input, resources);
     List<Expression> keyColumns = input.outputs().subList(0, grouping.keyCount());
     keys = new GroupKeys(input.source(), keyColumns, pages, interpreter);
     for (GroupKeys.Part part : keys.parts()) {

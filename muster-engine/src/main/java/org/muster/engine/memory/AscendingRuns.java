@@ -22,6 +22,9 @@ final class AscendingRuns extends AbstractIterator<Rows> {
   private static final int CODES_IN_RANGE = 1 << 15;
   private static final int ROWS_IN_RANGE = 1 << 17;
 
+  /** So many are sorted in one piece as cheaply. */
+  private static final int FEW_ROWS = 1 << 15;
+
   private final Pages pages;
   private final Subnets leader;
   private final AddressDictionary dictionary;
@@ -48,13 +51,15 @@ final class AscendingRuns extends AbstractIterator<Rows> {
   }
 
   /**
-   * The rows in the order of some columns, if they have codes. Unless the first column that is no
+   * The rows in the order of some columns, if they have codes or are many. Unless the first column that is no
    * constant is the address by which they can be read, or its subnet, they are all sorted. Groups
    * that are too many for that come by ranges anyway, which only packs less well.
    */
   static Optional<Iterator<Rows>> of(Pipeline pipeline, List<Integer> order, Resources resources) {
     if (!(pipeline.source() instanceof CodedSource source)) {
-      return Optional.empty();
+      return pipeline.source() instanceof Pipeline.Computed rows && rows.count() > FEW_ROWS
+          ? SortedCodes.of(pipeline, Pages.of(pipeline, resources), order, resources)
+          : Optional.empty();
     }
     Pages pages = Pages.of(pipeline, resources);
     Function<Subnets, Iterator<Rows>> byRanges =

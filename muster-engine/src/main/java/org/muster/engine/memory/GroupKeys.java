@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,17 +59,24 @@ final class GroupKeys {
     this.source = source;
     this.pages = pages;
     this.interpreter = interpreter;
-    List<Expression> columnsFirst =
-        keys.stream().sorted(Comparator.comparing(key -> !key.hasColumn())).toList();
-    Optional<Expression> first =
-        columnsFirst.stream()
-            .filter(key -> pages.sortedBy().isPresent())
-            .filter(key -> subnetsOf(key).map(Subnets::column).equals(pages.sortedBy()))
-            .findFirst();
-    leader = first.flatMap(this::subnetsOf);
-    first.ifPresent(this::add);
-    columnsFirst.stream().filter(key -> !key.hasLiteral()).forEachOrdered(this::add);
-    keys.forEach(this::add);
+    List<Expression> columnsFirst = new ArrayList<>();
+    int columns = 0;
+    for (Expression key : keys) {
+      if (!key.hasLiteral()) {
+        columnsFirst.add(key.hasColumn() ? columns++ : columnsFirst.size(), key);
+      }
+    }
+    Optional<Subnets> found = Optional.empty();
+    for (int key = 0; found.isEmpty() && key < columnsFirst.size(); key++) {
+      found = subnetsOf(columnsFirst.get(key)).filter(subnets -> pages.sortedBy().equals(Optional.of(subnets.column())));
+      if (found.isPresent()) {
+        columnsFirst.addFirst(columnsFirst.remove(key));
+      }
+    }
+    leader = found;
+    for (Expression key : Iterables.concat(columnsFirst, keys)) {
+      add(key);
+    }
   }
 
   List<Part> parts() {

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.rows.Heap;
+import org.muster.engine.memory.expressions.Interpreter;
 import java.util.Iterator;
 import java.util.Optional;
 import org.muster.engine.memory.expressions.Page;
@@ -22,6 +24,11 @@ sealed interface Pages permits RunPages, StoredPages {
 
   /** Present if the source is a {@link CodedSource}. */
   Optional<CodedRows> coded();
+
+  /** For expressions over the source of the pipeline whose pages these are. */
+  default Interpreter interpreter(Pipeline pipeline, Heap heap) {
+    return coded().map(CodedRows::interpreter).orElseGet(() -> new Interpreter(pipeline.source().types(), heap));
+  }
 
   /** An upper bound on the number of rows. */
   long mostRows();

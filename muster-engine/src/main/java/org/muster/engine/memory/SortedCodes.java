@@ -28,7 +28,7 @@ final class SortedCodes extends AbstractIterator<Rows> {
   private static final int ROWS_IN_A_RUN = 1 << 13;
 
   private final Pipeline pipeline;
-  private final CodedRows coded;
+  private final Optional<CodedRows> coded;
   private final List<Expression> outputs;
   private final List<Type> types;
   private final int[] key;
@@ -37,11 +37,14 @@ final class SortedCodes extends AbstractIterator<Rows> {
   private final Rows decoded;
   private Rows unsorted;
 
-  private SortedCodes(Pipeline pipeline, CodedRows coded, List<Integer> columns, Heap heap) {
+ /** Whether all the rows are at hand, and need no merging. */
+ private boolean hasOnlyRun;
+
+  private SortedCodes(Pipeline pipeline, Optional<CodedRows> coded, List<Integer> columns, Heap heap) {
     this.pipeline = pipeline;
     this.coded = coded;
-    outputs = pipeline.outputs().stream().map(coded.source()::coded).toList();
-    types = Expressions.typesOf(outputs, coded.source().types());
+    outputs = pipeline.source() instanceof CodedSource source ? pipeline.outputs().stream().map(source::coded).toList() : pipeline.outputs();
+    types = Expressions.typesOf(outputs, pipeline.source().types());
     key = Field.positions(types, columns);
     ranges = new KeyRanges(ROWS_IN_A_RUN, heap);
     unsorted = Rows.empty(Field.of(types));
@@ -51,17 +54,17 @@ final class SortedCodes extends AbstractIterator<Rows> {
   /** Empty if the heap has no room. */
   static Optional<Iterator<Rows>> of(
       Pipeline pipeline, Pages pages, List<Integer> order, Heap heap) {
-    SortedCodes sorted = new SortedCodes(pipeline, pages.coded().orElseThrow(), order, heap);
+    SortedCodes sorted = new SortedCodes(pipeline, pages.coded(), order, heap);
     return sorted.hold(pages, heap) ? Optional.of(sorted) : Optional.empty();
   }
 
   private boolean hold(Pages pages, Heap heap) {
-    Scalar values = coded.interpreter().compile(outputs);
+    Scalar values = pages.interpreter(pipeline, heap).compile(outputs);
     // Rows that are sorted by their source leave less to do.
     Iterator<Page> input =
         pages
             .sortedBy()
-            .map(column -> pages.read(0, coded.dictionaryOf(column).size()))
+            .map(column -> pages.read(0, coded.orElseThrow().dictionaryOf(column).size()))
             .orElseGet(pages::read);
     List<Iterator<Rows>> runs = new ArrayList<>();
     long reserved = 0;
@@ -70,6 +73,10 @@ final class SortedCodes extends AbstractIterator<Rows> {
       do {
         unsorted.append(new Rows(values.evaluate(input.next())));
       } while (unsorted.size() < ROWS_IN_A_RUN && input.hasNext());
+      if (runs.isEmpty() && !input.hasNext()) {
+ hasOnlyRun = true;
+ return true;
+ }
       Rows run = unsorted.pick(order.sort(unsorted, key), unsorted.size());
       if (!heap.reserveSpareHeap(run.bytes(), reserved)) {
         heap.releaseHeap(reserved);
@@ -84,9 +91,10 @@ final class SortedCodes extends AbstractIterator<Rows> {
 
   @Override
   protected @Nullable Rows computeNext() {
-    if (!ranges.advance()) {
+    if (!hasOnlyRun && !ranges.advance()) {
       return endOfData();
     }
+    hasOnlyRun = false;
     int[] sorted = order.sort(unsorted, key);
     decoded.clear();
     Iterator<Vector> held = unsorted.vectors().iterator();
@@ -97,7 +105,7 @@ final class SortedCodes extends AbstractIterator<Rows> {
         Vector picked = targets.next();
         picked.append(held.next(), sorted, 0, unsorted.size());
         if (!output.equals(outputs.get(column))) {
-          decode(coded.dictionaryOf(output.getColumn()), picked, targets);
+          decode(coded.orElseThrow().dictionaryOf(output.getColumn()), picked, targets);
         }
       }
     }

@@ -17,7 +17,6 @@ public final class Combiner {
       EnumSet.of(Field.BOOLEAN, Field.INTEGER, Field.BIGINT, Field.DATE, Field.TIMESTAMP);
 
   private final List<Field> fields;
-  private final int[] keys;
 
   private final List<Totals.Step> steps = new ArrayList<>();
   private final List<Type> resultTypes = new ArrayList<>();
@@ -26,7 +25,8 @@ public final class Combiner {
 
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
-    keys = Field.positions(inputTypes, keyColumns);
+    // This refuses a key that is no column.
+ var _ = Field.positions(inputTypes, keyColumns);
 
     keyColumns.forEach(column -> resultTypes.add(inputTypes.get(column)));
   }
