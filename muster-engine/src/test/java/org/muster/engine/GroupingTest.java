@@ -1,7 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.rows.Fallback;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,10 +7,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.engine.rows.Fallback;
 import org.muster.testkit.synthetic.LogDesign;
 
 /**
@@ -112,7 +112,8 @@ class GroupingTest {
         """
         SELECT site, src_ip FROM %s GROUP BY 1, 2
         HAVING sum(CASE WHEN src_ip > '200.0.0.0' THEN 4611686018427387904 ELSE 1 END) %% 7 < 6""";
-    assertThat(twins.fallbacksOf(sql.formatted(FLOWS))).containsExactly(Fallback.Reason.UNUSUAL_VALUE);
+    assertThat(twins.fallbacksOf(sql.formatted(FLOWS)))
+        .containsExactly(Fallback.Reason.UNUSUAL_VALUE);
   }
 
   private void check(String sql) {

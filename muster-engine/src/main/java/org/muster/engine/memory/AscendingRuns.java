@@ -51,9 +51,9 @@ final class AscendingRuns extends AbstractIterator<Rows> {
   }
 
   /**
-   * The rows in the order of some columns, if they have codes or are many. Unless the first column that is no
-   * constant is the address by which they can be read, or its subnet, they are all sorted. Groups
-   * that are too many for that come by ranges anyway, which only packs less well.
+   * The rows in the order of some columns, if they have codes or are many. Unless the first column
+   * that is no constant is the address by which they can be read, or its subnet, they are all
+   * sorted. Groups that are too many for that come by ranges anyway, which only packs less well.
    */
   static Optional<Iterator<Rows>> of(Pipeline pipeline, List<Integer> order, Resources resources) {
     if (!(pipeline.source() instanceof CodedSource source)) {

@@ -3,7 +3,6 @@ package org.muster.engine.memory;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +67,9 @@ final class GroupKeys {
     }
     Optional<Subnets> found = Optional.empty();
     for (int key = 0; found.isEmpty() && key < columnsFirst.size(); key++) {
-      found = subnetsOf(columnsFirst.get(key)).filter(subnets -> pages.sortedBy().equals(Optional.of(subnets.column())));
+      found =
+          subnetsOf(columnsFirst.get(key))
+              .filter(subnets -> pages.sortedBy().equals(Optional.of(subnets.column())));
       if (found.isPresent()) {
         columnsFirst.addFirst(columnsFirst.remove(key));
       }

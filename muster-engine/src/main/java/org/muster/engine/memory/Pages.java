@@ -1,11 +1,11 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Heap;
-import org.muster.engine.memory.expressions.Interpreter;
 import java.util.Iterator;
 import java.util.Optional;
+import org.muster.engine.memory.expressions.Interpreter;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.rows.Bounds;
+import org.muster.engine.rows.Heap;
 
 /** The rows of a pipeline's source that meet its conditions. They can be read more than once. */
 sealed interface Pages permits RunPages, StoredPages {
@@ -27,7 +27,9 @@ sealed interface Pages permits RunPages, StoredPages {
 
   /** For expressions over the source of the pipeline whose pages these are. */
   default Interpreter interpreter(Pipeline pipeline, Heap heap) {
-    return coded().map(CodedRows::interpreter).orElseGet(() -> new Interpreter(pipeline.source().types(), heap));
+    return coded()
+        .map(CodedRows::interpreter)
+        .orElseGet(() -> new Interpreter(pipeline.source().types(), heap));
   }
 
   /** An upper bound on the number of rows. */

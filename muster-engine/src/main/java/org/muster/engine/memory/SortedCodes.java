@@ -37,13 +37,17 @@ final class SortedCodes extends AbstractIterator<Rows> {
   private final Rows decoded;
   private Rows unsorted;
 
- /** Whether all the rows are at hand, and need no merging. */
- private boolean hasOnlyRun;
+  /** Whether all the rows are at hand, and need no merging. */
+  private boolean hasOnlyRun;
 
-  private SortedCodes(Pipeline pipeline, Optional<CodedRows> coded, List<Integer> columns, Heap heap) {
+  private SortedCodes(
+      Pipeline pipeline, Optional<CodedRows> coded, List<Integer> columns, Heap heap) {
     this.pipeline = pipeline;
     this.coded = coded;
-    outputs = pipeline.source() instanceof CodedSource source ? pipeline.outputs().stream().map(source::coded).toList() : pipeline.outputs();
+    outputs =
+        pipeline.source() instanceof CodedSource source
+            ? pipeline.outputs().stream().map(source::coded).toList()
+            : pipeline.outputs();
     types = Expressions.typesOf(outputs, pipeline.source().types());
     key = Field.positions(types, columns);
     ranges = new KeyRanges(ROWS_IN_A_RUN, heap);
@@ -74,9 +78,9 @@ final class SortedCodes extends AbstractIterator<Rows> {
         unsorted.append(new Rows(values.evaluate(input.next())));
       } while (unsorted.size() < ROWS_IN_A_RUN && input.hasNext());
       if (runs.isEmpty() && !input.hasNext()) {
- hasOnlyRun = true;
- return true;
- }
+        hasOnlyRun = true;
+        return true;
+      }
       Rows run = unsorted.pick(order.sort(unsorted, key), unsorted.size());
       if (!heap.reserveSpareHeap(run.bytes(), reserved)) {
         heap.releaseHeap(reserved);

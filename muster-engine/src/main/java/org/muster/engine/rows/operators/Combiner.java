@@ -26,7 +26,7 @@ public final class Combiner {
   private Combiner(List<Type> inputTypes, List<Integer> keyColumns) {
     fields = Field.of(inputTypes);
     // This refuses a key that is no column.
- var _ = Field.positions(inputTypes, keyColumns);
+    var _ = Field.positions(inputTypes, keyColumns);
 
     keyColumns.forEach(column -> resultTypes.add(inputTypes.get(column)));
   }
