@@ -113,6 +113,11 @@ public final class WatchedEngine implements Engine {
     return engine.backlogMillis();
   }
 
+  @Override
+  public long processorWaitMillis() {
+    return engine.processorWaitMillis();
+  }
+
   private <T> Cancellable step(Consumer<T> done, Function<Consumer<T>, Cancellable> work) {
     if (stepsOfRoles++ == 0) {
       movedAt = loop.now();
