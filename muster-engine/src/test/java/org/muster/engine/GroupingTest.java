@@ -111,9 +111,9 @@ class GroupingTest {
     String sql =
         """
         SELECT site, src_ip FROM %s GROUP BY 1, 2
-        HAVING sum(CASE WHEN src_ip > '200.0.0.0' THEN 4611686018427387904 ELSE 1 END) %% 7 < 6""".formatted(FLOWS);
-    assertThat(twins.fallbacksOf(sql))
-        .containsExactly(Fallback.Reason.UNUSUAL_VALUE);
+        HAVING sum(CASE WHEN src_ip > '200.0.0.0' THEN 4611686018427387904 ELSE 1 END) %% 7 < 6"""
+            .formatted(FLOWS);
+    assertThat(twins.fallbacksOf(sql)).containsExactly(Fallback.Reason.UNUSUAL_VALUE);
   }
 
   private void check(String sql) {
