@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.engine.rows.Fallback;
 import org.muster.testkit.synthetic.LogDesign;
 
 /**
@@ -90,6 +92,28 @@ class GroupingTest {
       })
   void groupsOfGroupsAndLeadersAreThoseOfDuckDb(String sql) {
     check(sql.formatted(FLOWS));
+  }
+
+  @Test
+  void groupsThatHaveNoRoomTogetherAreMadeInPartitions() {
+    check(
+        """
+        SELECT n, count(*), sum(a), sum(b), sum(c), sum(d), sum(e), sum(f) FROM (
+          SELECT count(*) AS n, sum(bytes) AS a, max(packets) AS b, min(dst_port) AS c,
+            sum(duration_ms) AS d, count(tcp_flags) AS e, count(DISTINCT proto) AS f
+          FROM %s GROUP BY site, ts, src_port, bytes) s
+        GROUP BY 1"""
+            .formatted(FLOWS));
+  }
+
+  @Test
+  void rowsThatWerePackedBeforeALateOverflowAreNotSentTwice() {
+    String sql =
+        """
+        SELECT site, src_ip FROM %s GROUP BY 1, 2
+        HAVING sum(CASE WHEN src_ip > '200.0.0.0' THEN 4611686018427387904 ELSE 1 END) %% 7 < 6"""
+            .formatted(FLOWS);
+    assertThat(twins.fallbacksOf(sql)).containsExactly(Fallback.Reason.UNUSUAL_VALUE);
   }
 
   private void check(String sql) {

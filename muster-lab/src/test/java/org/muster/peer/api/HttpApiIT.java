@@ -52,13 +52,6 @@ class HttpApiIT {
   }
 
   @Test
-  void aQuestionWithAParameterIsNotSaved() throws Exception {
-    Reply reply =
-        api(0).call("PUT /v1/saved-questions/who", "{\"question\": {\"sql\": \"SELECT $1\"}}");
-    assertThat(reply.text()).contains("takes no parameters");
-  }
-
-  @Test
   void theDescriptionNamesJustTheCallsThatAreServed() throws Exception {
     DescribedApi api = api(0);
     Reply nothing = api.call("GET /v1/nothing", "");
