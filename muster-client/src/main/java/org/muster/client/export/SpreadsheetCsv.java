@@ -17,7 +17,7 @@ import org.muster.client.Answer;
  * first character. That includes the places after a semicolon, a tab or a line break, because a
  * spreadsheet that splits lines at semicolons ignores our quotes. Numbers are left as they are.
  */
-final class SpreadsheetCsv {
+public final class SpreadsheetCsv {
   private static final Pattern FORMULA =
       Pattern.compile("(?<=^|[;\\t\\r\\n])(?=[\\h\"]*+[-=+@\\uff0d\\uff1d\\uff0b\\uff20])");
 
@@ -43,7 +43,12 @@ final class SpreadsheetCsv {
     return quoted(value.isContainerNode() ? value.toString() : value.asText());
   }
 
+  /** Returns the text with its apostrophes. The caller must quote it. */
+  public static String withoutFormulas(String text) {
+    return FORMULA.matcher(text).replaceAll("'");
+  }
+
   private static String quoted(String text) {
-    return '"' + FORMULA.matcher(text).replaceAll("'").replace("\"", "\"\"") + '"';
+    return '"' + withoutFormulas(text).replace("\"", "\"\"") + '"';
   }
 }

@@ -329,7 +329,7 @@ final class QueryProtocol {
       }
       for (List<@Nullable String> row : whole.rows()) {
         memory.awaitClient();
-        output.copyLine(format.line(row));
+        output.copyLine(format.line(whole.fields(), row));
       }
       output.signal(Signal.COPY_DONE);
       output.complete("COPY " + whole.rows().size());

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.escape.Escaper;
 import com.google.common.escape.Escapers;
 import java.util.HashMap;
@@ -12,12 +13,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.export.SpreadsheetCsv;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
+import org.muster.peer.postgres.wire.ValueType;
 
-/** A {@code COPY ... TO STDOUT}: its query, and the way in which it writes rows as text or CSV. */
+/** A {@code COPY ... TO STDOUT}: its query, and the way in which it writes rows as text or CSV. Text is exact, and CSV is safe to open in a spreadsheet. */
 public final class CopyOut {
   private static final ImmutableSet<String> FILLERS = ImmutableSet.of("with", "(", ",", ")");
   private static final ImmutableMap<String, Boolean> TRUTHS =
@@ -25,6 +30,8 @@ public final class CopyOut {
           "true", true, "on", true, "1", true, "false", false, "off", false, "0", false);
   private static final ImmutableSet<String> VALUED =
       ImmutableSet.of("format", "delimiter", "null", "quote");
+  private static final ImmutableSet<ValueType> NUMBERS =
+      Sets.immutableEnumSet(ValueType.SMALLINT, ValueType.INTEGER, ValueType.BIGINT, ValueType.REAL, ValueType.DOUBLE, ValueType.NUMERIC);
 
   private final SqlText query;
   private final boolean isCsv;
@@ -81,20 +88,27 @@ public final class CopyOut {
   /** The line of column names, if one is wanted. */
   public Optional<String> header(List<ResultColumn> fields) {
     return hasHeader
-        ? Optional.of(line(fields.stream().<@Nullable String>map(ResultColumn::name).toList()))
+        ? Optional.of(joined(fields.stream().map(field -> written(field.name(), true))))
         : Optional.empty();
   }
 
-  public String line(List<@Nullable String> values) {
-    return values.stream().map(this::written).collect(joining(delimiter, "", "\n"));
+  public String line(List<ResultColumn> fields, List<@Nullable String> values) {
+    return joined(
+        IntStream.range(0, values.size())
+            .mapToObj(at -> written(values.get(at), !NUMBERS.contains(fields.get(at).type()))));
   }
 
-  private String written(@Nullable String value) {
-    if (value == null) {
+  private String joined(Stream<String> cells) {
+    return cells.collect(joining(delimiter, "", "\n"));
+  }
+
+  private String written(@Nullable String given, boolean isText) {
+    if (given == null) {
       return absent;
     } else if (!isCsv) {
-      return textEscaper.escape(value);
+      return textEscaper.escape(given);
     }
+    String value = isText ? SpreadsheetCsv.withoutFormulas(given) : given;
     // Without quotes, the first would be read back as NULL, and the second as the end of the data.
     return value.equals(absent) || value.equals("\\.") || needsQuotes.matchesAnyOf(value)
         ? quote + value.replace(quote, quote + quote) + quote
