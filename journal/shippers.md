@@ -11,8 +11,10 @@ No common shipper could feed a site: they send JSON, gzipped, with fixed headers
 | how a retry is known | verdict |
 | --- | --- |
 | By `Idempotency-Key` | A shipper's headers are fixed |
-| By each record's hash, as for files | Those rules rest on a file's order, which batches sent side by side do not have |
-| **By the batch's content** | Chosen. Two batches that are truly equal, byte for byte, cannot be told from a retry. A shipper's own timestamps keep them apart |
+| By the rules for files | They rest on a file's order, which batches sent side by side do not have |
+| By the batch's content alone | Built first. It [lost equal batches, and doubled records that were cut into other batches](bugs/shipped-records-counted-wrongly.md) |
+| Skip each record whose hash is known | It loses a retried packet whose two lines fall in different batches |
+| **By the batch's content, and hold other repeats by their hashes** | Chosen. A shipper's own stamp is hashed with the line, so with one, only what is sent again is held |
 
 A packed body is unpacked twice: once to count it, keeping nothing, and once to read it. Parsing and storing are one task of the ingest thread, so batches that wait stay in their files.
 
@@ -21,7 +23,7 @@ So all followers start again when the set changes, by the same path as after a c
 
 ## Speed
 
-One peer with the options that ship, on two cores of a busy machine, in one run. The figures are records for each second of the whole process's CPU.
+One peer with the options that ship, on two cores of a busy machine, in one run. The figures are records for each second of the whole process's CPU. They are from before records were hashed, which costs a follower about a fifth of its time.
 
 | way in | records a second |
 | --- | --- |

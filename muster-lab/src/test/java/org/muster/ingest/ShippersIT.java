@@ -1,6 +1,7 @@
 package org.muster.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -32,7 +33,7 @@ class ShippersIT {
   private static int tlsPort;
   private static int plainPort;
 
-  private final Instant now = Instant.now();
+  private final Instant now = Instant.now().truncatedTo(SECONDS).minusMillis(1);
 
   @BeforeAll
   static void start() throws Exception {
@@ -100,6 +101,58 @@ class ShippersIT {
     }
     assertThat(post("logs/netfilter?time_zone=Asia/Tokyo", packet(1)).statusCode()).isEqualTo(422);
     assertThat(count(1)).isEqualTo(5);
+  }
+
+  @Test
+  void recordsThatAreCutIntoOtherBatchesAreHeldAndOnlyTheNewOnesStored() throws Exception {
+    String path = "logs/jsonl?map=ts=@timestamp,src_ip=source.ip";
+    post(path, event(8, 1) + event(8, 2));
+    assertThat(post(path, event(8, 2) + event(8, 2) + event(8, 3)).body())
+        .contains("\"rows\":2,", "\"held_records\":1");
+    assertThat(post(path, "[" + event(8, 3) + "," + event(8, 1) + "]").body())
+        .contains("\"rows\":0,", "\"held_records\":2");
+    assertThat(count(8)).isEqualTo(4);
+  }
+
+  @Test
+  void aShippersOwnStampTellsEqualLinesWithoutATimeApart() throws Exception {
+    String record = "{\"at\":%d,\"log\":\"" + undated(9) + "\"}\n";
+    post("logs/netfilter?field=log", record.formatted(1) + record.formatted(2));
+    long sent = Instant.now().getEpochSecond();
+    await().until(() -> Instant.now().getEpochSecond() > sent);
+    assertThat(post("logs/netfilter?field=log", record.formatted(2) + record.formatted(3)).body())
+        .contains("\"held_records\":1");
+    assertThat(count(9)).isEqualTo(3);
+  }
+
+  @Test
+  void anEqualBatchIsHeldIfOtherPacketsCanHaveGivenIt() throws Exception {
+    Instant second = now.truncatedTo(SECONDS);
+    for (String body : List.of(second + " fw " + undated(10), undated(10))) {
+      post("logs/netfilter", body);
+      assertThat(post("logs/netfilter", body).body()).contains("\"held_records\":1");
+    }
+    String twoSeconds =
+        "%s fw %3$s\n%s fw %3$s"
+            .formatted(second.minusSeconds(2), second.minusSeconds(1), undated(10));
+    assertThat(post("logs/netfilter", twoSeconds).body())
+        .isEqualTo(post("logs/netfilter", twoSeconds).body());
+    assertThat(count(10)).isEqualTo(4);
+  }
+
+  /** See journal/bugs/shipped-records-counted-wrongly.md. */
+  @Test
+  void anEqualBatchOfOneMillisecondIsTakenForARetryAndALineWithoutATimeForANewOne()
+      throws Exception {
+    post("logs/netfilter", packet(11));
+    assertThat(post("logs/netfilter", packet(11)).body()).doesNotContain("held_records");
+    assertThat(count(11)).isEqualTo(1);
+
+    post("logs/netfilter", undated(12));
+    long sent = Instant.now().getEpochSecond();
+    await().until(() -> Instant.now().getEpochSecond() > sent);
+    post("logs/netfilter", undated(12) + "\n" + undated(13));
+    assertThat(count(12)).isEqualTo(2);
   }
 
   @Test
@@ -195,8 +248,11 @@ class ShippersIT {
   }
 
   private String packet(int port) {
-    return now
-        + " fw kernel: DROP IN=eth0 OUT= SRC=192.0.2.1 DST=192.0.2.2 PROTO=TCP SPT=9 DPT="
+    return now + " fw " + undated(port);
+  }
+
+  private static String undated(int port) {
+    return "kernel: DROP IN=eth0 OUT= SRC=192.0.2.1 DST=192.0.2.2 PROTO=TCP SPT=9 DPT="
         + port
         + " SYN";
   }

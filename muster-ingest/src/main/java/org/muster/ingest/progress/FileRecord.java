@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.BlockedNetwork;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
@@ -79,6 +80,12 @@ public record FileRecord(
       }
     }
     return all;
+  }
+
+  /** The table in whose batch it goes. */
+  Table table() {
+    List<Row> all = possibleRows();
+    return all.isEmpty() ? Table.FLOWS : all.getFirst().table();
   }
 
   /** The host matters only to lines that may be retried, since each host has its own clock. */

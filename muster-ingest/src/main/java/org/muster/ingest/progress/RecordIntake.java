@@ -35,12 +35,6 @@ public final class RecordIntake {
   /** A line without its newline has a batch of its own, which the grown file withdraws. */
   private record Destination(Table table, boolean cut) {}
 
-  private static final class Part {
-    final List<Row> rows = new ArrayList<>();
-    final List<Remark> remarks = new ArrayList<>();
-    final List<RecordHash> hashes = new ArrayList<>();
-  }
-
   private static final class DryRun extends RefusedException {
     private static final long serialVersionUID = 1;
 
@@ -134,7 +128,7 @@ public final class RecordIntake {
   }
 
   /** Sorts the records into batches, and counts those that are skipped. */
-  private Map<Destination, Part> sort(
+  private Map<Destination, BatchPart> sort(
       Offer offer,
       Duration formerError,
       Judgement judgement,
@@ -144,15 +138,15 @@ public final class RecordIntake {
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
         offer.reader().isNewSinceUpgrade() ? Long.MIN_VALUE : newestUnhashed(offer.kind(), site);
-    Map<Destination, Part> parts = new LinkedHashMap<>();
+    Map<Destination, BatchPart> parts = new LinkedHashMap<>();
     for (int i = 0; i < offer.records().size(); i++) {
       FileRecord record = offer.records().get(i);
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
-      Part part =
+      BatchPart part =
           parts.computeIfAbsent(
-              new Destination(rows.isEmpty() ? Table.FLOWS : rows.getFirst().table(), record.cut()),
-              _ -> new Part());
+              new Destination(record.table(), record.cut()),
+              _ -> new BatchPart());
       if (hash.fate() == Fate.SKIPPED) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
       } else if (hash.fate() == Fate.HELD && !rows.isEmpty()) {
@@ -204,22 +198,18 @@ public final class RecordIntake {
 
   private static void write(
       Offer offer,
-      Map<Destination, Part> parts,
+      Map<Destination, BatchPart> parts,
       List<Bookmark> bookmarks,
       Transaction transaction,
       Admitted.Builder outcome)
       throws SQLException, StoreException {
     RecordHashes site = new RecordHashes(transaction);
     List<Bookmark> waiting = new ArrayList<>(bookmarks);
-    for (Map.Entry<Destination, Part> each : parts.entrySet()) {
-      Part part = each.getValue();
+    for (Map.Entry<Destination, BatchPart> each : parts.entrySet()) {
+      BatchPart part = each.getValue();
       if (!part.rows.isEmpty() || !part.remarks.isEmpty()) {
-        long sequence = transaction.nextSequence();
-        site.add(part.hashes.stream().map(hash -> hash.with(hash.fate(), sequence)).toList());
         LogBatch batch =
-            LogBatch.of(each.getKey().table(), part.rows)
-                .withRemarks(part.remarks)
-                .from(offer.origin())
+ part.enter(each.getKey().table(), offer.origin(), transaction)
                 .withBookmark(waiting.isEmpty() ? null : waiting.removeLast());
         count(transaction.append(batch), outcome);
       } else if (!offer.ends()) {

@@ -26,7 +26,9 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
-import org.muster.store.HeldRecord;
+import org.muster.ingest.progress.FileRecord;
+import org.muster.ingest.progress.RecordDraft;
+import org.muster.ingest.progress.ShippedRecords;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
 import org.muster.store.Receipt;
@@ -43,22 +45,25 @@ public final class Shipment {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-  private final RowList found;
+  private final ShippedRecords records;
   private final LineParser parser;
   private final @Nullable String field;
   private final SourceStatus status;
-  private final RecordSink sink = new Sink();
+  private final RecordDraft sink = new Sink();
   private final List<String> problems = new ArrayList<>();
   private long malformed;
-  private long heldRows;
+  private long rows;
 
   /**
    * @param body lines, or a JSON array of objects
+   * @param sender names those whose batches may repeat each other's records
+   * @param options their clock must stand still, at the batch's arrival
    * @param field the member of the shipper's JSON object that holds the log's line; null if the
    *     records are not wrapped
    */
   public Shipment(
       byte[] body,
+      String sender,
       LogFormat format,
       LineOptions options,
       @Nullable String field,
@@ -66,7 +71,7 @@ public final class Shipment {
       throws IOException {
     this.field = field;
     this.status = status;
-    found = new RowList(status);
+    records = new ShippedRecords(sender, options.clock().millis(), field != null);
     parser = format.newParser("", options.asLive());
     boolean isJson =
         field != null
@@ -82,7 +87,7 @@ public final class Shipment {
   }
 
   public boolean hasTooManyRows() {
-    return found.rows.size() + heldRows > MOST_ROWS;
+    return rows > MOST_ROWS;
   }
 
   public long malformed() {
@@ -101,29 +106,31 @@ public final class Shipment {
    */
   public record Stored(Receipt receipt, boolean replayed) {}
 
-  /** Stores all of its rows, unless a batch has been stored under this key. */
-  public Stored store(SiteStore store, RequestKey key) throws IOException {
-    List<LogBatch> batches = new ArrayList<>();
-    found.rows.stream()
-        .collect(Collectors.groupingBy(Row::table))
-        .forEach((table, rows) -> batches.add(LogBatch.of(table, rows)));
-    if (!found.remarks.isEmpty()) {
-      batches.add(LogBatch.of(Table.FLOWS, List.of()).withRemarks(found.remarks));
-    }
+  /**
+   * Stores or holds its records, unless a batch has been stored under this key.
+   *
+   * @param isSendersKey the sender has said that an equal key means a retry. Otherwise an equal
+   *     batch is held, if other events can have given it
+   */
+  public Stored store(SiteStore store, RequestKey key, boolean isSendersKey) throws IOException {
+    Origin origin = Origin.source(status.name());
     AtomicBoolean isNew = new AtomicBoolean();
     Receipt receipt =
         store.transact(
             key,
             transaction -> {
               isNew.set(true);
-              for (LogBatch batch : batches) {
-                transaction.append(batch.from(Origin.source(status.name())));
-              }
+              records.admit(transaction, origin);
             });
-    if (isNew.get()) {
-      status.stored(receipt);
+    if (!isNew.get()) {
+      if (isSendersKey || !records.mayRecur()) {
+        return new Stored(receipt, true);
+      }
+      receipt = store.transact(null, transaction -> records.hold(transaction, origin));
     }
-    return new Stored(receipt, !isNew.get());
+    status.stored(receipt);
+    status.tally().addHeld(receipt.heldRecords());
+    return new Stored(receipt, false);
   }
 
   private void readLines(byte[] body) throws IOException {
@@ -156,6 +163,15 @@ public final class Shipment {
   }
 
   private void read(String record, String unit, long number) {
+    parse(record, unit, number);
+    FileRecord parsed = sink.end(false);
+    if (parsed != null) {
+      rows += parsed.possibleRows().size();
+      records.add(parsed, record);
+    }
+  }
+
+  private void parse(String record, String unit, long number) {
     if (field == null || record.isBlank() || record.length() > LineReader.MAX_LINE_BYTES) {
       parser.accept(record, () -> unit + number, sink);
       return;
@@ -177,26 +193,15 @@ public final class Shipment {
     return new MalformedException(DropReason.BAD_SYNTAX, "not JSON: " + cause.getOriginalMessage());
   }
 
-  private final class Sink implements RecordSink {
-    @Override
-    public void row(Row row) {
-      found.row(row);
-    }
-
-    @Override
-    public void remark(Remark remark) {
-      heldRows += remark instanceof HeldRecord held ? held.rows().size() : 0;
-      found.remark(remark);
-    }
-
+  private final class Sink extends RecordDraft {
     @Override
     public void skipped() {
-      found.skipped();
+      status.tally().addSkipped();
     }
 
     @Override
     public void malformed(String place, MalformedException problem) {
-      found.malformed(place, problem);
+      status.malformed(place, problem);
       if (malformed++ < MOST_PROBLEMS_NAMED) {
         problems.add(RecordTally.describe(place, problem));
       }

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.time.Clock;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,9 +60,8 @@ public final class ShipperCalls {
     UnpackedBody body = new UnpackedBody(exchange);
     // Shippers send no key of their own, or always the same one, so a retry is known by its
     // content.
-    String sender =
-        List.of(call.caller().name(), format, exchange.header("Idempotency-Key").orElse(""))
-            .toString();
+    Optional<String> key = exchange.header("Idempotency-Key");
+    String sender = List.of(call.caller().name(), format, key.orElse("")).toString();
     List<Optional<String>> reading = new ArrayList<>();
     for (String name : List.of("field", "map", "time_zone", "default_action")) {
       reading.add(exchange.parameter(name));
@@ -74,7 +74,7 @@ public final class ShipperCalls {
             return () -> exchange.reply(refusal);
           }
           byte[] bytes = body.read();
-          Shipment shipment = new Shipment(bytes, format, options, field, statuses.apply(format));
+          Shipment shipment = new Shipment(bytes, sender, format, options, field, statuses.apply(format));
           if (shipment.hasTooManyRows()) {
             return () ->
                 exchange.reply(
@@ -88,7 +88,7 @@ public final class ShipperCalls {
                   store,
                   new RequestKey(
                       sender + Hashing.sha256().hashBytes(bytes),
-                      () -> Hashing.sha256().hashUnencodedChars(reading.toString())));
+                      () -> Hashing.sha256().hashUnencodedChars(reading.toString())), key.isPresent());
           return reply(exchange, stored, shipment.malformed(), shipment.problems());
         };
     Replies.whenDone(exchange, logs.change(work), Runnable::run);
@@ -128,7 +128,7 @@ public final class ShipperCalls {
     }
     checkArgument(columns.isEmpty() || format.isTable(), "Only the format jsonl takes a map.");
     ZoneId zone = exchange.parameter("time_zone").map(ZoneId::of).orElse(ZoneId.systemDefault());
-    return new LineOptions(Clock.system(zone), exchange.parameter("default_action").orElse(null))
+    return new LineOptions(Clock.fixed(Instant.now(), zone), exchange.parameter("default_action").orElse(null))
         .withColumns(ColumnMapping.of(columns));
   }
 }

@@ -458,7 +458,7 @@ paths:
   /v1/logs/{format}:
     post:
       summary: Store a log shipper's batch, in the format that the devices wrote.
-      description: A batch with the token, format, Idempotency-Key and content of an earlier one is not stored again. If some records are malformed, the others are stored, and the reply is a 400 with the code bad_record.
+      description: A batch with the token, format, Idempotency-Key and content of an earlier one is not stored again. Records that may be either repeats or new are held. If some records are malformed, the others are stored, and the reply is a 400 with the code bad_record.
       parameters:
         - {name: format, in: path, required: true, schema: {type: string}, description: "jsonl, zeek, suricata, netfilter, pf, asa, fortigate, mikrotik, proxmox or paloalto."}
         - {name: field, in: query, schema: {type: string}, description: The member of each JSON object that holds the log's line.}

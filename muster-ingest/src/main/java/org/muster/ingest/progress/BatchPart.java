@@ -1,0 +1,28 @@
+package org.muster.ingest.progress;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.Row;
+import org.muster.store.LogBatch;
+import org.muster.store.Origin;
+import org.muster.store.RecordHash;
+import org.muster.store.RecordHashes;
+import org.muster.store.Remark;
+import org.muster.store.Transaction;
+
+/** What some records add to one table. */
+final class BatchPart {
+  final List<Row> rows = new ArrayList<>();
+  final List<Remark> remarks = new ArrayList<>();
+  final List<RecordHash> hashes = new ArrayList<>();
+
+  /** Files the hashes under the transaction's next batch, and returns that batch. */
+  LogBatch enter(Table table, Origin origin, Transaction transaction) throws SQLException {
+    long sequence = transaction.nextSequence();
+    new RecordHashes(transaction)
+        .add(hashes.stream().map(hash -> hash.with(hash.fate(), sequence)).toList());
+    return LogBatch.of(table, rows).withRemarks(remarks).from(origin);
+  }
+}
