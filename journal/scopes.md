@@ -51,3 +51,14 @@ Two rules rested on the asker's not choosing its company:
 - Totals for addresses that ten sites saw are cheap, since they name no site. Asked with and without one site, they differ by that site's totals. So they are charged in full.
 
 **Wrong guess:** that the simulator's storm would test the relays. With every relay allowed, a run without firewalls gave the very same trace. So `Scopes` cuts a link on purpose.
+
+## An independent tester's attempt
+
+On three real peers with the default policy, a token with only the right to ask tried `local` over HTTP and PostgreSQL (with `COPY` and cursors), the administrator's calls, bulk reads of one site
+(its own too) as rows, arrays and strings, another site's grant, an expired one, and a scoped answer read through `muster_answer` by more sites. None gave more than the policy allows.
+An answer that is built on a partial one keeps its warning through a chain, though its own manifest is whole and `min_coverage` does not apply to the earlier one. The console's new tabs were read, and make only text nodes.
+
+No parameter left its string. Two faults were mended:
+
+- JSON numbers became untyped strings, so `$1 > $2` held for 9 and 10. They now keep their type.
+- Half of a surrogate pair moved the places from which the parser reads type names, and the value came back as `?`. The places now hold, and such a parameter is refused.

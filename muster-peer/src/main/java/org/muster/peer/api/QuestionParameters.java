@@ -1,6 +1,7 @@
 package org.muster.peer.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,8 +9,7 @@ import com.google.common.primitives.Ints;
 import org.muster.sql.syntax.Lexeme;
 
 /**
- * Puts values in place of $1, $2 and so on. Each becomes a string literal, whose use gives it its
- * type.
+ * Puts values in place of $1, $2 and so on. A text becomes a string literal, whose use gives it its type. A number or a boolean keeps its own.
  */
 final class QuestionParameters {
   private QuestionParameters() {}
@@ -46,6 +46,23 @@ final class QuestionParameters {
 
   /** The spaces keep it from joining a neighbouring string or word. */
   private static String literal(JsonNode value) {
-    return value.isNull() ? " NULL " : " '" + value.asText().replace("'", "''") + "' ";
+    if (value.isNull()) {
+      return " NULL ";
+    }
+    checkArgument(
+        UTF_8.newEncoder().canEncode(value.asText()), "A parameter holds half of a character.");
+    String string = " '" + value.asText().replace("'", "''") + "' ";
+    return value.isTextual() ? string : " CAST(" + string + "AS " + typeOf(value) + ") ";
+  }
+
+  private static String typeOf(JsonNode value) {
+    if (value.isBoolean()) {
+      return "boolean";
+    }
+    return switch (value.numberType()) {
+      case INT -> "integer";
+      case LONG -> "bigint";
+      default -> "numeric";
+    };
   }
 }

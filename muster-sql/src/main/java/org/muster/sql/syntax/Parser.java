@@ -1,5 +1,6 @@
 package org.muster.sql.syntax;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -51,7 +52,8 @@ public final class Parser {
     }
     reserve.accept(Lexeme.split(sql).stream().mapToLong(each -> bytesFor(each, sql)).sum());
     rejectLongOperators(sql);
-    String plain = PlainSpelling.of(sql);
+    // The parser gets half of a surrogate pair as a question mark, and counts its places by that.
+    String plain = PlainSpelling.of(new String(sql.getBytes(UTF_8), UTF_8));
     SourceText source = SourceText.of(plain);
     reserve.accept(BYTES_OF_A_NODE * ParserCopies.count(source.text()));
     JsonNode reply = Keywords.parseAllowingNames(source.text(), Parser::serializeUnchanged);
