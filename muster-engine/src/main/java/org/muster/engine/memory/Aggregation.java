@@ -59,6 +59,7 @@ final class Aggregation {
   private record Partition(int bits, int number) {}
 
   private final Resources resources;
+  private final Pipeline.Source source;
   private final Pages pages;
   private final GroupKeys keys;
   private final List<Field> keyFields;
@@ -83,9 +84,11 @@ final class Aggregation {
   private GroupNumbers.Hashed hashed;
   private Totals totals;
   private long reservedBytes;
+  private boolean hasSplit;
 
   Aggregation(Pipeline pipeline, Grouping grouping, Resources resources) {
     this.resources = resources;
+    source = pipeline.source();
     Pipeline input = pipeline.project(grouping.columns());
     List<Type> sourceTypes = input.source().types();
     pages = Pages.of(input, resources);
@@ -137,11 +140,11 @@ final class Aggregation {
   Pipeline result() {
     Grouped grouped = new Grouped(this, resources);
     grouped.keep(Page.MOST_ROWS);
-    Pipeline.Source source =
+    Pipeline.Source made =
         dictionaries.isEmpty()
             ? grouped.heldIfWhole()
             : Pipeline.Encoded.of(types, grouped, dictionaries);
-    return new Pipeline(source, List.of(), outputs);
+    return new Pipeline(made, List.of(), outputs);
   }
 
   List<Type> heldTypes() {
@@ -224,6 +227,11 @@ final class Aggregation {
 
   private int fieldOf(int part) {
     return Field.of(heldTypes().subList(0, part)).size();
+  }
+
+  private boolean readsPartitions() {
+    return (source instanceof Pipeline.Encoded encoded ? encoded.codes() : source) instanceof Grouped below
+        && (below.aggregation().hasSplit || below.aggregation().readsPartitions());
   }
 
   private void startAfresh() {
@@ -350,12 +358,15 @@ final class Aggregation {
     boolean maySplit =
         numbers instanceof GroupNumbers.Hashed
             && numbers.count() > Page.MOST_ROWS
+            // Each partition reads all the input again, so the input's own would multiply them.
+            && (hasRanges() || !readsPartitions())
             && partition.bits < MOST_PARTITION_BITS;
     if ((bytes <= MOST_BYTES || !maySplit) && resources.reserveHeap(bytes - reservedBytes, 1)) {
       reservedBytes = bytes;
       return true;
     }
     Fallback.unless(maySplit, Fallback.Reason.HEAP_FULL);
+    hasSplit = true;
     return false;
   }
 }

@@ -65,6 +65,10 @@ final class Grouped implements Pipeline.Computed {
     return aggregation.partCount();
   }
 
+  Aggregation aggregation() {
+    return aggregation;
+  }
+
   Pipeline.Computed heldIfWhole() {
     return isCounted() ? new Pipeline.Held(types, kept) : this;
   }

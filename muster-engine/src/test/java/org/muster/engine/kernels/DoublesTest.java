@@ -1,5 +1,7 @@
 package org.muster.engine.kernels;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -13,6 +15,15 @@ import org.junit.jupiter.api.Test;
 
 class DoublesTest {
   private final Random random = new Random(1);
+
+  @Test
+  void onlyTrueHalvesAreRoundedAwayFromZero() {
+    long[] bits = Stream.of(0.5, -2.5, Math.nextDown(0.5), 0x1p52 + 1).mapToLong(Double::doubleToLongBits).toArray();
+
+    Doubles.round(bits, bits, bits.length);
+
+    assertThat(Arrays.stream(bits).mapToObj(Double::longBitsToDouble)).containsExactly(1.0, -3.0, 0.0, 0x1p52 + 1);
+  }
 
   @Test
   void fifteenDigitsAreThoseOfExactArithmetic() {

@@ -455,6 +455,10 @@ final class Peer implements Closeable {
     }
   }
 
+  long plansRun() {
+    return engine.planCounts().plans();
+  }
+
   /** Completes with the reason if the peer has cut its links for good, and must be closed. */
   CompletableFuture<String> failure() {
     return twin.thenApply(

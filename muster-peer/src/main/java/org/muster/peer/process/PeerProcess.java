@@ -32,8 +32,11 @@ public final class PeerProcess implements Closeable {
   private static final Duration FINISHING_TIME = Duration.ofSeconds(4);
 
   private static final Duration REHEARSAL_TIME = Duration.ofSeconds(5);
+  private static final Duration QUIET_TIME = Duration.ofSeconds(2);
 
   private final CompletableFuture<String> failure = new CompletableFuture<>();
+  private final CompletableFuture<Long> plansAtStart = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> leaving = new CompletableFuture<>();
   private final Closer closer = Closer.create();
   private final List<Peer> peers = new ArrayList<>();
   private CompletableFuture<?> rehearsal = CompletableFuture.completedFuture(null);
@@ -91,7 +94,7 @@ public final class PeerProcess implements Closeable {
     // Nothing waits for this. Joining is mostly waiting for others, so the two go on together.
     rehearsal =
         CompletableFuture.runAsync(
-            () -> Rehearsal.run(resources, scratchFolder, REHEARSAL_TIME),
+            () -> Rehearsal.run(resources, scratchFolder, REHEARSAL_TIME, this::awaitIdle),
             Thread.ofPlatform().name("rehearsal").daemon()::start);
     // The slow part comes before any peer dials, so that none keeps dialling those still loading.
     for (int index = 0; index < sites.size(); index++) {
@@ -101,6 +104,20 @@ public final class PeerProcess implements Closeable {
       peers.add(closer.register(new Peer(sites.get(index), stores.get(index), resources, hooks)));
     }
     startTogether();
+    var _ = plansAtStart.completeAsync(this::plans, CompletableFuture.delayedExecutor(QUIET_TIME.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /**
+   * Waits until the peers have started and had time to join. Says whether no question has come since, so
+   * that a rehearsal takes nothing from a peer that is starting or at work.
+   */
+  private boolean awaitIdle() {
+    CompletableFuture.anyOf(plansAtStart, leaving).join();
+    return !leaving.isDone() && plansAtStart.join() == plans();
+  }
+
+  private long plans() {
+    return peers.stream().mapToLong(Peer::plansRun).sum();
   }
 
   /**
@@ -160,6 +177,7 @@ public final class PeerProcess implements Closeable {
    */
   @Override
   public void close() throws IOException {
+    leaving.complete(true);
     CompletableFuture<?> finished =
         CompletableFuture.allOf(
             Stream.concat(peers.stream().map(Peer::beginLeaving), Stream.of(rehearsal))

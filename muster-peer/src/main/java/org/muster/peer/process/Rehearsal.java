@@ -1,5 +1,10 @@
 package org.muster.peer.process;
 
+import com.google.common.collect.Iterables;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.function.BooleanSupplier;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -44,6 +49,9 @@ final class Rehearsal {
   private static final Layout TWO_PARTITIONS = Layout.newBuilder().setPartitions(2).build();
   private static final long LONGEST_STEP_SECONDS = 20;
 
+  /** After so many, the code that runs once for each question has been compiled too. */
+  private static final int FURTHER_ROUNDS = 12;
+
   private final NettyLoop loop;
   private final Engine engine;
 
@@ -53,10 +61,10 @@ final class Rehearsal {
   }
 
   /**
-   * Gives the rows of the questions that began in the time allowed. A peer works without a
+   * Gives the rows of the questions that began in the time allowed. It then asks them again and again, for as long as {@code isIdle} holds, which may wait before it answers. A peer works without a
    * rehearsal, so a failure is only a warning.
    */
-  static List<ByteString> run(SharedResources resources, Path scratchFolder, Duration allowed) {
+  static List<ByteString> run(SharedResources resources, Path scratchFolder, Duration allowed, BooleanSupplier isIdle) {
     List<ByteString> answers = new ArrayList<>();
     NettyLoop loop = resources.loops.newLoop();
     try {
@@ -70,6 +78,10 @@ final class Rehearsal {
           if (Instant.now().isBefore(now.plus(allowed))) {
             answers.add(rehearsal.answer(WarmUp.query(resources.planner, question, now)));
           }
+        }
+        Iterator<String> again = Iterables.concat(Collections.nCopies(FURTHER_ROUNDS, questions())).iterator();
+        while (again.hasNext() && isIdle.getAsBoolean()) {
+          answers.add(rehearsal.answer(WarmUp.query(resources.planner, again.next(), now)));
         }
       } finally {
         remove(scratchFolder);

@@ -1,5 +1,8 @@
 package org.muster.peer.process;
 
+import java.util.Iterator;
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,7 +18,7 @@ class RehearsalTest {
       throws IOException {
     Path scratch = Files.writeString(folder.resolve("rehearsal"), "not a store");
     try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
-      assertThat(Rehearsal.run(resources, scratch, Duration.ofDays(1)))
+      assertThat(Rehearsal.run(resources, scratch, Duration.ofDays(1), () -> false))
           .hasSameSizeAs(Rehearsal.questions())
           .allSatisfy(rows -> assertThat(rows.toStringUtf8()).startsWith("[["));
     }
@@ -23,10 +26,18 @@ class RehearsalTest {
   }
 
   @Test
+  void goesOnOnlyWhileThePeerIsIdle(@TempDir Path folder) throws IOException {
+    Iterator<Boolean> idle = List.of(true, true, false).iterator();
+    try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
+      assertThat(Rehearsal.run(resources, folder.resolve("rehearsal"), Duration.ZERO, idle::next)).hasSize(2);
+    }
+  }
+
+  @Test
   void aFailureStopsNothing(@TempDir Path folder) throws IOException {
     Path underAFile = Files.createFile(folder.resolve("file")).resolve("rehearsal");
     try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
-      assertThat(Rehearsal.run(resources, underAFile, Duration.ofDays(1))).isEmpty();
+      assertThat(Rehearsal.run(resources, underAFile, Duration.ofDays(1), () -> true)).isEmpty();
     }
   }
 }
