@@ -129,6 +129,24 @@ class PackingTest {
     }
   }
 
+  @Test
+  void aHeavyKeyIsCountedAcrossTheRangesOfAMerge() {
+    Exchange.Builder exchange = Exchange.newBuilder().addKeys(0);
+    exchange.addTypesBuilder().setKind(Type.Kind.BIGINT);
+    Packer packer = new Packer(0, exchange.build(), true, new OutputBudget(null));
+
+    // Of each 100,000 rows, the first 30,000 have one key.
+    for (int start = 0; start < 1_000_000; start += 8_000) {
+      Vector keys = new Vector(Field.BIGINT);
+      for (int row = start; row < start + 8_000; row++) {
+        keys.repeat(row % 100_000 < 30_000 ? row - row % 100_000 : row, 1);
+      }
+      packer.acceptSorted(new Rows(List.of(keys)));
+    }
+
+    assertThat(packer.finish().getHeavyKeysList()).hasSize(10).allMatch(key -> key.getRows() == 30_000);
+  }
+
   private Batch addresses(int count) {
     Rows rows = Rows.empty(FIELDS);
     rows.vectors().forEach(vector -> vector.grow(count));
