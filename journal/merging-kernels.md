@@ -34,9 +34,10 @@ These runs took turns, with no profiler.
 | of which reducing and finishing | 289, 295, 292 | 51, 55, 47 | 5.7 |
 | garbage, MB | 247 | 88 | |
 | the seals, kB | 3,699 | 3,217 | |
-| no flood; one aggregator of 46 sites with 64 buckets, and one reducer | CALM |
+| no flood; one aggregator of 46 sites with 64 buckets, and one reducer | 228, 236, 246 | 94, 101, 95 | **2.5** |
 
-So with the flood a row takes 57 ns to merge and 60 to reduce. The aim was 40. Once ties are broken by every column, 245 of the 246 answers have the same bytes in both builds. The other has doubles.
+So with the flood a row takes 57 ns to merge and 60 to reduce. In a calm cell of a full pact it takes 90 and 99. **The aim was 40, and the calm cell also misses the least gain that was asked for, of three.**
+It had few fallbacks to lose, and both its steps have 46 or 64 batches open. Once ties are broken by every column, 245 of the 246 answers have the same bytes in both builds. The other has doubles.
 At a flooded site, sorting and packing take about 5.5 ms of a question, by one profile. A profile of real peers gave 33 at 3acf31bf.
 
 Each step, from single runs, two or three at a time, and so slower:
@@ -69,6 +70,8 @@ Those are estimates from the profile. A large gain needs fewer rows, which is th
 | Slices of 30,000 rows, to stay in the cache | Reducing took 90 ms for 78. Starting a stage's operators takes 0.6 ms |
 | Slices while sorts were still DuckDB's | The flagship's reducers took 377 ms for 206: a statement for each slice. A stage that still has a step of DuckDB's pays that |
 | Ranges of 4,096 rows; grouping a slice in ranges too | No gain |
+| In the calm cell, ranges of 16,384 and 32,768 rows | 94 and 96 ms for 92 |
+| There, a quarter of the room for unfinished pages | No gain, and 3% more bytes |
 | Making every operator stream | Not built. Each would have needed its own design, and a relation with two readers would be merged twice |
 | A reducer for each 64,000 rows, in place of 16,000 | Taken back. At 64 cells the least block already asks for as many, and small pacts lost their several reducers |
 
