@@ -144,7 +144,9 @@ class PackingTest {
       packer.acceptSorted(new Rows(List.of(keys)));
     }
 
-    assertThat(packer.finish().getHeavyKeysList()).hasSize(10).allMatch(key -> key.getRows() == 30_000);
+    assertThat(packer.finish().getHeavyKeysList())
+        .hasSize(10)
+        .allMatch(key -> key.getRows() == 30_000);
   }
 
   private Batch addresses(int count) {
