@@ -280,13 +280,13 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 ## Answers that were owed
 
 - **Known limit:** [Sites with all their batches stay `recovering` after five neighbours lose their disks](five-neighbours-lost-their-disks.md)
-- **Open:** [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - **Known limit:** [Many sites that lost their disks together wait for members that are gone for good](many-wiped-sites-wait-for-destroyed-ones.md)
 - **Known limit:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
-- **Partly fixed:** [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - **Known limit:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Open:** [Newcomers and wiped sites can wait for each other when the founders are gone](newcomers-and-wiped-sites-wait-for-each-other.md)
 - **Open:** [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
+- [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
+- [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)
 - [When most roles of a question were stuck, none got a backup](stuck-roles-got-no-backup.md)
 - [A site that joined with a full disk can stay a newcomer after it has every answer](once-full-newcomer-never-counts.md)
@@ -331,3 +331,4 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [An upgraded site could not resign while most others ran the previous release](upgraded-site-could-not-resign.md)
 - [A spot check among busy members dials the whole pact](large-pact-dialled-itself-to-a-standstill.md)
 - [A site called itself overloaded during a pause of its queue](forecast-judged-a-queue-by-a-pause.md)
+- [The request that filled a train could not be cancelled](last-seat-of-a-train-was-not-cancelled.md)
