@@ -66,3 +66,8 @@ Where no step is named, the last two columns differ mostly by noise.
 
 `OperatorsAgreeTest` asks some 60 questions of a table of awkward values, and demands DuckDB's answer to the last bit with no step in DuckDB and no fallback. It found
 [a wrong count in DuckDB](bugs/empty-frame-had-a-negative-count.md). `EnginesAgreeTest` asks `varied.sql` on flooded logs.
+
+I planted eight bugs, one at a time: in rounding, a range frame, a band's edge, the bins, the order of texts, NULL keys, the least address, and the floor of a decimal. Seven were caught.
+Rounding a half was not, so `DoublesTest` now has a case for it.
+
+A flood of 1.15 million sources showed that hash partitions multiply: three groupings, one over another, each read its input once for each partition, and took over two minutes. The upper one now falls back.

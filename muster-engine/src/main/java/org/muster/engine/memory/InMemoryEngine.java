@@ -95,7 +95,7 @@ public final class InMemoryEngine {
   }
 
   /** The pipeline's rows, on the heap. */
-  public Pipeline.Held hold(Pipeline pipeline) {
+  Pipeline.Held hold(Pipeline pipeline) {
     Fallback.unless(!pipeline.outputs().isEmpty(), Fallback.Reason.EXPRESSION);
     if (pipeline.source() instanceof Pipeline.Held held && pipeline.conditions().isEmpty()) {
       return project(held, pipeline.outputs());

@@ -36,15 +36,15 @@ public final class NumericFunctions {
 
   private NumericFunctions() {}
 
-  public static BigDecimal sqrt(BigDecimal number) {
+  static BigDecimal sqrt(BigDecimal number) {
     return Numerics.root(number.setScale(scale(2 * Numerics.weight(number) + 1, number, number)));
   }
 
-  public static BigDecimal ln(BigDecimal number) {
+  static BigDecimal ln(BigDecimal number) {
     return ln(number, scale(sizeOfLn(number), number, number));
   }
 
-  public static BigDecimal log(BigDecimal base, BigDecimal number) {
+  static BigDecimal log(BigDecimal base, BigDecimal number) {
     int scale = scale(sizeOfLn(number) - sizeOfLn(base), base, number);
     int bits = bitsFor(scale + 4 - 2 * Math.min(0, sizeOfLn(base)));
     BigInteger divisor = fixedLn(base, bits);
@@ -54,12 +54,12 @@ public final class NumericFunctions {
     return new BigDecimal(fixedLn(number, bits)).divide(new BigDecimal(divisor), scale, HALF_UP);
   }
 
-  public static BigDecimal exp(BigDecimal exponent) {
+  static BigDecimal exp(BigDecimal exponent) {
     double size = inRange(exponent.doubleValue() * LOG10_OF_E);
     return exp(exponent, scale((int) size, exponent, exponent));
   }
 
-  public static BigDecimal power(BigDecimal base, BigDecimal exponent) {
+  static BigDecimal power(BigDecimal base, BigDecimal exponent) {
     boolean isWhole = exponent.stripTrailingZeros().scale() <= 0;
     if (base.signum() == 0 && exponent.signum() < 0) {
       throw new QueryException("zero raised to a negative power is undefined");

@@ -48,7 +48,7 @@ public final class Numerics {
    * PostgreSQL holds digits in groups of four. It guesses the quotient's size from each operand's
    * first group, and keeps enough digits after the point to have 16 in all.
    */
-  public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+  static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
     if (divisor.signum() == 0) {
       throw new QueryException(Problem.DIVISION_BY_ZERO, "division by zero");
     }
@@ -64,11 +64,11 @@ public final class Numerics {
   }
 
   /** The sum of the squares of values that were each split into high * 2^32 + low. */
-  public static BigDecimal joinSquares(BigDecimal highs, BigDecimal mixed, BigDecimal lows) {
+  static BigDecimal joinSquares(BigDecimal highs, BigDecimal mixed, BigDecimal lows) {
     return highs.multiply(LIMB).add(mixed).add(mixed).multiply(LIMB).add(lows);
   }
 
-  public static BigDecimal variance(long count, long degrees, BigDecimal sum, BigDecimal squares) {
+  static BigDecimal variance(long count, long degrees, BigDecimal sum, BigDecimal squares) {
     BigDecimal size = BigDecimal.valueOf(count);
     BigDecimal dividend = squares.multiply(size).subtract(sum.multiply(sum));
     return dividend.signum() <= 0
@@ -77,7 +77,7 @@ public final class Numerics {
   }
 
   /** A deviation gets only as many digits after the point as its variance has. */
-  public static BigDecimal root(BigDecimal variance) {
+  static BigDecimal root(BigDecimal variance) {
     if (variance.signum() < 0) {
       throw new QueryException("cannot take square root of a negative number");
     }

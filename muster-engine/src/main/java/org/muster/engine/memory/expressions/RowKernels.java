@@ -98,10 +98,6 @@ final class RowKernels {
       case CAST -> kinds.size() == 1 ? cast(kinds.getFirst()) : Optional.empty();
       case DOUBLE_DIGITS ->
           when(is(TEXT, DOUBLE), in -> Numerics.of(in.floating(0)).toPlainString());
-      case INTERVAL_TEXT ->
-          when(
-              is(TEXT, INTERVAL, BIGINT),
-              in -> JsonRows.interval(in.number(0), in.exact(1).intValueExact()));
       case FORMAT_TIME ->
           is(TEXT, TIMESTAMP, TEXT) && call.getArguments(1).getLiteral().hasText()
               ? Dates.formatter(call.getArguments(1).getLiteral().getText())
