@@ -226,7 +226,8 @@ final class Aggregation {
   }
 
   private boolean readsPartitions() {
-    return (source instanceof Pipeline.Encoded encoded ? encoded.codes() : source) instanceof Grouped below
+    return (source instanceof Pipeline.Encoded encoded ? encoded.codes() : source)
+            instanceof Grouped below
         && (below.aggregation().hasSplit || below.aggregation().readsPartitions());
   }
 

@@ -1,7 +1,5 @@
 package org.muster.engine.kernels;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -11,6 +9,7 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DoublesTest {
@@ -18,11 +17,15 @@ class DoublesTest {
 
   @Test
   void onlyTrueHalvesAreRoundedAwayFromZero() {
-    long[] bits = Stream.of(0.5, -2.5, Math.nextDown(0.5), 0x1p52 + 1).mapToLong(Double::doubleToLongBits).toArray();
+    long[] bits =
+        Stream.of(0.5, -2.5, Math.nextDown(0.5), 0x1p52 + 1)
+            .mapToLong(Double::doubleToLongBits)
+            .toArray();
 
     Doubles.round(bits, bits, bits.length);
 
-    assertThat(Arrays.stream(bits).mapToObj(Double::longBitsToDouble)).containsExactly(1.0, -3.0, 0.0, 0x1p52 + 1);
+    assertThat(Arrays.stream(bits).mapToObj(Double::longBitsToDouble))
+        .containsExactly(1.0, -3.0, 0.0, 0x1p52 + 1);
   }
 
   @Test

@@ -104,12 +104,15 @@ public final class PeerProcess implements Closeable {
       peers.add(closer.register(new Peer(sites.get(index), stores.get(index), resources, hooks)));
     }
     startTogether();
-    var _ = plansAtStart.completeAsync(this::plans, CompletableFuture.delayedExecutor(QUIET_TIME.toMillis(), TimeUnit.MILLISECONDS));
+    var _ =
+        plansAtStart.completeAsync(
+            this::plans,
+            CompletableFuture.delayedExecutor(QUIET_TIME.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   /**
-   * Waits until the peers have started and had time to join. Says whether no question has come since, so
-   * that a rehearsal takes nothing from a peer that is starting or at work.
+   * Waits until the peers have started and had time to join. Says whether no question has come
+   * since, so that a rehearsal takes nothing from a peer that is starting or at work.
    */
   private boolean awaitIdle() {
     CompletableFuture.anyOf(plansAtStart, leaving).join();

@@ -1,13 +1,9 @@
 package org.muster.peer.process;
 
-import com.google.common.collect.Iterables;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.function.BooleanSupplier;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
@@ -18,9 +14,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
@@ -61,10 +60,12 @@ final class Rehearsal {
   }
 
   /**
-   * Gives the rows of the questions that began in the time allowed. It then asks them again and again, for as long as {@code isIdle} holds, which may wait before it answers. A peer works without a
-   * rehearsal, so a failure is only a warning.
+   * Gives the rows of the questions that began in the time allowed. It then asks them again and
+   * again, for as long as {@code isIdle} holds, which may wait before it answers. A peer works
+   * without a rehearsal, so a failure is only a warning.
    */
-  static List<ByteString> run(SharedResources resources, Path scratchFolder, Duration allowed, BooleanSupplier isIdle) {
+  static List<ByteString> run(
+      SharedResources resources, Path scratchFolder, Duration allowed, BooleanSupplier isIdle) {
     List<ByteString> answers = new ArrayList<>();
     NettyLoop loop = resources.loops.newLoop();
     try {
@@ -79,7 +80,8 @@ final class Rehearsal {
             answers.add(rehearsal.answer(WarmUp.query(resources.planner, question, now)));
           }
         }
-        Iterator<String> again = Iterables.concat(Collections.nCopies(FURTHER_ROUNDS, questions())).iterator();
+        Iterator<String> again =
+            Iterables.concat(Collections.nCopies(FURTHER_ROUNDS, questions())).iterator();
         while (again.hasNext() && isIdle.getAsBoolean()) {
           answers.add(rehearsal.answer(WarmUp.query(resources.planner, again.next(), now)));
         }

@@ -1,14 +1,13 @@
 package org.muster.peer.process;
 
-import java.util.Iterator;
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +28,8 @@ class RehearsalTest {
   void goesOnOnlyWhileThePeerIsIdle(@TempDir Path folder) throws IOException {
     Iterator<Boolean> idle = List.of(true, true, false).iterator();
     try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
-      assertThat(Rehearsal.run(resources, folder.resolve("rehearsal"), Duration.ZERO, idle::next)).hasSize(2);
+      assertThat(Rehearsal.run(resources, folder.resolve("rehearsal"), Duration.ZERO, idle::next))
+          .hasSize(2);
     }
   }
 

@@ -9,7 +9,6 @@ import static org.muster.core.plan.Type.Kind.DOUBLE;
 import static org.muster.core.plan.Type.Kind.HUGEINT;
 import static org.muster.core.plan.Type.Kind.INET;
 import static org.muster.core.plan.Type.Kind.INTEGER;
-import static org.muster.core.plan.Type.Kind.INTERVAL;
 import static org.muster.core.plan.Type.Kind.TEXT;
 import static org.muster.core.plan.Type.Kind.TIMESTAMP;
 
@@ -33,7 +32,6 @@ import org.muster.core.runtime.Interruption;
 import org.muster.engine.rows.DigitsFunction;
 import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.JsonRows;
 import org.muster.engine.rows.Numerics;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Vector;
