@@ -1,5 +1,13 @@
 package org.muster.engine;
 
+import java.util.stream.Collectors;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import org.muster.core.plan.Plan;
+import org.muster.engine.physical.PlanCounts;
+import org.muster.sql.Planner;
+import org.muster.core.query.Query;
+import org.muster.protocol.dataflow.engine.Submission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -21,6 +29,7 @@ import org.muster.testkit.synthetic.LogDesign;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class GroupingTest {
+  private static final long ORIGIN = 4_000_000_000_000L;
   private static final String FLOWS = "flows WHERE ts >= now() - INTERVAL '700 seconds'";
 
   /** With NULLs, negative numbers, constants, and sums of more than 64 bits. */
@@ -37,7 +46,7 @@ class GroupingTest {
   void start(@TempDir Path directory) throws IOException {
     // The twin without memory sorts only so many rows as fit in one run.
     LogDesign design =
-        new LogDesign(1, 0.2, 4_000_000_000_000L, 13, new LogDesign.TwoWay(1, 120_000));
+        new LogDesign(1, 0.2, ORIGIN, 13, new LogDesign.TwoWay(1, 120_000));
     twins = new TwinSites(directory, design, LogDesign.FIRST_FLOODED_SITE, 100 << 20);
   }
 
@@ -104,6 +113,22 @@ class GroupingTest {
           FROM %s GROUP BY site, ts, src_port, bytes) s
         GROUP BY 1"""
             .formatted(FLOWS));
+  }
+
+  @Test
+  void rowsThatHaveNoRoomToBeSortedTogetherAreSentInPieces() {
+    String measures =
+        IntStream.range(0, 24).mapToObj("max(bytes + %d)"::formatted).collect(Collectors.joining(", "));
+    String sql = "SELECT dst_port, src_ip, %s FROM %s GROUP BY 1, 2 ORDER BY sum(bytes), 2, 1 LIMIT 500".formatted(measures, FLOWS);
+    Plan plan = new Planner().plan(sql, Instant.ofEpochMilli(ORIGIN));
+    PlanCounts counts = twins.inMemory.engine(0).planCounts();
+    long before = counts.fallbacks(Fallback.Reason.HEAP_FULL);
+    Query query = Query.newBuilder().setPlan(plan).build();
+    Submission sent = twins.inMemory.submission(0, query);
+    assertThat(counts.fallbacks(Fallback.Reason.HEAP_FULL)).isEqualTo(before);
+    assertThat(sent.rows().getBatches(0).getRows())
+        .isGreaterThan(100_000)
+        .isEqualTo(twins.inDuckDb.submission(0, query).rows().getBatches(0).getRows());
   }
 
   @Test

@@ -51,28 +51,25 @@ final class AscendingRuns extends AbstractIterator<Rows> {
   }
 
   /**
-   * The rows in the order of some columns, if they have codes or are many. Unless the first column
-   * that is no constant is the address by which they can be read, or its subnet, they are all
-   * sorted. Groups that are too many for that come by ranges anyway, which only packs less well.
+   * The rows in the order of some columns, if they have codes or are many. They must be sorted
+   * unless the first column that is no constant is the address by which they can be read, or its
+   * subnet.
    */
   static Optional<Iterator<Rows>> of(Pipeline pipeline, List<Integer> order, Resources resources) {
     if (!(pipeline.source() instanceof CodedSource source)) {
       return pipeline.source() instanceof Pipeline.Computed rows && rows.count() > FEW_ROWS
-          ? SortedCodes.of(pipeline, Pages.of(pipeline, resources), order, resources)
+          ? Optional.of(new SortedCodes(pipeline, Pages.of(pipeline, resources), order, resources))
           : Optional.empty();
     }
     Pages pages = Pages.of(pipeline, resources);
-    Function<Subnets, Iterator<Rows>> byRanges =
-        leader -> new AscendingRuns(pipeline, pages, leader, resources);
     return order.stream()
         .map(pipeline.outputs()::get)
         .filter(output -> !output.hasLiteral())
         .findFirst()
         .flatMap(first -> Subnets.of(first, source))
         .filter(leader -> pages.sortedBy().equals(Optional.of(leader.column())))
-        .map(byRanges)
-        .or(() -> SortedCodes.of(pipeline, pages, order, resources))
-        .or(() -> pages.sortedBy().map(Subnets::ofOneAddress).map(byRanges));
+        .<Iterator<Rows>>map(leader -> new AscendingRuns(pipeline, pages, leader, resources))
+        .or(() -> Optional.of(new SortedCodes(pipeline, pages, order, resources)));
   }
 
   @Override

@@ -141,14 +141,19 @@ final class GroupKeys {
         .filter(ofParts -> groups.supports(List.of(ofParts)));
   }
 
-  private Optional<Expression> coded(Expression key) {
-    List<Expression> arguments = key.getCall().getArgumentsList();
-    if (key.getCall().getOperator() == Call.Operator.CASE
+  /** Whether it is a column of addresses where a condition holds, and otherwise NULL. */
+  static boolean isAddressOrNull(Expression expression, CodedSource source) {
+    List<Expression> arguments = expression.getCall().getArgumentsList();
+    return expression.getCall().getOperator() == Call.Operator.CASE
         && arguments.size() == 3
         && arguments.get(1).hasColumn()
-        && subnetsOf(arguments.get(1)).isPresent()
+        && source.isAddress(arguments.get(1).getColumn())
         && arguments.get(2).hasLiteral()
-        && arguments.get(2).getLiteral().equals(Literal.getDefaultInstance())) {
+        && arguments.get(2).getLiteral().equals(Literal.getDefaultInstance());
+  }
+
+  private Optional<Expression> coded(Expression key) {
+    if (source instanceof CodedSource coded && isAddressOrNull(key, coded)) {
       return Optional.of(addressOrNull(key));
     }
     return subnetsOf(key)

@@ -1,5 +1,9 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Call;
+import java.util.HashMap;
+import org.muster.core.plan.Literal;
+import java.util.Map;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -23,106 +27,125 @@ import org.muster.engine.rows.ordering.RowOrder;
  * Sorts a pipeline's rows with codes for their addresses, which take a third of the room. They are
  * held as short sorted runs, and those are merged and decoded one range of keys at a time, so that
  * no sort leaves the processor's cache. A run that it gives is overwritten by the next.
+ *
+ * <p>If the heap has no room for all the rows, they come in several sorted pieces.
  */
 final class SortedCodes extends AbstractIterator<Rows> {
   private static final int ROWS_IN_A_RUN = 1 << 13;
 
-  private final Pipeline pipeline;
-  private final Optional<CodedRows> coded;
-  private final List<Expression> outputs;
+  private final Heap heap;
   private final List<Type> types;
+
+  /** By the column, for those that are held as codes. */
+  private final Map<Integer, AddressDictionary> dictionaries = new HashMap<>();
+
+  private final Scalar values;
+  private final Iterator<Page> input;
   private final int[] key;
   private final RowOrder order = new RowOrder();
-  private final KeyRanges ranges;
   private final Rows decoded;
+  private @Nullable KeyRanges ranges;
   private Rows unsorted;
+  private long reservedBytes;
 
-  /** Whether all the rows are at hand, and need no merging. */
-  private boolean hasOnlyRun;
-
-  private SortedCodes(
-      Pipeline pipeline, Optional<CodedRows> coded, List<Integer> columns, Heap heap) {
-    this.pipeline = pipeline;
-    this.coded = coded;
-    outputs =
-        pipeline.source() instanceof CodedSource source
-            ? pipeline.outputs().stream().map(source::coded).toList()
-            : pipeline.outputs();
+  SortedCodes(Pipeline pipeline, Pages pages, List<Integer> columns, Heap heap) {
+    this.heap = heap;
+    List<Expression> outputs = new ArrayList<>(pipeline.outputs());
+    pages.coded().ifPresent(coded -> encode(outputs, coded));
     types = Expressions.typesOf(outputs, pipeline.source().types());
+    values = pages.interpreter(pipeline, heap).compile(outputs);
+    // Rows that are sorted by their source leave less to do.
+    input =
+        pages
+            .sortedBy()
+            .map(column -> pages.read(0, pages.coded().orElseThrow().dictionaryOf(column).size()))
+            .orElseGet(pages::read);
     key = Field.positions(types, columns);
-    ranges = new KeyRanges(ROWS_IN_A_RUN, heap);
     unsorted = Rows.empty(Field.of(types));
     decoded = Rows.empty(Field.of(pipeline.types()));
   }
 
-  /** Empty if the heap has no room. */
-  static Optional<Iterator<Rows>> of(
-      Pipeline pipeline, Pages pages, List<Integer> order, Heap heap) {
-    SortedCodes sorted = new SortedCodes(pipeline, pages.coded(), order, heap);
-    return sorted.hold(pages, heap) ? Optional.of(sorted) : Optional.empty();
+  private void encode(List<Expression> outputs, CodedRows coded) {
+    for (int column = 0; column < outputs.size(); column++) {
+      Expression output = outputs.get(column);
+      boolean mayBeNull = GroupKeys.isAddressOrNull(output, coded.source());
+      Expression address = mayBeNull ? output.getCall().getArguments(1) : output;
+      Expression code = coded.source().coded(address);
+      if (!code.equals(address)) {
+        dictionaries.put(column, coded.dictionaryOf(address.getColumn()));
+        outputs.set(column, mayBeNull ? onlyIf(output.getCall().getArguments(0), code) : code);
+      }
+    }
   }
 
-  private boolean hold(Pages pages, Heap heap) {
-    Scalar values = pages.interpreter(pipeline, heap).compile(outputs);
-    // Rows that are sorted by their source leave less to do.
-    Iterator<Page> input =
-        pages
-            .sortedBy()
-            .map(column -> pages.read(0, coded.orElseThrow().dictionaryOf(column).size()))
-            .orElseGet(pages::read);
+  private static Expression onlyIf(Expression condition, Expression code) {
+    Type type = CodedSource.CODE.toBuilder().setNullable(true).build();
+    Expression none =
+        Expression.newBuilder().setType(type).setLiteral(Literal.getDefaultInstance()).build();
+    return Expressions.call(type, Call.Operator.CASE, List.of(condition, code, none));
+  }
+
+  /** Puts the next rows at hand, and says whether there were any. */
+  private boolean advance() {
+    if (ranges != null && ranges.advance()) {
+      return true;
+    }
+    ranges = null;
+    heap.releaseHeap(reservedBytes);
+    reservedBytes = 0;
     List<Iterator<Rows>> runs = new ArrayList<>();
-    long reserved = 0;
-    while (input.hasNext()) {
+    for (boolean hasRoom = true; hasRoom && input.hasNext(); ) {
       unsorted.clear();
       do {
         unsorted.append(new Rows(values.evaluate(input.next())));
       } while (unsorted.size() < ROWS_IN_A_RUN && input.hasNext());
       if (runs.isEmpty() && !input.hasNext()) {
-        hasOnlyRun = true;
         return true;
       }
       Rows run = unsorted.pick(order.sort(unsorted, key), unsorted.size());
-      if (!heap.reserveSpareHeap(run.bytes(), reserved)) {
-        heap.releaseHeap(reserved);
-        return false;
-      }
-      reserved += run.bytes();
       runs.add(Iterators.singletonIterator(run));
+      hasRoom = heap.reserveSpareHeap(run.bytes(), reservedBytes);
+      reservedBytes += hasRoom ? run.bytes() : 0;
     }
+    ranges = new KeyRanges(ROWS_IN_A_RUN, heap);
     unsorted = ranges.add(runs, unsorted.fields(), key, false);
-    return true;
+    return ranges.advance();
   }
 
   @Override
   protected @Nullable Rows computeNext() {
-    if (!hasOnlyRun && !ranges.advance()) {
+    if (!advance()) {
       return endOfData();
     }
-    hasOnlyRun = false;
     int[] sorted = order.sort(unsorted, key);
     decoded.clear();
     Iterator<Vector> held = unsorted.vectors().iterator();
     Iterator<Vector> targets = decoded.vectors().iterator();
-    for (int column = 0; column < outputs.size(); column++) {
-      Expression output = pipeline.outputs().get(column);
+    for (int column = 0; column < types.size(); column++) {
+      AddressDictionary dictionary = dictionaries.get(column);
+      if (dictionary != null) {
+        decode(dictionary, held.next(), sorted, targets);
+        continue;
+      }
       for (int field = Field.of(types.get(column)).size(); field > 0; field--) {
-        Vector picked = targets.next();
-        picked.append(held.next(), sorted, 0, unsorted.size());
-        if (!output.equals(outputs.get(column))) {
-          decode(coded.orElseThrow().dictionaryOf(output.getColumn()), picked, targets);
-        }
+        targets.next().append(held.next(), sorted, 0, unsorted.size());
       }
     }
     return decoded;
   }
 
-  /** The codes become the addresses' first field, and the next targets get the others. */
-  private static void decode(AddressDictionary dictionary, Vector codes, Iterator<Vector> targets) {
-    for (int field = 1; field < AddressDictionary.FIELDS.size(); field++) {
+  private static void decode(
+      AddressDictionary dictionary, Vector codes, int[] sorted, Iterator<Vector> targets) {
+    boolean[] nulls = codes.nulls();
+    for (int field = 0, size = codes.size(); field < AddressDictionary.FIELDS.size(); field++) {
       Vector target = targets.next();
-      target.append(codes, 0, codes.size());
+      target.append(codes, sorted, 0, size);
       dictionary.decode(field, target, 0);
+      for (int row = 0; nulls != null && row < size; row++) {
+        if (nulls[sorted[row]]) {
+          target.setNull(row);
+        }
+      }
     }
-    dictionary.decode(0, codes, 0);
   }
 }

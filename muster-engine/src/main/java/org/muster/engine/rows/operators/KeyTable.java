@@ -27,7 +27,6 @@ public final class KeyTable {
   public static final int MOST_FIELDS = 64;
   private static final int ROWS_AT_A_TIME = 4096;
 
-  private static final int MOST_GROWTH = 8;
 
   /** Until it has this many slots, a table is kept emptier, since it fits in the cache anyway. */
   private static final int FEW_SLOTS = 1 << 17;
@@ -54,8 +53,6 @@ public final class KeyTable {
   private int[] slots = new int[64];
 
   private int count;
-  private long rowsToCome;
-  private double shareOfNew;
   private int firstCode;
   private int codeCount;
   private int[] firstOfCode = {};
@@ -78,11 +75,6 @@ public final class KeyTable {
         && types.stream()
             .noneMatch(
                 type -> type.getKind() == Type.Kind.DOUBLE || type.getKind() == Type.Kind.DECIMAL);
-  }
-
-  /** Says about how many rows will be added, so that the table can grow in fewer steps. */
-  public void expect(long rows) {
-    rowsToCome = rows;
   }
 
   public int count() {
@@ -112,16 +104,13 @@ public final class KeyTable {
       if (count == 0) {
         append(0);
       }
-      rowsToCome -= to - from;
       if (keys.length == 1) {
-        int before = count;
-        makeRoom(count + to - from + 1, shareOfNew);
+        makeRoom(count + to - from + 1);
         if (codeCount > 0) {
           addByCode(lanes.getFirst().values(), to);
         } else {
           count = Probing.add(words[0], to - from, seed, slots, keys[0], count, found);
         }
-        shareOfNew = (double) (count - before) / (to - from);
       } else {
         codeCount = 0;
         addSeveralWords(to - from);
@@ -152,7 +141,7 @@ public final class KeyTable {
 
   private void addSeveralWords(int rows) {
     int missing = tryOwnSlots(rows);
-    makeRoom(count + missing, (double) missing / rows);
+    makeRoom(count + missing);
     for (int i = 0; i < missing; i++) {
       int row = unresolved[i];
       int slot = slotOf(row);
@@ -190,13 +179,6 @@ public final class KeyTable {
         layout.markMisfits(lanes, from, to, numbers);
       }
     }
-  }
-
-  /** A copy of the keys with these numbers. */
-  public List<Vector> keys(int[] numbers) {
-    List<Vector> fields = Rows.empty(dictionaries.fields()).vectors();
-    copyKeys(numbers, numbers.length, fields);
-    return fields;
   }
 
   /** Fills empty vectors with the keys that have the first so many of these numbers. */
@@ -328,20 +310,13 @@ public final class KeyTable {
     return count++;
   }
 
-  /** The share is that of the latest rows whose keys may be new. */
-  private void makeRoom(int needed, double share) {
-    // The share of new keys falls as rows come, and says little at first.
-    long likely =
-        needed < 4 * ROWS_AT_A_TIME
-            ? needed
-            : needed + (long) (share * Math.max(0, rowsToCome) / 2);
-    int room = (int) Math.min(likely, (long) MOST_GROWTH * needed);
+  private void makeRoom(int needed) {
     if (needed > capacity()) {
-      int length = Math.max(room, 2 * capacity());
+      int length = Math.max(needed, 2 * capacity());
       Arrays.setAll(keys, word -> Arrays.copyOf(keys[word], length));
     }
     if (needed > slots.length / (slots.length < FEW_SLOTS ? 4 : 2)) {
-      int power = Integer.highestOneBit(room);
+      int power = Integer.highestOneBit(needed);
       enterAll(power * (8L * power <= FEW_SLOTS ? 8 : 4));
     }
   }
