@@ -1,18 +1,13 @@
 package org.muster.engine;
 
-import java.util.stream.Collectors;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import org.muster.core.plan.Plan;
-import org.muster.engine.physical.PlanCounts;
-import org.muster.sql.Planner;
-import org.muster.core.query.Query;
-import org.muster.protocol.dataflow.engine.Submission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,7 +15,12 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Plan;
+import org.muster.core.query.Query;
+import org.muster.engine.physical.PlanCounts;
 import org.muster.engine.rows.Fallback;
+import org.muster.protocol.dataflow.engine.Submission;
+import org.muster.sql.Planner;
 import org.muster.testkit.synthetic.LogDesign;
 
 /**
@@ -45,8 +45,7 @@ class GroupingTest {
   @BeforeAll
   void start(@TempDir Path directory) throws IOException {
     // The twin without memory sorts only so many rows as fit in one run.
-    LogDesign design =
-        new LogDesign(1, 0.2, ORIGIN, 13, new LogDesign.TwoWay(1, 120_000));
+    LogDesign design = new LogDesign(1, 0.2, ORIGIN, 13, new LogDesign.TwoWay(1, 120_000));
     twins = new TwinSites(directory, design, LogDesign.FIRST_FLOODED_SITE, 100 << 20);
   }
 
@@ -118,8 +117,12 @@ class GroupingTest {
   @Test
   void rowsThatHaveNoRoomToBeSortedTogetherAreSentInPieces() {
     String measures =
-        IntStream.range(0, 24).mapToObj("max(bytes + %d)"::formatted).collect(Collectors.joining(", "));
-    String sql = "SELECT dst_port, src_ip, %s FROM %s GROUP BY 1, 2 ORDER BY sum(bytes), 2, 1 LIMIT 500".formatted(measures, FLOWS);
+        IntStream.range(0, 24)
+            .mapToObj("max(bytes + %d)"::formatted)
+            .collect(Collectors.joining(", "));
+    String sql =
+        "SELECT dst_port, src_ip, %s FROM %s GROUP BY 1, 2 ORDER BY sum(bytes), 2, 1 LIMIT 500"
+            .formatted(measures, FLOWS);
     Plan plan = new Planner().plan(sql, Instant.ofEpochMilli(ORIGIN));
     PlanCounts counts = twins.inMemory.engine(0).planCounts();
     long before = counts.fallbacks(Fallback.Reason.HEAP_FULL);

@@ -1,17 +1,16 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Call;
-import java.util.HashMap;
-import org.muster.core.plan.Literal;
-import java.util.Map;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Page;

@@ -27,7 +27,6 @@ public final class KeyTable {
   public static final int MOST_FIELDS = 64;
   private static final int ROWS_AT_A_TIME = 4096;
 
-
   /** Until it has this many slots, a table is kept emptier, since it fits in the cache anyway. */
   private static final int FEW_SLOTS = 1 << 17;
 
