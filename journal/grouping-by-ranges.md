@@ -33,4 +33,42 @@ So rivals ran side by side where that is said, and other figures are good for fa
 
 We first took 40 unequal passes between two builds for a bug. The planner's sample is drawn at random, and some plans turn on it: one sends 1,000 rows from a flooded site where the other sends a million. The benchmark now seeds it.
 
-RESULTS
+One seed in three still fell back once. An address that may be NULL was held decoded for sorting, found no room, and the grouping had no ranges to go out by. It is now held as a code, and sorting needs no room to succeed.
+
+## The whole of a site's stage
+
+These include the new scans, joins and packing, and the optimising compiler for kernels. Each seed had 450 questions, first on this build and then on 3acf31bf, with the load between 30 and 230.
+The last change above came after them. **No goal was reached.**
+
+| ms for a question, seeds 2, 3 and 4 | 3acf31bf | now | factor | wanted, at least |
+| --- | --- | --- | --- | --- |
+| flooded | timed out, 162, 153. Some minutes earlier: 136, 132, 134 | 30.8, 28.2, 28.0 | 4.4 to 5.8 | 8 |
+| largest | 56.1, 46.4, 49.2 | 17.0, 12.4, 15.3 | 3.2 to 3.7 | 4 |
+| median | 15.5, 12.5, 13.9 | 6.4, 5.7, 5.8 | 2.2 to 2.4 | 3 |
+
+A flooded site's garbage fell from about 90 MB a question to 10, and its collections from 9 ms to under 1. With 65 minutes of flood, 300 questions took 32 ms each, and none fell back.
+Given the same 619 plans, each site sent the rows that 3acf31bf did, but for four with sums of doubles. `password_spraying` is 12 to 23% slower at all three sites, and `lateral_movement` 23% at the median one.
+
+## Distance from the memory's bandwidth
+
+The limit is an estimate: 1.4 million rows at 30 GB/s, without roll-ups. The times are of whole questions, with their filters, every pass, and packing.
+
+| family (shape) | bytes a row | limit, ms | largest: before, now, times the limit | flooded: the same |
+| --- | --- | --- | --- | --- |
+| by source (`top_talkers`) | 7 | 0.33 | 27, 7.5, 23 | 62, 26, 79 |
+| by source and port (`ports_per_source`) | 7 | 0.33 | 103, 29, 89 | 496, 62, 190 |
+| by port (`ports_heating_up`) | 5 | 0.23 | 29, 12, 52 | 32, 15, 62 |
+| by time (`moving_average`) | 5 | 0.23 | 18, 3.8, 16 | 18, 4.2, 18 |
+| sent in another order (`sources_each_minute`) | 7 | 0.33 | 73, 26, 78 | 285, 107, 330 |
+| top groups (`top_conversations`) | 13 | 0.61 | 80, 42, 69 | 50, 37, 60 |
+| top rows (`biggest_flows`) | 3 | 0.14 | 24, 6.5, 46 | 22, 5.0, 36 |
+
+The profile is flat. Kernels take 60% of a flooded site's time, 50% of the largest's and 30% of the median's, and none but the look-up of codes more than 6%. A row passes through some ten loops, each of which widens it to 64 bits.
+What is left to try: loops that read the stored numbers themselves, one grouping for all the passes of a question, and less setting up, which is nearly half of a median site's time.
+
+## Planted bugs
+
+We planted 16, one at a time: in overflow checks, NULLs, resetting, subnets, probing, sorting, the bar, the sketch, partitions, and packing after a fallback.
+`EnginesAgreeTest` was tried on 13 with its first seed, and caught 10. It missed two in subnets of the source, which `GroupingTest` caught.
+That test at first missed an overflow in the loop that also counts, a lost partition, and rows packed twice. It gained a case for each, and now catches 15.
+The last leaves keys slightly out of order, which the packer mends. `KeySortTest` catches it.
