@@ -207,8 +207,7 @@ first -> job.<List<Bundle>>compute(
                 "only the measured rate counts",
                 "slowest site",
                 "dataflow/admission/Window.java",
-                "UNDER_WAY, presumedRate,",
-                "UNDER_WAY, 0,")
+                "Math.max(presumedRate, quickRate)", "0")
             .under(Scenario.SLOWEST_SITE));
   }
 

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.admission;
 
+import org.slf4j.LoggerFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -266,6 +267,9 @@ public final class Admission {
   }
 
   private void stepDown() {
+if (!hasSteppedDown(overlay.self())) {
+LoggerFactory.getLogger(Admission.class).info("event=stepped_down site={} contribution_ms={}", overlay.self(), engine.contributionMillis());
+}
     reportedAt = NEVER;
     steppingDown.heard(overlay.self(), report());
     overlay.links().tellLoadToAll();

@@ -21,7 +21,7 @@ final class Window {
   /** With a sharp limit, the peer whose figures are lowest would take all the room. */
   private static final double TAPER_SHARE = 0.03;
 
-  /** This admits 223 questions with the usual deadline: 200 analysts, and the count's error. */
+  /** This admits about 225 questions with the usual deadline: 200 analysts, and the count's error. */
   private static final double BUILT_FOR_RATE = 0.018;
 
   /** This admits 130, which is seven a second though each waits until the last moment. */
@@ -45,7 +45,7 @@ final class Window {
   /** A queue is long if it has this many queries, and takes {@link #LONG_MILLIS} to be served. */
   private static final int LONG_QUERIES = 8;
 
-  private static final long LONG_MILLIS = 6_000;
+  static final long LONG_MILLIS = 6_000;
   private static final long LONG_MEMORY_MILLIS = 3_000;
 
   /** Misses say nothing of the pact unless there are more than this, beside those served. */
@@ -122,12 +122,14 @@ final class Window {
 
   /** Whether a new question fits in behind so many, with time to spare. */
   boolean admits(double ahead, long remainingMillis) {
-    // As many again are being stored, or have ended since they were reported.
     double share = loop.random().nextDouble(QUEUEING_SHARE, QUEUEING_SHARE + TAPER_SHARE);
     long storingMillis =
         STORING_GROWTH
             * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
-    return fits(ahead - UNDER_WAY, presumedRate, share * remainingMillis - storingMillis);
+    // Quick answers show a pact that has warmed up, long before the mean of its rate does.
+double quickRate = Math.min(DESPITE_FEW_RATE, pact.count(LoadReport::getQuick) / OwnLoad.RECENT_MILLIS);
+// As many again are being stored, or have ended since they were reported.
+return fits(ahead - UNDER_WAY, Math.max(presumedRate, quickRate), share * remainingMillis - storingMillis);
   }
 
   /** Whether a query that is in the queue already could still fit, if all goes well. */
