@@ -44,10 +44,33 @@ A site that serves eight a second is then in every answer of any flood, and a sl
 
 In `simulate slowest-site`, 200 analysts on a pact of exactly 12 a second get no 429 and every site, with a p99 of 17.2 s. A threefold flood from idle gets only prompt 429s, and every site.
 
+These are all the runs on real peers, on a shared machine. **The engine got cheaper between them, so the rates do not show this rule's own gain.** The coverage and the look-ups do.
+Other work shared the cores in the first three runs of the corner.
+
+| `--profile corner --sites 24` | first 40 s: missed of 280 | steady: missed of 560 | look-ups missed of 140 | rows covered: steady, surge | the flooded site in the surge's answers |
+| --- | --- | --- | --- | --- | --- |
+| the old rules | 190 | 317 | 80 | 97.8%, 91.1% | 84 of 148 |
+| the first window | 225 | 241 | 4 | 99.86%, 98.2% | 152 of 152 |
+| a cold pact is hoped for, and look-ups do not fill it | 192 | 119 | 1 | 99.4%, 98.1% | 174 of 180 |
+| narrow misses are kept, and quick answers reopen it | 151 | 0 | 0 | 100%, 97.5% | 215 of 231 |
+
+The surge was over 90% turned away in all four, since the pact served 3 to 5 a second. Most of the sites that it still lacks were restarting: on the slow machine that took 23 and 33 s.
+
+| `chaos overload` | cores | answers a second in the last flood | misses that were no 429 within 2 s |
+| --- | --- | --- | --- |
+| the old rules | 4, shared | 11.8 | 38 |
+| the first window | 6 | 15.7 | over 300 |
+| questions outside the queue count, over 15 s | 8 | 18.5 | 2, and then it was stopped |
+| cheap trials, and a faster engine | 8 | 44.7 of 43.1 | **0 of 4,960** |
+
+In that last run the slowest answer took 18.1 s, and two of the 192 analysts' questions got a 429 from one peer. Those were not traced.
+
 ## Limits
 
 - Look-ups leave the surge's loop within a second or two, so nearly all of the 200 analysts wait for other questions. The pact must serve 12 of *those* a second, which is 16 in all.
 - The first 220 questions of a flood are admitted on trust. A pact that serves under about 20 a second loses a few of them late.
+- Real peers that are cold for 20 s lose their first questions, and the window then shuts for about 15 s. Leaving it open was not tried. The warm pact had no time to spare, so we expect that the backlog would last.
+- A burst's excess has been computed by the fast sites before it is cut. Where they share a machine with the slowest, that costs answers.
 - The window grows with what has been served. So 600 questions that reach a fast idle pact over a few seconds get some 429s, although all could have been answered.
 - A pact that is far too slow, and whose clients draw a new question after each 429, passes its look-ups in bunches.
 - A site that replies now and then, but serves less than the steady load, makes every answer wait for 17 s.
