@@ -55,7 +55,7 @@ public final class Links {
             neighbours,
             relays,
             listener);
-    this.starvation = new Starvation(loop, () -> detector.reachable().size());
+    this.starvation = new Starvation(loop, () -> 1 + detector.reachable().size());
   }
 
   /** Whether the site gets a processor only now and then, unlike most of the others. */

@@ -23,7 +23,7 @@ class TwoStarvedPeersTest {
   void theyCostNoHealthySite(int first, int second) {
     Tally tally = askBeside(first, second);
 
-    assertThat(tally.answers()).isGreaterThanOrEqualTo(45);
+    assertThat(tally.answers()).as(tally.reasonsForMisses()).isGreaterThanOrEqualTo(45);
     assertThat(tally.worstCoverage()).as(tally.worstAnswer()).isEqualTo(1);
   }
 

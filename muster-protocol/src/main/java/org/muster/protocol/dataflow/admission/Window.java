@@ -72,7 +72,7 @@ final class Window {
   private final PactLoad pact;
   private double presumedRate = BUILT_FOR_RATE;
   private double peakRate;
-  private long reviewedAt;
+  private long reviewedAt;private long loweredUntil = Long.MIN_VALUE;
   private long fullSince = Long.MAX_VALUE;
   private long floodedUntil = Long.MIN_VALUE;
   private long longUntil = Long.MIN_VALUE;
@@ -107,7 +107,11 @@ final class Window {
     double tolerated = 1 + TOLERATED_MISSES * pact.count(LoadReport::getServed);
     if (pact.count(LoadReport::getMissedByMany) > tolerated) {
       peakRate = rate;
-      presumedRate = Math.max(rate, LEAST_RATE);
+// The misses themselves leave a gap in the rate, which the presumption must not follow.
+if (loop.now() >= loweredUntil) {
+loweredUntil = loop.now() + OwnLoad.PERIOD_MILLIS;
+presumedRate = Math.max(rate, LEAST_RATE);
+}
     } else if (pact.count(LoadReport::getMissed) > tolerated || loop.now() < floodedUntil) {
       presumedRate =
           wasLongSince(loop.now()) ? Math.min(presumedRate, DESPITE_FEW_RATE) : DESPITE_FEW_RATE;

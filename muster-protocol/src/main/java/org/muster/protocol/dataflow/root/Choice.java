@@ -113,9 +113,7 @@ record Choice(List<Offer> offers, Manifest manifest) {
         .isPresent();
   }
 
-  long count(Reason reason) {
-    return manifest.getMissingList().stream().filter(site -> site.getReason() == reason).count();
-  }
+  
 
   Outcome refusal(String message) {
     var refusal =

@@ -198,9 +198,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
       return 0;
     }
     if (progress() > 0) {
-      return best().orElseThrow().report.getMissingList().stream()
-          .filter(site -> site.getReason() == Reason.LATE)
-          .count();
+      return Turn.countLate(job, best().orElseThrow().report.getMissingList());
     }
     // An aggregator says nothing until half of its sites have replied. It may also be slow by
     // itself.

@@ -244,7 +244,7 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
-    turn.miss(choice.count(MissingSite.Reason.LATE)).ifPresent(this::leaveQueue);
+    turn.miss(choice.manifest().getMissingList()).ifPresent(this::leaveQueue);
     if (objection.isPresent()) {
       leaveQueue(Standing.SET_ASIDE);
 

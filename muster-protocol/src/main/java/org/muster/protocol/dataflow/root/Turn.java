@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
+import org.muster.core.query.MissingSite;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.muster.protocol.dataflow.admission.Admission;
@@ -15,7 +17,9 @@ final class Turn {
   /** So many of the sites are only a few, and so is one. */
   private static final double FEW_SHARE = 0.01;
 
-  private final Job job;
+  private static final long LAST_SEAL_MILLIS = 750;
+
+private final Job job;
   private final Admission admission;
   private final Timetable timetable;
   private final long startedAt;
@@ -29,8 +33,8 @@ final class Turn {
 
   /** Whether the root is to go on without the cells that have not sealed. */
   boolean isTimeToChoose() {
-    return job.hasReached(timetable.chooseBy())
-        && (!isQueued() || job.hasReached((timetable.queuedUntil() + timetable.coverBy()) / 2));
+    long lastSealMillis = Math.min(LAST_SEAL_MILLIS, (timetable.coverBy() - timetable.queuedUntil()) * 2 / 3);
+return job.hasReached(timetable.chooseBy()) && (!isQueued() || job.hasReached(timetable.queuedUntil() + lastSealMillis));
   }
 
   /** Says who is at fault, if the turn cannot come in time. */
@@ -48,13 +52,17 @@ final class Turn {
   }
 
   /** Says who is at fault, if the turn has not come in time. */
-  Optional<Standing> miss(long lateSites) {
+  Optional<Standing> miss(List<MissingSite> missing) {
     return job.now() >= timetable.queuedUntil() && isQueued()
-        ? missedBy(lateSites)
-        : Optional.empty();
+        ? missedBy(countLate(job, missing)) : Optional.empty();
   }
 
-  private Optional<Standing> missedBy(long lateSites) {
+  /** A starved site would be late however few queries there were. */
+static long countLate(Job job, List<MissingSite> missing) {
+return missing.stream().filter(site -> site.getReason() == MissingSite.Reason.LATE && !job.context().overlay().links().isStarved(site.getSite())).count();
+}
+
+private Optional<Standing> missedBy(long lateSites) {
     double few = Math.max(1, FEW_SHARE * job.context().overlay().roster().members().size());
     return lateSites == 0
         ? Optional.empty()
