@@ -171,6 +171,11 @@ public final class LocalEngine implements Engine {
     return workers.backlogMillis();
   }
 
+  @Override
+  public long processorWaitMillis() {
+    return workers.processorWaitMillis();
+  }
+
   public PlanCounts planCounts() {
     return planCounts;
   }

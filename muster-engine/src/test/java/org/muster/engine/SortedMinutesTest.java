@@ -98,13 +98,9 @@ class SortedMinutesTest {
                 "SELECT %s %s, %2$s FROM flows f WHERE %s AND %s GROUP BY %1$s ()"
                     .formatted(keys, MEASURE, WINDOW, FILTER),
                 random);
-        Query query = query(sql);
-        Contribution expected = inDuckDb.contribute(0, query);
-        assertThat(expected.hasRows()).as(sql).isTrue();
-        assertThat(inMemory.contribute(0, query).getRows().getBundle())
-            .as("round %d: %s", round, sql)
-            .isEqualTo(expected.getRows().getBundle());
+        assertAgreed(sql, round);
       }
+      assertAgreed("SELECT count(*) FROM flows WHERE ts > now() - INTERVAL '14 minutes'", round);
     }
     assertThat(Fallback.Reason.values())
         .allMatch(reason -> inMemory.engine(0).planCounts().fallbacks(reason) == 0);
@@ -173,6 +169,15 @@ class SortedMinutesTest {
     assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.HEAP_FULL)).isPositive();
   }
 
+  private void assertAgreed(String sql, int round) {
+    Query query = query(sql);
+    Contribution expected = inDuckDb.contribute(0, query);
+    assertThat(expected.hasRows()).as(sql).isTrue();
+    assertThat(inMemory.contribute(0, query).getRows().getBundle())
+        .as("round %d: %s", round, sql)
+        .isEqualTo(expected.getRows().getBundle());
+  }
+
   private Query query(String sql) {
     return Query.newBuilder().setPlan(new Planner().plan(sql, Instant.ofEpochMilli(now))).build();
   }
@@ -188,7 +193,7 @@ class SortedMinutesTest {
     for (int row = 0; row < count; row++) {
       long millis = now - random.nextLong(spanMillis);
       millis -= row % 25 == 0 ? millis % MINUTE + row % 2 : row % 5 == 0 ? millis % 1000 : 0;
-      int host = millis / MINUTE % 7 == 3 ? random.nextInt(200) : -1;
+      int host = millis / MINUTE % 7 == 3 ? random.nextInt(50) : -1;
       csv.append(
               Joiner.on(',')
                   .join(

@@ -53,10 +53,23 @@ record JoinRanges(HashJoin.Key key, CodeRanges built, CodeRanges probing) {
   }
 
   int endOfRange(int fromCode) {
+    int from = ownCode(fromCode);
     int ownEnd =
-        built.endOfRange(ownCode(fromCode), areSorted() ? ROWS_IF_SORTED : ROWS_IF_UNSORTED);
+        areSorted()
+            ? built.endOfRange(from, ROWS_IF_SORTED)
+            : built.endOfFullRange(from, ROWS_IF_UNSORTED);
     int end = probing.dictionary().countBefore(built.dictionary(), ownEnd);
     return areSorted() ? Math.min(fromCode + CODES_IF_SORTED, end) : end;
+  }
+
+  /** Into how many parts a range is cut by its keys' hashes. One address can have most rows. */
+  int partsOf(int fromCode, int toCode) {
+    int from = ownCode(fromCode);
+    int to = ownCode(toCode);
+    if (to - from > 1 && built.endOfRange(from, ROWS_IF_UNSORTED) > to) {
+      return 1;
+    }
+    return (int) Math.max(1, built.countRows(from, to) / ROWS_IF_UNSORTED);
   }
 
   Iterator<Page> builtRows(int fromCode, int toCode) {

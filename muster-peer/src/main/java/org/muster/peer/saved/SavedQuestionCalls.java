@@ -69,7 +69,7 @@ public final class SavedQuestionCalls {
     String analyst = call.caller().name();
     String now = Timestamps.format(System.currentTimeMillis());
     SavedQuestion entry = new SavedQuestion(call.name(), description, analyst, now, question);
-    // Reading it checks its terms. Its SQL is not checked, so that a draft can be saved.
+    // Reading it checks its terms. Its SQL is not planned, so that a draft can be saved.
     entry.askedBy(analyst);
     saved.save(call.caller(), entry);
     return JSON.valueToTree(entry.withoutTables());
