@@ -207,7 +207,8 @@ first -> job.<List<Bundle>>compute(
                 "only the measured rate counts",
                 "slowest site",
                 "dataflow/admission/Window.java",
-                "Math.max(presumedRate, quickRate)", "0")
+                "Math.max(presumedRate, quickRate)",
+                "0")
             .under(Scenario.SLOWEST_SITE));
   }
 

@@ -1,6 +1,5 @@
 package org.muster.protocol.dataflow.admission;
 
-import org.slf4j.LoggerFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +16,7 @@ import org.muster.protocol.dataflow.engine.WatchedEngine;
 import org.muster.protocol.dataflow.wire.Standing;
 import org.muster.protocol.overlay.Cells;
 import org.muster.protocol.overlay.Overlay;
+import org.slf4j.LoggerFactory;
 
 /**
  * One peer's view of the pact's load, and its decisions on queries.
@@ -267,9 +267,13 @@ public final class Admission {
   }
 
   private void stepDown() {
-if (!hasSteppedDown(overlay.self())) {
-LoggerFactory.getLogger(Admission.class).info("event=stepped_down site={} contribution_ms={}", overlay.self(), engine.contributionMillis());
-}
+    if (!hasSteppedDown(overlay.self())) {
+      LoggerFactory.getLogger(Admission.class)
+          .info(
+              "event=stepped_down site={} contribution_ms={}",
+              overlay.self(),
+              engine.contributionMillis());
+    }
     reportedAt = NEVER;
     steppingDown.heard(overlay.self(), report());
     overlay.links().tellLoadToAll();

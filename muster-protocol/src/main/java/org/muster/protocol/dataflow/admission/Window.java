@@ -21,7 +21,9 @@ final class Window {
   /** With a sharp limit, the peer whose figures are lowest would take all the room. */
   private static final double TAPER_SHARE = 0.03;
 
-  /** This admits about 225 questions with the usual deadline: 200 analysts, and the count's error. */
+  /**
+   * This admits about 225 questions with the usual deadline: 200 analysts, and the count's error.
+   */
   private static final double BUILT_FOR_RATE = 0.018;
 
   /** This admits 130, which is seven a second though each waits until the last moment. */
@@ -72,7 +74,8 @@ final class Window {
   private final PactLoad pact;
   private double presumedRate = BUILT_FOR_RATE;
   private double peakRate;
-  private long reviewedAt;private long loweredUntil = Long.MIN_VALUE;
+  private long reviewedAt;
+  private long loweredUntil = Long.MIN_VALUE;
   private long fullSince = Long.MAX_VALUE;
   private long floodedUntil = Long.MIN_VALUE;
   private long longUntil = Long.MIN_VALUE;
@@ -107,11 +110,11 @@ final class Window {
     double tolerated = 1 + TOLERATED_MISSES * pact.count(LoadReport::getServed);
     if (pact.count(LoadReport::getMissedByMany) > tolerated) {
       peakRate = rate;
-// The misses themselves leave a gap in the rate, which the presumption must not follow.
-if (loop.now() >= loweredUntil) {
-loweredUntil = loop.now() + OwnLoad.PERIOD_MILLIS;
-presumedRate = Math.max(rate, LEAST_RATE);
-}
+      // The misses themselves leave a gap in the rate, which the presumption must not follow.
+      if (loop.now() >= loweredUntil) {
+        loweredUntil = loop.now() + OwnLoad.PERIOD_MILLIS;
+        presumedRate = Math.max(rate, LEAST_RATE);
+      }
     } else if (pact.count(LoadReport::getMissed) > tolerated || loop.now() < floodedUntil) {
       presumedRate =
           wasLongSince(loop.now()) ? Math.min(presumedRate, DESPITE_FEW_RATE) : DESPITE_FEW_RATE;
@@ -131,9 +134,13 @@ presumedRate = Math.max(rate, LEAST_RATE);
         STORING_GROWTH
             * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
     // Quick answers show a pact that has warmed up, long before the mean of its rate does.
-double quickRate = Math.min(DESPITE_FEW_RATE, pact.count(LoadReport::getQuick) / OwnLoad.RECENT_MILLIS);
-// As many again are being stored, or have ended since they were reported.
-return fits(ahead - UNDER_WAY, Math.max(presumedRate, quickRate), share * remainingMillis - storingMillis);
+    double quickRate =
+        Math.min(DESPITE_FEW_RATE, pact.count(LoadReport::getQuick) / OwnLoad.RECENT_MILLIS);
+    // As many again are being stored, or have ended since they were reported.
+    return fits(
+        ahead - UNDER_WAY,
+        Math.max(presumedRate, quickRate),
+        share * remainingMillis - storingMillis);
   }
 
   /** Whether a query that is in the queue already could still fit, if all goes well. */

@@ -113,8 +113,6 @@ record Choice(List<Offer> offers, Manifest manifest) {
         .isPresent();
   }
 
-  
-
   Outcome refusal(String message) {
     var refusal =
         Outcome.Refusal.newBuilder()

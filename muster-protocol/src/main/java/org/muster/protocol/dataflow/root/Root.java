@@ -15,7 +15,6 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
-import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;

@@ -1,9 +1,9 @@
 package org.muster.protocol.dataflow.root;
 
-import org.muster.core.query.MissingSite;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.muster.core.query.MissingSite;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.wire.Standing;
@@ -19,7 +19,7 @@ final class Turn {
 
   private static final long LAST_SEAL_MILLIS = 750;
 
-private final Job job;
+  private final Job job;
   private final Admission admission;
   private final Timetable timetable;
   private final long startedAt;
@@ -33,8 +33,10 @@ private final Job job;
 
   /** Whether the root is to go on without the cells that have not sealed. */
   boolean isTimeToChoose() {
-    long lastSealMillis = Math.min(LAST_SEAL_MILLIS, (timetable.coverBy() - timetable.queuedUntil()) * 2 / 3);
-return job.hasReached(timetable.chooseBy()) && (!isQueued() || job.hasReached(timetable.queuedUntil() + lastSealMillis));
+    long lastSealMillis =
+        Math.min(LAST_SEAL_MILLIS, (timetable.coverBy() - timetable.queuedUntil()) * 2 / 3);
+    return job.hasReached(timetable.chooseBy())
+        && (!isQueued() || job.hasReached(timetable.queuedUntil() + lastSealMillis));
   }
 
   /** Says who is at fault, if the turn cannot come in time. */
@@ -54,15 +56,21 @@ return job.hasReached(timetable.chooseBy()) && (!isQueued() || job.hasReached(ti
   /** Says who is at fault, if the turn has not come in time. */
   Optional<Standing> miss(List<MissingSite> missing) {
     return job.now() >= timetable.queuedUntil() && isQueued()
-        ? missedBy(countLate(job, missing)) : Optional.empty();
+        ? missedBy(countLate(job, missing))
+        : Optional.empty();
   }
 
   /** A starved site would be late however few queries there were. */
-static long countLate(Job job, List<MissingSite> missing) {
-return missing.stream().filter(site -> site.getReason() == MissingSite.Reason.LATE && !job.context().overlay().links().isStarved(site.getSite())).count();
-}
+  static long countLate(Job job, List<MissingSite> missing) {
+    return missing.stream()
+        .filter(
+            site ->
+                site.getReason() == MissingSite.Reason.LATE
+                    && !job.context().overlay().links().isStarved(site.getSite()))
+        .count();
+  }
 
-private Optional<Standing> missedBy(long lateSites) {
+  private Optional<Standing> missedBy(long lateSites) {
     double few = Math.max(1, FEW_SHARE * job.context().overlay().roster().members().size());
     return lateSites == 0
         ? Optional.empty()
