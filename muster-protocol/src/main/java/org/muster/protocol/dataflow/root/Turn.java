@@ -1,7 +1,9 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.muster.core.query.MissingSite;
 import org.muster.protocol.dataflow.admission.Admission;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.wire.Standing;
@@ -14,6 +16,8 @@ final class Turn {
 
   /** So many of the sites are only a few, and so is one. */
   private static final double FEW_SHARE = 0.01;
+
+  private static final long LAST_SEAL_MILLIS = 750;
 
   private final Job job;
   private final Admission admission;
@@ -29,8 +33,10 @@ final class Turn {
 
   /** Whether the root is to go on without the cells that have not sealed. */
   boolean isTimeToChoose() {
+    long lastSealMillis =
+        Math.min(LAST_SEAL_MILLIS, (timetable.coverBy() - timetable.queuedUntil()) * 2 / 3);
     return job.hasReached(timetable.chooseBy())
-        && (!isQueued() || job.hasReached((timetable.queuedUntil() + timetable.coverBy()) / 2));
+        && (!isQueued() || job.hasReached(timetable.queuedUntil() + lastSealMillis));
   }
 
   /** Says who is at fault, if the turn cannot come in time. */
@@ -48,10 +54,20 @@ final class Turn {
   }
 
   /** Says who is at fault, if the turn has not come in time. */
-  Optional<Standing> miss(long lateSites) {
+  Optional<Standing> miss(List<MissingSite> missing) {
     return job.now() >= timetable.queuedUntil() && isQueued()
-        ? missedBy(lateSites)
+        ? missedBy(countLate(job, missing))
         : Optional.empty();
+  }
+
+  /** A starved site would be late however few queries there were. */
+  static long countLate(Job job, List<MissingSite> missing) {
+    return missing.stream()
+        .filter(
+            site ->
+                site.getReason() == MissingSite.Reason.LATE
+                    && !job.context().overlay().links().isStarved(site.getSite()))
+        .count();
   }
 
   private Optional<Standing> missedBy(long lateSites) {
