@@ -1,7 +1,7 @@
 package org.muster.engine.memory.expressions;
 
-import java.util.BitSet;
 import com.google.common.primitives.Ints;
+import java.util.BitSet;
 import java.util.List;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
@@ -28,7 +28,8 @@ final class DistinctValues implements Scalar {
   private KeyTable seen;
 
   /**
-   * By a key's number, the place of its value plus one, or zero if it has none. Keys are not always numbered in the order of their rows, and a page that failed leaves its keys without values.
+   * By a key's number, the place of its value plus one, or zero if it has none. Keys are not always
+   * numbered in the order of their rows, and a page that failed leaves its keys without values.
    */
   private int[] placesOfKeys = {};
 
@@ -56,7 +57,7 @@ final class DistinctValues implements Scalar {
     }
     if (values.size() > MOST_VALUES || values.bytes() + seen.bytes() > MOST_BYTES) {
       values.clear();
-placesOfKeys = new int[0];
+      placesOfKeys = new int[0];
       seen = new KeyTable(Field.of(keyTypes));
     }
     seen.add(keys.evaluate(page), numbers);
