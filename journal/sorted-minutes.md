@@ -86,3 +86,6 @@ One core read 20 GB/s. The largest site has 1.4 million flows in 15 minutes. The
 
 Nineteen were planted, one at a time: eleven in roll-ups and their rewriting, and the others in merging, searching, filters, division and earlier snapshots. `SortedMinutesTest` and `NarrowVectorTest` caught sixteen at once.
 Two more were caught after the logs were given rows in a minute's last millisecond, and a minute that rolls up by source but not by second. The last changed nothing: the loop that it broke was needless, and is gone.
+
+One real bug got past both tests, and `MaskedViewTest` found it. An expression may fail on a combination that the filter excludes, and is then tried on the rows.
+`DistinctValues` still had the failed attempt's keys, without their values, and the site failed. It now starts afresh.

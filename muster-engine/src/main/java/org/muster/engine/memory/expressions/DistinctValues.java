@@ -1,7 +1,5 @@
 package org.muster.engine.memory.expressions;
 
-import com.google.common.primitives.Ints;
-import java.util.BitSet;
 import java.util.List;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
@@ -26,13 +24,6 @@ final class DistinctValues implements Scalar {
   private final Rows result;
   private final HeapPeak room;
   private KeyTable seen;
-
-  /**
-   * By a key's number, the place of its value plus one, or zero if it has none. Keys are not always
-   * numbered in the order of their rows, and a page that failed leaves its keys without values.
-   */
-  private int[] placesOfKeys = {};
-
   private int[] numbers = {};
   private int[] firstRows = {};
 
@@ -55,40 +46,25 @@ final class DistinctValues implements Scalar {
       numbers = new int[size];
       firstRows = new int[size];
     }
-    if (values.size() > MOST_VALUES || values.bytes() + seen.bytes() > MOST_BYTES) {
+    // A page that failed leaves keys without values, and its caller may go on with other rows.
+if (seen.count() > values.size() || values.size() > MOST_VALUES || values.bytes() + seen.bytes() > MOST_BYTES) {
       values.clear();
-      placesOfKeys = new int[0];
       seen = new KeyTable(Field.of(keyTypes));
     }
     seen.add(keys.evaluate(page), numbers);
-    if (seen.count() > values.size()) {
-      computeMissing(page);
-    }
-    for (int row = 0; row < size; row++) {
-      numbers[row] = placesOfKeys[numbers[row]] - 1;
-    }
-    result.clear();
-    result.append(values, numbers, 0, size);
-    return result.vectors();
-  }
-
-  private void computeMissing(Page page) {
-    placesOfKeys = Ints.ensureCapacity(placesOfKeys, seen.count(), seen.count());
-    BitSet missing = new BitSet();
+    int known = values.size();
     int found = 0;
-    for (int row = 0; row < page.size(); row++) {
-      if (placesOfKeys[numbers[row]] == 0 && !missing.get(numbers[row])) {
-        missing.set(numbers[row]);
+    for (int row = 0; known + found < seen.count(); row++) {
+      if (numbers[row] == known + found) {
         firstRows[found++] = row;
       }
     }
     if (found > 0) {
-      int known = values.size();
       values.append(new Rows(expression.evaluate(unknown.turnToSome(page, firstRows, found))));
-      for (int i = 0; i < found; i++) {
-        placesOfKeys[numbers[firstRows[i]]] = known + i + 1;
-      }
       room.reach(values.bytes() + seen.bytes());
     }
+    result.clear();
+    result.append(values, numbers, 0, size);
+    return result.vectors();
   }
 }
