@@ -47,7 +47,9 @@ final class DistinctValues implements Scalar {
       firstRows = new int[size];
     }
     // A page that failed leaves keys without values, and its caller may go on with other rows.
-if (seen.count() > values.size() || values.size() > MOST_VALUES || values.bytes() + seen.bytes() > MOST_BYTES) {
+    if (seen.count() > values.size()
+        || values.size() > MOST_VALUES
+        || values.bytes() + seen.bytes() > MOST_BYTES) {
       values.clear();
       seen = new KeyTable(Field.of(keyTypes));
     }
