@@ -3,6 +3,7 @@ package org.muster.peer.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
@@ -13,9 +14,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Contribution;
@@ -44,6 +48,9 @@ final class Rehearsal {
   private static final Layout TWO_PARTITIONS = Layout.newBuilder().setPartitions(2).build();
   private static final long LONGEST_STEP_SECONDS = 20;
 
+  /** After so many, the code that runs once for each question has been compiled too. */
+  private static final int FURTHER_ROUNDS = 12;
+
   private final NettyLoop loop;
   private final Engine engine;
 
@@ -53,10 +60,12 @@ final class Rehearsal {
   }
 
   /**
-   * Gives the rows of the questions that began in the time allowed. A peer works without a
-   * rehearsal, so a failure is only a warning.
+   * Gives the rows of the questions that began in the time allowed. It then asks them again and
+   * again, for as long as {@code isIdle} holds, which may wait before it answers. A peer works
+   * without a rehearsal, so a failure is only a warning.
    */
-  static List<ByteString> run(SharedResources resources, Path scratchFolder, Duration allowed) {
+  static List<ByteString> run(
+      SharedResources resources, Path scratchFolder, Duration allowed, BooleanSupplier isIdle) {
     List<ByteString> answers = new ArrayList<>();
     NettyLoop loop = resources.loops.newLoop();
     try {
@@ -70,6 +79,11 @@ final class Rehearsal {
           if (Instant.now().isBefore(now.plus(allowed))) {
             answers.add(rehearsal.answer(WarmUp.query(resources.planner, question, now)));
           }
+        }
+        Iterator<String> again =
+            Iterables.concat(Collections.nCopies(FURTHER_ROUNDS, questions())).iterator();
+        while (again.hasNext() && isIdle.getAsBoolean()) {
+          answers.add(rehearsal.answer(WarmUp.query(resources.planner, again.next(), now)));
         }
       } finally {
         remove(scratchFolder);
