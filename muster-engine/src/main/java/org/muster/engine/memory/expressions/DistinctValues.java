@@ -46,7 +46,10 @@ final class DistinctValues implements Scalar {
       numbers = new int[size];
       firstRows = new int[size];
     }
-    if (values.size() > MOST_VALUES || values.bytes() + seen.bytes() > MOST_BYTES) {
+    // A page that failed leaves keys without values, and its caller may go on with other rows.
+    if (seen.count() > values.size()
+        || values.size() > MOST_VALUES
+        || values.bytes() + seen.bytes() > MOST_BYTES) {
       values.clear();
       seen = new KeyTable(Field.of(keyTypes));
     }
