@@ -4,7 +4,8 @@ import com.google.common.base.Ascii;
 
 /** Why a record is held. The names are stored, and operators see them in lower case. */
 public enum HoldCause {
-  REPEATED_RECORDS("The site has equal records from another file or batch, so these may be copies."),
+  REPEATED_RECORDS(
+      "The site has equal records from another file or batch, so these may be copies."),
 
   BEFORE_UPGRADE("An earlier release may have stored these records from another file."),
 

@@ -19,7 +19,6 @@ import org.muster.store.RecordHash;
 import org.muster.store.RecordHash.Fate;
 import org.muster.store.RecordHashes;
 import org.muster.store.RefusedException;
-import org.muster.store.Remark;
 import org.muster.store.SharedBatches;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
@@ -145,8 +144,7 @@ public final class RecordIntake {
       List<Row> rows = record.possibleRows();
       BatchPart part =
           parts.computeIfAbsent(
-              new Destination(record.table(), record.cut()),
-              _ -> new BatchPart());
+              new Destination(record.table(), record.cut()), _ -> new BatchPart());
       if (hash.fate() == Fate.SKIPPED) {
         outcome.setSkippedRows(outcome.getSkippedRows() + rows.size());
       } else if (hash.fate() == Fate.HELD && !rows.isEmpty()) {
@@ -209,7 +207,7 @@ public final class RecordIntake {
       BatchPart part = each.getValue();
       if (!part.rows.isEmpty() || !part.remarks.isEmpty()) {
         LogBatch batch =
- part.enter(each.getKey().table(), offer.origin(), transaction)
+            part.enter(each.getKey().table(), offer.origin(), transaction)
                 .withBookmark(waiting.isEmpty() ? null : waiting.removeLast());
         count(transaction.append(batch), outcome);
       } else if (!offer.ends()) {

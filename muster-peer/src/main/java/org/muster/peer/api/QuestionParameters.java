@@ -9,7 +9,8 @@ import com.google.common.primitives.Ints;
 import org.muster.sql.syntax.Lexeme;
 
 /**
- * Puts values in place of $1, $2 and so on. A text becomes a string literal, whose use gives it its type. A number or a boolean keeps its own.
+ * Puts values in place of $1, $2 and so on. A text becomes a string literal, whose use gives it its
+ * type. A number or a boolean keeps its own.
  */
 final class QuestionParameters {
   private QuestionParameters() {}

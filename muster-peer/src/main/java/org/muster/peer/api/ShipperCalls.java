@@ -74,7 +74,8 @@ public final class ShipperCalls {
             return () -> exchange.reply(refusal);
           }
           byte[] bytes = body.read();
-          Shipment shipment = new Shipment(bytes, sender, format, options, field, statuses.apply(format));
+          Shipment shipment =
+              new Shipment(bytes, sender, format, options, field, statuses.apply(format));
           if (shipment.hasTooManyRows()) {
             return () ->
                 exchange.reply(
@@ -88,7 +89,8 @@ public final class ShipperCalls {
                   store,
                   new RequestKey(
                       sender + Hashing.sha256().hashBytes(bytes),
-                      () -> Hashing.sha256().hashUnencodedChars(reading.toString())), key.isPresent());
+                      () -> Hashing.sha256().hashUnencodedChars(reading.toString())),
+                  key.isPresent());
           return reply(exchange, stored, shipment.malformed(), shipment.problems());
         };
     Replies.whenDone(exchange, logs.change(work), Runnable::run);
@@ -128,7 +130,8 @@ public final class ShipperCalls {
     }
     checkArgument(columns.isEmpty() || format.isTable(), "Only the format jsonl takes a map.");
     ZoneId zone = exchange.parameter("time_zone").map(ZoneId::of).orElse(ZoneId.systemDefault());
-    return new LineOptions(Clock.fixed(Instant.now(), zone), exchange.parameter("default_action").orElse(null))
+    return new LineOptions(
+            Clock.fixed(Instant.now(), zone), exchange.parameter("default_action").orElse(null))
         .withColumns(ColumnMapping.of(columns));
   }
 }

@@ -22,7 +22,10 @@ import org.muster.peer.postgres.wire.SqlError;
 import org.muster.peer.postgres.wire.SqlError.State;
 import org.muster.peer.postgres.wire.ValueType;
 
-/** A {@code COPY ... TO STDOUT}: its query, and the way in which it writes rows as text or CSV. Text is exact, and CSV is safe to open in a spreadsheet. */
+/**
+ * A {@code COPY ... TO STDOUT}: its query, and the way in which it writes rows as text or CSV. Text
+ * is exact, and CSV is safe to open in a spreadsheet.
+ */
 public final class CopyOut {
   private static final ImmutableSet<String> FILLERS = ImmutableSet.of("with", "(", ",", ")");
   private static final ImmutableMap<String, Boolean> TRUTHS =
@@ -31,7 +34,13 @@ public final class CopyOut {
   private static final ImmutableSet<String> VALUED =
       ImmutableSet.of("format", "delimiter", "null", "quote");
   private static final ImmutableSet<ValueType> NUMBERS =
-      Sets.immutableEnumSet(ValueType.SMALLINT, ValueType.INTEGER, ValueType.BIGINT, ValueType.REAL, ValueType.DOUBLE, ValueType.NUMERIC);
+      Sets.immutableEnumSet(
+          ValueType.SMALLINT,
+          ValueType.INTEGER,
+          ValueType.BIGINT,
+          ValueType.REAL,
+          ValueType.DOUBLE,
+          ValueType.NUMERIC);
 
   private final SqlText query;
   private final boolean isCsv;
