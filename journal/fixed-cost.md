@@ -37,6 +37,18 @@ Trains and coalescing cost up to 200 ms before a scan, as much again behind othe
 In a corner of 12 sites, that wait was 25 to 85 ms while cold peers saturated their machines, and mostly 5 to 20 once those were half busy; the flooded site stayed at 17 to 30. Their effect on the waits was not measured by itself.
 The simulator runs the trains of a slow pact, but it has no caches and no coalescing, so it shows their cost and none of their gain.
 
+## The result
+
+**The goal was half the cost, and it is missed.** These are three pairs of pacts, side by side, at 7 questions a second, in seconds 50 to 90. The measured site has a thin link, and so no roles.
+
+| ms for an answer | 3acf31bf | a32ddfea |
+| --- | --- | --- |
+| all but the engine's and the compilers' threads | 12.5, 11.4, 12.5 | 10.4, 9.4, 10.6 |
+| of which the loop | 6.9, 6.3, 6.6 | 5.8, 5.2, 5.5 |
+| wake-ups of all threads | 50, 48, 48 | 45, 45, 45 |
+
+That is 1.2 times cheaper, and includes [the new compiler options](optimising-the-kernels.md). These pacts were too quick for trains. Where trains run, their own factor of 1.27 would make it about 1.5.
+
 ## The trip to the witnesses
 
 A collector's batch is noted only when a question needs it, and that question's rows waited a round trip. With a batch every 10 s at each site, nearly every question of a large pact met such a site.
