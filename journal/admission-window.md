@@ -40,6 +40,7 @@ A site that serves eight a second is then in every answer of any flood, and a sl
 | Planning a question to see if it is a look-up is cheap | In a surge that was mostly turned away, planning took 22% of all CPU | A trial leaves the estimates out. The gain was not measured by itself |
 | After a miss, the presumption should follow the rate | In `simulate overload` the misses left a gap in the rate. The queue fell from 158 to 68, and its return to 130 failed the check on growth | It is lowered once in 15 s |
 | Late sites mean too many questions | Two starved peers of six cost a third of the questions a 429 (`TwoStarvedPeersTest`) | Starved sites do not count |
+| Any waiting query can be judged | Queries that had waited for sites to restart got a 429 as those came back (`RestartsTest`) | One that was set aside is not judged |
 | Releasing a needless successor is worth nothing | Without it, 118 of that burst's 200 fell behind, and not 60. One seed | It stays |
 
 ## Results

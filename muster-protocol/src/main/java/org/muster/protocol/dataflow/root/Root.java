@@ -107,7 +107,7 @@ final class Root implements Cancellable {
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
-  private boolean hasLeftQueue;
+  private Standing standing = Standing.IN_TIME;
   private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
@@ -344,16 +344,14 @@ final class Root implements Cancellable {
   }
 
   private boolean turnAwayIfHopeless() {
-    if (state != State.REDUCING) {
-      turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
+    if (state != State.REDUCING && standing != Standing.SET_ASIDE) {turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
           .ifPresent(this::turnAway);
     }
     return state == State.TURNED_AWAY;
   }
 
   private void leaveQueue(Standing how) {
-    if (!hasLeftQueue) {
-      hasLeftQueue = true;
+    if (standing == Standing.IN_TIME) {standing = how;
       groups.forEach(group -> group.leaveQueue(how, false));
     }
   }
