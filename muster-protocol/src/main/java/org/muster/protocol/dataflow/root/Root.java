@@ -344,14 +344,16 @@ final class Root implements Cancellable {
   }
 
   private boolean turnAwayIfHopeless() {
-    if (state != State.REDUCING && standing != Standing.SET_ASIDE) {turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
+    if (state != State.REDUCING && standing != Standing.SET_ASIDE) {
+      turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
           .ifPresent(this::turnAway);
     }
     return state == State.TURNED_AWAY;
   }
 
   private void leaveQueue(Standing how) {
-    if (standing == Standing.IN_TIME) {standing = how;
+    if (standing == Standing.IN_TIME) {
+      standing = how;
       groups.forEach(group -> group.leaveQueue(how, false));
     }
   }
