@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
@@ -21,6 +20,9 @@ import org.muster.engine.rows.Rows;
 final class AscendingRuns extends AbstractIterator<Rows> {
   private static final int CODES_IN_RANGE = 1 << 15;
   private static final int ROWS_IN_RANGE = 1 << 17;
+
+  /** So many are sorted in one piece as cheaply. */
+  private static final int FEW_ROWS = 1 << 15;
 
   private final Pages pages;
   private final Subnets leader;
@@ -48,26 +50,25 @@ final class AscendingRuns extends AbstractIterator<Rows> {
   }
 
   /**
-   * The rows in the order of some columns, if they have codes. Unless the first column that is no
-   * constant is the address by which they can be read, or its subnet, they are all sorted. Groups
-   * that are too many for that come by ranges anyway, which only packs less well.
+   * The rows in the order of some columns, if they have codes or are many. They must be sorted
+   * unless the first column that is no constant is the address by which they can be read, or its
+   * subnet.
    */
   static Optional<Iterator<Rows>> of(Pipeline pipeline, List<Integer> order, Resources resources) {
     if (!(pipeline.source() instanceof CodedSource source)) {
-      return Optional.empty();
+      return pipeline.source() instanceof Pipeline.Computed rows && rows.count() > FEW_ROWS
+          ? Optional.of(new SortedCodes(pipeline, Pages.of(pipeline, resources), order, resources))
+          : Optional.empty();
     }
     Pages pages = Pages.of(pipeline, resources);
-    Function<Subnets, Iterator<Rows>> byRanges =
-        leader -> new AscendingRuns(pipeline, pages, leader, resources);
     return order.stream()
         .map(pipeline.outputs()::get)
         .filter(output -> !output.hasLiteral())
         .findFirst()
         .flatMap(first -> Subnets.of(first, source))
         .filter(leader -> pages.sortedBy().equals(Optional.of(leader.column())))
-        .map(byRanges)
-        .or(() -> SortedCodes.of(pipeline, pages, order, resources))
-        .or(() -> pages.sortedBy().map(Subnets::ofOneAddress).map(byRanges));
+        .<Iterator<Rows>>map(leader -> new AscendingRuns(pipeline, pages, leader, resources))
+        .or(() -> Optional.of(new SortedCodes(pipeline, pages, order, resources)));
   }
 
   @Override

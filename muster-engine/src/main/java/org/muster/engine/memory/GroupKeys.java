@@ -1,8 +1,8 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,17 +58,26 @@ final class GroupKeys {
     this.source = source;
     this.pages = pages;
     this.interpreter = interpreter;
-    List<Expression> columnsFirst =
-        keys.stream().sorted(Comparator.comparing(key -> !key.hasColumn())).toList();
-    Optional<Expression> first =
-        columnsFirst.stream()
-            .filter(key -> pages.sortedBy().isPresent())
-            .filter(key -> subnetsOf(key).map(Subnets::column).equals(pages.sortedBy()))
-            .findFirst();
-    leader = first.flatMap(this::subnetsOf);
-    first.ifPresent(this::add);
-    columnsFirst.stream().filter(key -> !key.hasLiteral()).forEachOrdered(this::add);
-    keys.forEach(this::add);
+    List<Expression> columnsFirst = new ArrayList<>();
+    int columns = 0;
+    for (Expression key : keys) {
+      if (!key.hasLiteral()) {
+        columnsFirst.add(key.hasColumn() ? columns++ : columnsFirst.size(), key);
+      }
+    }
+    Optional<Subnets> found = Optional.empty();
+    for (int key = 0; found.isEmpty() && key < columnsFirst.size(); key++) {
+      found =
+          subnetsOf(columnsFirst.get(key))
+              .filter(subnets -> pages.sortedBy().equals(Optional.of(subnets.column())));
+      if (found.isPresent()) {
+        columnsFirst.addFirst(columnsFirst.remove(key));
+      }
+    }
+    leader = found;
+    for (Expression key : Iterables.concat(columnsFirst, keys)) {
+      add(key);
+    }
   }
 
   List<Part> parts() {
@@ -132,14 +141,19 @@ final class GroupKeys {
         .filter(ofParts -> groups.supports(List.of(ofParts)));
   }
 
-  private Optional<Expression> coded(Expression key) {
-    List<Expression> arguments = key.getCall().getArgumentsList();
-    if (key.getCall().getOperator() == Call.Operator.CASE
+  /** Whether it is a column of addresses where a condition holds, and otherwise NULL. */
+  static boolean isAddressOrNull(Expression expression, CodedSource source) {
+    List<Expression> arguments = expression.getCall().getArgumentsList();
+    return expression.getCall().getOperator() == Call.Operator.CASE
         && arguments.size() == 3
         && arguments.get(1).hasColumn()
-        && subnetsOf(arguments.get(1)).isPresent()
+        && source.isAddress(arguments.get(1).getColumn())
         && arguments.get(2).hasLiteral()
-        && arguments.get(2).getLiteral().equals(Literal.getDefaultInstance())) {
+        && arguments.get(2).getLiteral().equals(Literal.getDefaultInstance());
+  }
+
+  private Optional<Expression> coded(Expression key) {
+    if (source instanceof CodedSource coded && isAddressOrNull(key, coded)) {
       return Optional.of(addressOrNull(key));
     }
     return subnetsOf(key)

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,7 +17,7 @@ class RehearsalTest {
       throws IOException {
     Path scratch = Files.writeString(folder.resolve("rehearsal"), "not a store");
     try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
-      assertThat(Rehearsal.run(resources, scratch, Duration.ofDays(1)))
+      assertThat(Rehearsal.run(resources, scratch, Duration.ofDays(1), () -> false))
           .hasSameSizeAs(Rehearsal.questions())
           .allSatisfy(rows -> assertThat(rows.toStringUtf8()).startsWith("[["));
     }
@@ -23,10 +25,19 @@ class RehearsalTest {
   }
 
   @Test
+  void goesOnOnlyWhileThePeerIsIdle(@TempDir Path folder) throws IOException {
+    Iterator<Boolean> idle = List.of(true, true, false).iterator();
+    try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
+      assertThat(Rehearsal.run(resources, folder.resolve("rehearsal"), Duration.ZERO, idle::next))
+          .hasSize(2);
+    }
+  }
+
+  @Test
   void aFailureStopsNothing(@TempDir Path folder) throws IOException {
     Path underAFile = Files.createFile(folder.resolve("file")).resolve("rehearsal");
     try (SharedResources resources = new SharedResources(1, 1, folder.resolve("spill"))) {
-      assertThat(Rehearsal.run(resources, underAFile, Duration.ofDays(1))).isEmpty();
+      assertThat(Rehearsal.run(resources, underAFile, Duration.ofDays(1), () -> true)).isEmpty();
     }
   }
 }

@@ -15,7 +15,6 @@ import org.muster.core.query.Audience;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Layout;
 import org.muster.core.query.Manifest;
-import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
@@ -108,7 +107,7 @@ final class Root implements Cancellable {
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
-  private boolean hasLeftQueue;
+  private Standing standing = Standing.IN_TIME;
   private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
@@ -244,7 +243,7 @@ final class Root implements Cancellable {
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
   private void decide(Choice choice) {
     Optional<String> objection = choice.objection(query.getTerms());
-    turn.miss(choice.count(MissingSite.Reason.LATE)).ifPresent(this::leaveQueue);
+    turn.miss(choice.manifest().getMissingList()).ifPresent(this::leaveQueue);
     if (objection.isPresent()) {
       leaveQueue(Standing.SET_ASIDE);
 
@@ -345,7 +344,7 @@ final class Root implements Cancellable {
   }
 
   private boolean turnAwayIfHopeless() {
-    if (state != State.REDUCING) {
+    if (state != State.REDUCING && standing != Standing.SET_ASIDE) {
       turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
           .ifPresent(this::turnAway);
     }
@@ -353,8 +352,8 @@ final class Root implements Cancellable {
   }
 
   private void leaveQueue(Standing how) {
-    if (!hasLeftQueue) {
-      hasLeftQueue = true;
+    if (standing == Standing.IN_TIME) {
+      standing = how;
       groups.forEach(group -> group.leaveQueue(how, false));
     }
   }
