@@ -107,7 +107,7 @@ final class Root implements Cancellable {
   private @Nullable Choice answered;
 
   private long packingOverdueAt = Long.MAX_VALUE;
-  private boolean hasLeftQueue;
+  private Standing standing = Standing.IN_TIME;
   private boolean wantsBackup;
   private boolean hasToldWhoIsReached;
   private boolean ended;
@@ -344,7 +344,7 @@ final class Root implements Cancellable {
   }
 
   private boolean turnAwayIfHopeless() {
-    if (state != State.REDUCING) {
+    if (state != State.REDUCING && standing != Standing.SET_ASIDE) {
       turn.foreseenMiss(() -> groups.stream().mapToLong(GroupTracker::lateSites).sum())
           .ifPresent(this::turnAway);
     }
@@ -352,8 +352,8 @@ final class Root implements Cancellable {
   }
 
   private void leaveQueue(Standing how) {
-    if (!hasLeftQueue) {
-      hasLeftQueue = true;
+    if (standing == Standing.IN_TIME) {
+      standing = how;
       groups.forEach(group -> group.leaveQueue(how, false));
     }
   }
