@@ -16,6 +16,9 @@ No common shipper could feed a site: they send JSON, gzipped, with fixed headers
 | Skip each record whose hash is known | It loses a retried packet whose two lines fall in different batches |
 | **By the batch's content, and hold other repeats by their hashes** | Chosen. A shipper's own stamp is hashed with the line, so with one, only what is sent again is held |
 
+An independent tester shipped 60,000 records to a real peer, killed it at every ninth batch, and sent records again in batches of other sizes. By content alone, 98,096 rows were stored.
+With hashes, 60,000 were, and 32,246 repeats were held.
+
 A packed body is unpacked twice: once to count it, keeping nothing, and once to read it. Parsing and storing are one task of the ingest thread, so batches that wait stay in their files.
 
 **Patterns.** Each follower must know every followed file, or it may take one for its own rotation. Sharing a list that changes would let a follower judge one file by two different sets.
@@ -23,7 +26,7 @@ So all followers start again when the set changes, by the same path as after a c
 
 ## Speed
 
-One peer with the options that ship, on two cores of a busy machine, in one run. The figures are records for each second of the whole process's CPU. They are from before records were hashed, which costs a follower about a fifth of its time.
+One peer with the options that ship, on two cores of a busy machine, in one run. The figures are records for each second of the whole process's CPU. They are from before records were hashed. In one pair of runs with batches of 5,000, that took the rate from 41,000 to 29,000.
 
 | way in | records a second |
 | --- | --- |
