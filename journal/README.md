@@ -70,6 +70,12 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [one-electorate.md](one-electorate.md): readers and writers of an answer count the same 64 members
 - [signed-attendance.md](signed-attendance.md): a roll call that its coordinator cannot make up
 - [contribution-steps.md](contribution-steps.md): one class takes a contribution through its steps
+- [newly-silent-sites.md](newly-silent-sites.md): going on without a few newly silent sites
+- [admission-window.md](admission-window.md): one window on the pact's queue
+- [stepping-down.md](stepping-down.md): keeping roles from the sites that set the pace
+- [fixed-cost.md](fixed-cost.md): the cost of a question that reads nothing
+- [manifests-by-columns.md](manifests-by-columns.md): manifests by columns
+- [scopes.md](scopes.md): local questions, and questions for some sites
 
 **SQL and rows**
 - [sql-front-end.md](sql-front-end.md): why not Calcite
@@ -91,6 +97,12 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [the-largest-sites.md](the-largest-sites.md): why the largest sites fell back to their stores, a sketch for heavy groups, and joins on codes
 - [physical-plans.md](physical-plans.md): named rules plan a stage before it runs
 - [types-of-times-and-parameters.md](types-of-times-and-parameters.md): the binder types what five classes guessed
+- [sorted-minutes.md](sorted-minutes.md): how a site keeps and reads its recent logs
+- [grouping-by-ranges.md](grouping-by-ranges.md): grouping one range of sources at a time
+- [merging-kernels.md](merging-kernels.md): merging and reducing in ranges and slices
+- [joins-by-ranges.md](joins-by-ranges.md): joins in fixed memory
+- [leaving-duckdb.md](leaving-duckdb.md): sorts, windows, doubles and texts without DuckDB
+- [optimising-the-kernels.md](optimising-the-kernels.md): the optimising compiler, for the kernels alone
 
 **A real site**
 - [real-logs.md](real-logs.md): formats, following and collecting
@@ -119,6 +131,11 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [line-parsing-speed.md](line-parsing-speed.md): the firewall parsers keep their patterns, and run them less
 - [lines-in-doubt.md](lines-in-doubt.md): lines that are held and not guessed at
 - [memory-accounts.md](memory-accounts.md): one tree of accounts for a peer's memory
+- [undoing-and-replacing.md](undoing-and-replacing.md): undoing and replacing an import
+- [incident-policy.md](incident-policy.md): warnings, and a policy that lasts through an incident
+- [shippers.md](shippers.md): taking batches from log shippers
+- [watching-exporters.md](watching-exporters.md): watching each exporter
+- [reloading.md](reloading.md): reloading without a restart
 
 **Testing, and what it found**
 - [simulator.md](simulator.md), [simulator-findings.md](simulator-findings.md)

@@ -90,6 +90,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - **Known limit:** [A running total that follows a flow of no duration is taken for a new flow](flow-of-no-duration-counted-again.md)
 - **Known limit:** [A file that state format 2 imported is stored again if it now gives much later times](redated-file-of-format-2-stored-again.md)
 - **Known limit:** [A line without a year was stored again under another year](lines-in-another-year-stored-again.md)
+- **Known limit:** [A shipper's equal batches counted once, and its records twice if it cut them anew](shipped-records-counted-wrongly.md)
 - [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - [A blocklist that was cut or zeroed replaced the good one without a complaint](cut-blocklist-blocked-too-much.md)
 - [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
