@@ -35,6 +35,23 @@ fewer answers share it. The cause was not sought, nor that of the worst run. In 
 
 With a startup cache, 3acf31bf missed 48% here, which is near the script's 57% and far from the 18% above.
 
+## Following the bottleneck
+
+Each line is one run on a fresh virtual machine. *Stolen* is how long its processors waited for the host's, of about 5,000 s that they ran. That varies more than most changes gain,
+and probably explains the spread above. The new memory accounts do not: a flooded site alone spends as long in DuckDB at 3acf31bf, which did not count its fallbacks.
+
+| build | stolen, s | first 40 s missed | steady missed; p99 but heavy | CPU ms an answer: median, largest, flooded | slow machine busy | surge, answers/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 495066fc: sorted minutes, first kernels | 2,068 | 64% | 58% | 72, 86, 106 | 97% | 3.3 |
+| 7dbd1be0: one admission rule, no DuckDB in plans | 156 | 48% | none; 6.6 s | 29, 35, 58 | 92% | 7.4 |
+| efb679ad: more kernels, cheaper planning | 7 | 35% | none; 4.5 s | 22, 28, 44 | 75% | 9.0 |
+| 6ba42f26 on `held-out.sql`, with no rows checked | 876 | 68% | 8% | 27, 50, 40 | 96% | 7.3 |
+
+The first three had 60 answers checked, and none wrong. **The bottleneck has moved from the engine to what every site pays.** Of the median site's 22 ms, its own stage is about 5.
+The rest is [the loop, the audit log, compiling](fixed-cost.md) and roles, and twelve sites pay that on the slow machine. In the first 40 s everything costs twice as much.
+In the surge that machine stayed at 83%, while the flooded site got 0.34 of a core in two builds. So one worker's share of a contended machine may be the next limit, which was not tested.
+Most of the steady phase's lost coverage is one newcomer, which the roster named late, and restarted peers that were not ready.
+
 ## The reference
 
 | loading | 6 sites on 6 busy cores | 72 sites on 32 cores |

@@ -22,5 +22,6 @@ In the second it would be counted without a batch that a quorum had noted. Seed 
 
 **Test.** `RecoveryTest.aWitnessBehindACutLinkIsPassedEachNote`, both of whose cases fail without the fix. `aSiteThatWasCutOffWhileHalfOfItsWitnessesWereWipedCannotTell` runs the two histories.
 `ScenariosTest.aSiteWithAWholeDiskIsCountedAfterItsWitnessWasWiped` is seed 652, and still fails, as does 766. Seed 723 now passes, but only because its draws have shifted.
+`--seed 5 --sites 14` fails alike at 4f9326c2: four of 13 members lose their disks while an intact site restarts. Its notes were not traced.
 
 **Still open.** Run `muster site accept-loss` at that site. The simulator's operator does so only at a site that has lost its own disk (`LostNotes`).
