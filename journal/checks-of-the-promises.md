@@ -173,6 +173,28 @@ In the first run of seed 9173, two threads of the check changed its list of cuts
 All 16 breaches concern that site. An independent reader judged the record again with the cut in it. Nine breaches went, and the other seven are right reports that the site was missing at the end.
 Every answer was exact. The same seed was then run again with the check unchanged, which did not meet that race.
 
+## After the engine became kernels
+
+An independent tester ran seed 73519 once, at 6a08b9c0. Its four cores were never idle, since the suite and the fuzzers below shared them, so only 184 of 1,795 questions were answered.
+All of those were exact. 48 promises held, three broke, and 30 of 30 forgeries were caught. The promises on acknowledged batches after a loss of power, on catching up and on the audit log were not exercised.
+
+| broken | cause |
+| --- | --- |
+| Nine of 1,411 replies came over a second after the deadline | Taken to be starvation, which a quiet run has yet to confirm. Seven were of starting peers |
+| Three owed questions were refused | Starvation, which the check would have excused, but for [a wrong reason](bugs/refusal-called-relayed-sites-unreachable.md) |
+| 34 of 114 answers lacked the warning `masked` | The check wants it for every read of an address, and it now comes only with a comparison. Five only show addresses. The other 29 group or count them across sites, where masking can split a host in two |
+
+No wrong row was found in these ways either:
+
+| way | questions that agreed |
+| --- | --- |
+| Four real peers against PostgreSQL, at 6a08b9c0 and 7bd47efa, with up to 466,000 records: windows cut at microseconds, late rows, erasures, withdrawals, changed blocklists and networks, NULLs, IPv6, counters up to 2^63, a flood, and ingest throughout | 1,455. None of those, nor of 1,407 more in a stream, read a snapshot without an acknowledged batch |
+| `DifferentialTest`, from seed 735190, stopped in its last part | 6,000 |
+| The same from seed 835190, on an engine whose slices, ranges and minutes were cut to between 4 and 16 rows, so that small logs reach the paths of large ones | 3,000 |
+| On that engine, `EnginesAgreeTest` with seeds 83519 to 83521, `HintsTest` and `RewritesTest` | 712 passes, 927 hinted questions, and one pact |
+
+Five more questions to the real peers failed at the stated limit of 38 digits. Six were answered where PostgreSQL overflows, in a sum that they only counted.
+
 ## What held, at a cost
 
 - With ten of 31 sites down, 3 of 16 restarted sites were not ready within 30 s, although their disks were whole. They named the members whose word they awaited.

@@ -194,7 +194,7 @@ public final class Asking implements Cancellable {
   }
 
   /** The refusal for a query to which no root has replied. It may be called from any thread. */
-  public static Outcome.Refusal refusal(Roster roster, Terms terms, Predicate<String> isLinked) {
+  public static Outcome.Refusal refusal(Roster roster, Terms terms, Predicate<String> isReachable) {
     var refusal =
         Outcome.Refusal.newBuilder()
             .setMessage("No peer that could run the query replied by the deadline.");
@@ -207,7 +207,7 @@ public final class Asking implements Cancellable {
                     .addMissingBuilder()
                     .setSite(site)
                     .setReason(
-                        isLinked.test(site)
+                        isReachable.test(site)
                             ? MissingSite.Reason.LATE
                             : MissingSite.Reason.UNREACHABLE));
     return refusal.build();
@@ -406,6 +406,8 @@ public final class Asking implements Cancellable {
 
   private void giveUp() {
     var overlay = context.overlay();
+    Predicate<String> isReachable =
+        site -> site.equals(context.self()) || overlay.detector().isReachable(site);
     finish(
         unconfirmed.values().stream()
             .findFirst()
@@ -416,7 +418,7 @@ public final class Asking implements Cancellable {
                     Outcome.newBuilder()
                         .setRefusal(
                             refusal(
-                                overlay.roster(), query.getTerms(), overlay.detector()::isLinked))
+                                overlay.roster(), query.getTerms(), isReachable))
                         .build()));
   }
 
