@@ -416,9 +416,7 @@ public final class Asking implements Cancellable {
             .orElseGet(
                 () ->
                     Outcome.newBuilder()
-                        .setRefusal(
-                            refusal(
-                                overlay.roster(), query.getTerms(), isReachable))
+                        .setRefusal(refusal(overlay.roster(), query.getTerms(), isReachable))
                         .build()));
   }
 
