@@ -191,8 +191,8 @@ No wrong row was found in these ways either:
 | Four real peers against PostgreSQL, at 6a08b9c0 and 7bd47efa, with up to 466,000 records: windows cut at microseconds, late rows, erasures, withdrawals, changed blocklists and networks, NULLs, IPv6, counters up to 2^63, a flood, and ingest throughout | 1,455. None of those, nor of 1,407 more in a stream, read a snapshot without an acknowledged batch |
 | `DifferentialTest`, from seed 735190, stopped in its last part | 6,000 |
 | The same from seed 835190, on an engine whose slices, ranges and minutes were cut to between 4 and 16 rows, so that small logs reach the paths of large ones | 3,000 |
-| On that engine, `EnginesAgreeTest` with seeds 83519 to 83521, `HintsTest` and `RewritesTest` | 712 passes, 925 questions, and one pact |
-| `EnginesAgreeTest` on the real engine, with seed 73519 | 248 passes |
+| On that engine, `EnginesAgreeTest` with seeds 83519 to 83521, `HintsTest` and `RewritesTest` | 653 passes, 925 questions, and one pact |
+| `EnginesAgreeTest` on the real engine, with seed 73519 | 223 passes |
 
 Five more questions to the real peers failed at the stated limit of 38 digits. Six were answered where PostgreSQL overflows, in a sum that they only counted.
 
