@@ -333,3 +333,4 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [A spot check among busy members dials the whole pact](large-pact-dialled-itself-to-a-standstill.md)
 - [A site called itself overloaded during a pause of its queue](forecast-judged-a-queue-by-a-pause.md)
 - [The request that filled a train could not be cancelled](last-seat-of-a-train-was-not-cancelled.md)
+- [A refusal called the asked site itself, and relayed ones, unreachable](refusal-called-relayed-sites-unreachable.md)

@@ -88,12 +88,12 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
     }
     return List.of(
         "-XX:CompilerDirectivesFile=" + directives,
-        // The JVM says that it has read them, which must not go among the peer's own output.
-        "-XX:+DisplayVMOutputToStderr",
+        // Otherwise the JVM announces them at every start. This also hides why a full heap ends it.
+        "-XX:-DisplayVMOutput",
+        "-XX:OnOutOfMemoryError=echo Terminating due to java.lang.OutOfMemoryError",
         // The quick compiler's profiling code is slow, so the interpreter profiles instead, from a
         // hundredth of tier 3's thresholds on. A method reaches tier 4's thresholds first, and if
-        // it
-        // is excluded there it gets the quick compiler's plain code.
+        // it is excluded there it gets the quick compiler's plain code.
         "-XX:Tier0ProfilingStartPercentage=1",
         "-XX:Tier3InvocationThreshold=1500",
         "-XX:Tier3MinInvocationThreshold=1500",

@@ -12,9 +12,9 @@ import org.muster.protocol.recovery.NoteRequest;
 import org.muster.testkit.world.Network;
 
 /**
- * Finds the sites that have lost their disks together with a quorum of their witnesses. It goes by
- * the notes that the network has delivered and the disks that were struck, and not by what any peer
- * believes.
+ * Finds the sites that have lost their disks, or restarted, while a quorum of their witnesses had
+ * lost theirs. It goes by the notes that the network has delivered and the disks that were struck,
+ * and not by what any peer believes.
  */
 final class LostNotes implements Network.Observer {
   private static final class Trace {
@@ -28,6 +28,11 @@ final class LostNotes implements Network.Observer {
 
     /** It lasts until a later run is intact, or it would excuse any later wait. */
     boolean wasLostWithAQuorum;
+
+    boolean hasForgetfulQuorum() {
+      long lost = latest.getWitnessesList().stream().filter(forgetful::contains).count();
+      return 2 * lost >= latest.getWitnessesCount();
+    }
   }
 
   private final Map<String, Trace> traces = new HashMap<>();
@@ -51,6 +56,11 @@ final class LostNotes implements Network.Observer {
 
   private void noted(String site, String witness, Note note) {
     Trace trace = traces.computeIfAbsent(site, _ -> new Trace());
+    // After a restart, a whole disk looks like an image that lacks what that quorum had noted.
+    trace.wasLostWithAQuorum |=
+        note.getRun() != trace.latest.getRun()
+            && trace.latest.getWitnessesCount() > 0
+            && trace.hasForgetfulQuorum();
     trace.hasLostItsDisk &= note.getRun() == trace.latest.getRun();
     trace.wasLostWithAQuorum &= trace.hasLostItsDisk || note.getRecovering();
     trace.latest = note;
@@ -62,11 +72,19 @@ final class LostNotes implements Network.Observer {
         (site, trace) -> {
           trace.hasLostItsDisk |= site.equals(loser);
           trace.forgetful.add(Member.idOf(loser));
-          long lost =
-              trace.latest.getWitnessesList().stream().filter(trace.forgetful::contains).count();
-          trace.wasLostWithAQuorum |=
-              trace.hasLostItsDisk && 2 * lost >= trace.latest.getWitnessesCount();
+          trace.wasLostWithAQuorum |= trace.hasLostItsDisk && trace.hasForgetfulQuorum();
         });
+  }
+
+  /**
+   * A site that has noted nothing since it lost its disk cannot tell at a start whether it has lost
+   * that again. So it cannot vouch for the notes that it took in between.
+   */
+  void starts(String site) {
+    Trace own = traces.get(site);
+    if (own != null && own.hasLostItsDisk) {
+      diskWasLost(site);
+    }
   }
 
   boolean wasLostWithAQuorum(String site) {

@@ -212,6 +212,7 @@ public final class Site {
   }
 
   void start() {
+    pact.lostNotes().starts(name());
     start(pact.keys().roster());
     if (isAlone() && !destroyed) {
       stack().membership().openPact();

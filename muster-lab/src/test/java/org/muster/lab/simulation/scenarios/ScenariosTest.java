@@ -37,8 +37,7 @@ class ScenariosTest {
   }
 
   @Test
-  @ExpectedFailure("intact-site-recovers-after-its-witnesses-are-wiped")
-  void aSiteWithAWholeDiskIsCountedAfterItsWitnessWasWiped() {
+  void aSiteWhoseWitnessWasWipedIsCountedOnceItsOperatorAccepts() {
     assertThat(Scenario.MIXED.run(Setup.of(652), _ -> {}).answers()).isPositive();
   }
 
