@@ -285,7 +285,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - **Known limit:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
 - **Known limit:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Open:** [Newcomers and wiped sites can wait for each other when the founders are gone](newcomers-and-wiped-sites-wait-for-each-other.md)
-- **Open:** [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
+- **Known limit:** [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
 - [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
 - [Peers that kept stalling for over two seconds did not count as starved](long-stalls-were-no-starvation.md)

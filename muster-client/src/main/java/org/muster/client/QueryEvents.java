@@ -79,6 +79,11 @@ final class QueryEvents implements Flow.Subscriber<List<ByteBuffer>> {
   @Override
   public void onError(Throwable trouble) {}
 
+  /** A plain error has no newline. */
   @Override
-  public void onComplete() {}
+  public void onComplete() {
+    if (openLine.size() > 0) {
+      read(openLine.toString(UTF_8));
+    }
+  }
 }
