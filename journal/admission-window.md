@@ -77,3 +77,12 @@ In that last run the slowest answer took 18.1 s, and two of the 192 analysts' qu
 - The window grows with what has been served. So 600 questions that reach a fast idle pact over a few seconds get some 429s, although all could have been answered.
 - A pact that is far too slow, and whose clients draw a new question after each 429, passes its look-ups in bunches.
 - A site that replies now and then, but serves less than the steady load, makes every answer wait for 17 s.
+
+## What the tests no longer demand
+
+An independent reader found the successors of `FloodRuleTest` and `ForecastTest` less strict. These cases have not been ported.
+
+- A flood's waits stay under 12 s, and 58 of 60 of the rate is kept from its start. It is now 45 of 50, after 35 s.
+- Floods after heavy use, in cells of three, at 100 answers a second, seen only by others, or on a pact that is known to be slow.
+- No needless 429 after a flood, after a query that never ends, at 11 a second, with answers in batches, or in the recorded warm-ups.
+- Sixty clean seconds after a flood, which are now 20. No 429 of a burst is late, where now only the median counts.

@@ -24,9 +24,12 @@ In the second it would be counted without a batch that a quorum had noted. Seed 
 `ScenariosTest.aSiteWhoseWitnessWasWipedIsCountedOnceItsOperatorAccepts` is seed 652.
 
 **The simulator's check was changed**, since it demanded what no peer can do. Its operator accepted a loss only at a site that had lost its own disk. It now does so too at one that restarted
-while half of its witnesses had lost theirs since its last note (`LostNotes`). That covers seeds 652 and 766, and seed 5 at 14 sites.
+while half of its witnesses had lost theirs since its last note, and nobody has a note of its last batch (`LostNotes`). That covers seed 652, and seed 5 at 14 sites.
+Seeds 723 and 766 now pass under either check, since their draws have shifted.
 
 Seed 29 then failed with only three such witnesses. A fourth had been wiped, had taken new notes, and crashed before it had ended its own check. Nobody had heard from that run, so it could not tell its disk from a copy that was
 made early in it, and vouched for nothing. The check now counts such a restart as a further loss of that witness's notes.
+
+An independent reader found that the first form of both rules excused too much, and tightened them. That reader holds the first wait to be unavoidable, but the second only cautious, since images of idle witnesses are believed elsewhere.
 
 **What is left.** Run `muster site accept-loss` at the site that waits.

@@ -29,6 +29,11 @@ final class LostNotes implements Network.Observer {
     /** It lasts until a later run is intact, or it would excuse any later wait. */
     boolean wasLostWithAQuorum;
 
+    /** The members that still have a note of the latest batch. */
+    final Set<String> holders = new HashSet<>();
+
+    long sequenceAtStart;
+
     boolean hasForgetfulQuorum() {
       long lost = latest.getWitnessesList().stream().filter(forgetful::contains).count();
       return 2 * lost >= latest.getWitnessesCount();
@@ -60,7 +65,12 @@ final class LostNotes implements Network.Observer {
     trace.wasLostWithAQuorum |=
         note.getRun() != trace.latest.getRun()
             && trace.latest.getWitnessesCount() > 0
+            && (trace.holders.isEmpty() || trace.sequenceAtStart > trace.latest.getSequence())
             && trace.hasForgetfulQuorum();
+    if (note.getSequence() != trace.latest.getSequence()) {
+      trace.holders.clear();
+    }
+    trace.holders.add(witness);
     trace.hasLostItsDisk &= note.getRun() == trace.latest.getRun();
     trace.wasLostWithAQuorum &= trace.hasLostItsDisk || note.getRecovering();
     trace.latest = note;
@@ -71,6 +81,7 @@ final class LostNotes implements Network.Observer {
     traces.forEach(
         (site, trace) -> {
           trace.hasLostItsDisk |= site.equals(loser);
+          trace.holders.remove(loser);
           trace.forgetful.add(Member.idOf(loser));
           trace.wasLostWithAQuorum |= trace.hasLostItsDisk && trace.hasForgetfulQuorum();
         });
@@ -80,9 +91,13 @@ final class LostNotes implements Network.Observer {
    * A site that has noted nothing since it lost its disk cannot tell at a start whether it has lost
    * that again. So it cannot vouch for the notes that it took in between.
    */
-  void starts(String site) {
+  void starts(String site, long sequence, boolean wasChecking) {
     Trace own = traces.get(site);
-    if (own != null && own.hasLostItsDisk) {
+    if (own == null) {
+      return;
+    }
+    own.sequenceAtStart = sequence;
+    if (own.hasLostItsDisk && wasChecking) {
       diskWasLost(site);
     }
   }

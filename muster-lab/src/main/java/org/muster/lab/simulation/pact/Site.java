@@ -212,7 +212,8 @@ public final class Site {
   }
 
   void start() {
-    pact.lostNotes().starts(name());
+    boolean wasChecking = process != null && stack().recovery().standing() == Standing.CHECKING;
+    pact.lostNotes().starts(name(), model.newest().sequence(), wasChecking);
     start(pact.keys().roster());
     if (isAlone() && !destroyed) {
       stack().membership().openPact();

@@ -37,6 +37,20 @@ class LostNotesTest {
     assertThat(notes.wasLostWithAQuorum(SITE)).isFalse();
   }
 
+  @Test
+  void aRestartExcusesASiteOnlyIfNobodyHasItsLastBatch() {
+    announce(1, false);
+    List.of("a", "b").forEach(notes::diskWasLost);
+    notes.starts(SITE, 0, false);
+    announce(2, true);
+    assertThat(notes.wasLostWithAQuorum(SITE)).isFalse();
+
+    List.of("a", "b").forEach(notes::diskWasLost);
+    notes.starts(SITE, 1, false);
+    announce(3, true);
+    assertThat(notes.wasLostWithAQuorum(SITE)).isTrue();
+  }
+
   private void announce(long run, boolean recovering) {
     Note.Builder note = Note.newBuilder().setRun(run).setRecovering(recovering);
     WITNESSES.forEach(witness -> note.addWitnesses(Member.idOf(witness)));
