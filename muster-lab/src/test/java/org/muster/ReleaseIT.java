@@ -96,7 +96,7 @@ class ReleaseIT {
             "MUSTER_MEMORY",
             "2g",
             "MUSTER_JAVA_OPTIONS",
-            "-XX:AOTMode=on -XX:+PrintCommandLineFlags");
+            "-XX:AOTMode=on -XX:+DisplayVMOutput -XX:+PrintCommandLineFlags");
     assertThat(run(given, "peer", "--help")).isZero();
     assertThat(folder.resolve("output"))
         .content()
