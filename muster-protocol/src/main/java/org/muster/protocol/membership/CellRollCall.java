@@ -1,5 +1,6 @@
 package org.muster.protocol.membership;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,7 @@ final class CellRollCall {
 
   /**
    * The pause after a round in which a large cell had to store records. It lets sites that join at
-   * the same time share a few rounds.
+   * the same time share a few rounds. A cell whose members have nearly all joined needs none.
    */
   private static final long CELL_REST_MILLIS = 2_000;
 
@@ -71,17 +72,23 @@ final class CellRollCall {
     for (Member member : new Cells(overlay.roster(), cell.bits()).members(cell.number())) {
       parties.add(new Candidates(List.of(member).iterator(), request));
     }
+    boolean isLarge = parties.size() >= RollCallRequests.FAIR_SAMPLE;
+    Predicate<AttendanceOrBuilder> isAmple =
+        attendance ->
+            isLarge
+                && AttendanceProof.isWantedBy(request)
+                && attendance.getEstablishedCount() >= ScatterGather.AMPLE_SHARE * parties.size();
     Consumer<Attendance> report =
         attendance -> {
           Attendance signed =
               AttendanceProof.bundle(attendance, AttendanceProof.challengesOf(waiters), request);
           waiters.forEach(waiter -> waiter.responder().reply(signed));
-          if (parties.size() < RollCallRequests.FAIR_SAMPLE || request.getRecordsCount() == 0) {
+          if (!isLarge || request.getRecordsCount() == 0 || isAmple.test(attendance)) {
             finished.run();
           } else {
             overlay.loop().schedule(CELL_REST_MILLIS, finished);
           }
         };
-    requests.gathering(CALL_MEMBER, report).start(parties, CELL_PATIENCE);
+    requests.gathering(CALL_MEMBER, isAmple, report).start(parties, CELL_PATIENCE);
   }
 }

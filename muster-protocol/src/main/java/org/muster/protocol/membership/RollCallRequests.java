@@ -1,5 +1,6 @@
 package org.muster.protocol.membership;
 
+import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -48,8 +49,8 @@ final class RollCallRequests {
   }
 
   ScatterGather gathering(
-      Procedure<RollCallRequest, Attendance> procedure, Consumer<Attendance> report) {
-    return new ScatterGather(overlay, gossip, procedure, this::noteOverdue, report);
+      Procedure<RollCallRequest, Attendance> procedure, Predicate<AttendanceOrBuilder> isAmple, Consumer<Attendance> report) {
+    return new ScatterGather(overlay, gossip, procedure, this::noteOverdue, isAmple, report);
   }
 
   /**
