@@ -53,12 +53,14 @@ public final class Dht {
   private final Overlay overlay;
   private final Reputation reputation;
   private final Audience audience;
+  private final long startedAt;
 
   public Dht(Overlay overlay, Reputation reputation) {
-    this(overlay, reputation, Audience.ALL);
+    this(overlay, reputation, Audience.ALL, overlay.loop().now());
   }
 
-  private Dht(Overlay overlay, Reputation reputation, Audience audience) {
+  private Dht(Overlay overlay, Reputation reputation, Audience audience, long startedAt) {
+    this.startedAt = startedAt;
     this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
@@ -71,7 +73,7 @@ public final class Dht {
 
   /** The table as one query uses it: only the members that it addresses own keys, or relay. */
   public Dht confinedTo(Query query) {
-    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
+    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query), startedAt) : this;
   }
 
   /** Whether the only known way to the site is through a member that may not relay. */
@@ -164,17 +166,22 @@ public final class Dht {
     boolean hasSteppedDown = reputation.hasSteppedDown().test(site);
     boolean isBehind = reputation.isBehind().test(site);
     boolean isSpared = hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL;
+    boolean hasJustArrived = detector.hasJustArrived(site, WARMING_UP_MILLIS);
+    // To a peer that has just started, all others seem to have.
+    boolean isSenior = overlay.loop().now() - startedAt > 2 * WARMING_UP_MILLIS;
     boolean[] drawbacks = {
       reputation.isMute().test(site),
       member.filter(Member::outboundOnly).isPresent(),
       member.filter(Cells::isFast).isEmpty(),
       overlay.links().isStarved(site),
       isSpared && (isBehind || cells.count() <= FEW_CELLS),
+      // With so many roles, some holder has always just started, and would take seconds.
+      hasJustArrived && isSenior && cells.count() > FEW_CELLS,
       // It would have to dial every other cell.
       member.filter(holders::contains).isEmpty(),
       isSpared,
       !site.equals(overlay.self()) && !detector.isLinked(site),
-      hasSteppedDown || isBehind || detector.hasJustArrived(site, WARMING_UP_MILLIS)
+      hasSteppedDown || isBehind || hasJustArrived
     };
     int penalty = 0;
     for (boolean applies : drawbacks) {
