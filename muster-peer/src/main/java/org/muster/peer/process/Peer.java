@@ -2,6 +2,7 @@ package org.muster.peer.process;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import java.lang.management.ManagementFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
@@ -149,6 +150,7 @@ final class Peer implements Closeable {
       checkClientPorts();
       ProtocolStack stack = protocol(identity, transport, policy(identity, ledger));
       stack.keepReceiptsWith(ledger::sealed);
+      stack.noteUptime(ManagementFactory.getRuntimeMXBean().getUptime());
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       StatisticsCache statistics =
           closer.register(

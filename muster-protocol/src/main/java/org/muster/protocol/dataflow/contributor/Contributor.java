@@ -47,6 +47,9 @@ public final class Contributor {
   /** Jobs that wait this long for a processor show that others want it. */
   private static final long CONTENDED_MILLIS = 5;
 
+  /** For so long after its start, a large pact need not wait for this site. */
+  private static final long WARMING_UP_MILLIS = 15_000;
+
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
   /** A contribution that is being computed, or is kept. */
@@ -76,11 +79,13 @@ public final class Contributor {
   private final Pacing pacing;
 
   private final MemoryAccount kept;
+  private long warmAt;
   private IntConsumer counter = _ -> {};
 
   public Contributor(Context context, Witnesses witnesses) {
     this.witnesses = witnesses;
     this.context = context;
+    this.warmAt = context.loop().now() + WARMING_UP_MILLIS;
     this.entries = new SoftTable<>(context.loop(), this::drop);
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
@@ -99,12 +104,20 @@ public final class Contributor {
     counter = bytes;
   }
 
+  /** Says for how long the process has run already, which counts towards its warming up. */
+  public void noteUptime(long millis) {
+    warmAt = context.loop().now() - millis + WARMING_UP_MILLIS;
+  }
+
   public int size() {
     return entries.size();
   }
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+    if (request.getTellIfWarmingUp() && context.loop().now() < warmAt) {
+      responder.report(ContributeReply.newBuilder().setWarmingUp(true).build());
+    }
     trains.coalesceEventsFor(RELAXED_MILLIS);
     if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
       // Other sites' replies wait for trains too, and probing for each would cost what trains save.

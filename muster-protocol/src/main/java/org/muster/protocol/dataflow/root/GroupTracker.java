@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.root;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.ToIntFunction;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -159,11 +160,20 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return put.isSeeking() || attempts.values().stream().anyMatch(this::mayGiveMore);
   }
 
-  /** How many sites have just fallen silent, if the group awaits only those; otherwise 0. */
+  /** How many sites have just fallen silent; 0 if the group awaits any that it must have. */
   int newlySilent() {
+    return countInBest(AggregateReport::getNewlySilent);
+  }
+
+  /** The same for the sites that are warming up. */
+  int warmingUp() {
+    return countInBest(AggregateReport::getWarmingUp);
+  }
+
+  private int countInBest(ToIntFunction<AggregateReport> count) {
     return best()
         .filter(attempt -> !isAsker(attempt))
-        .map(attempt -> Math.max(0, attempt.report.getNewlySilent()))
+        .map(attempt -> Math.max(0, count.applyAsInt(attempt.report)))
         .orElse(0);
   }
 

@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import org.muster.protocol.dataflow.wire.FewSites;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -75,13 +75,6 @@ final class Root implements Cancellable {
    * one that is cut off.
    */
   private static final double CUT_OFF_SHARE = 0.75;
-
-  /**
-   * The root goes on without newly silent sites if they are at most this share of the sealed ones.
-   * In a large pact some site has always just stalled. When many are silent, a busy machine is the
-   * likelier cause, and in a small pact each site matters more.
-   */
-  private static final double FEW_SILENT = 0.003;
 
   /** Packing may always take this long before the root asks for a backup. */
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
@@ -228,18 +221,24 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
 
-  private boolean awaitsOnlyAFewSilentSites() {
-    IntSummaryStatistics silent =
-        groups.stream()
-            .filter(GroupTracker::isAwaited)
-            .mapToInt(GroupTracker::newlySilent)
-            .summaryStatistics();
-    return silent.getMin() > 0 && silent.getSum() <= FEW_SILENT * sitesOf(offers());
+  private boolean awaitsOnlyAFewSites() {
+    long silent = 0;
+    long warmingUp = 0;
+    for (GroupTracker group : groups) {
+      if (group.isAwaited()) {
+        if (group.newlySilent() == 0 && group.warmingUp() == 0) {
+          return false;
+        }
+        silent += group.newlySilent();
+        warmingUp += group.warmingUp();
+      }
+    }
+    return Math.max(silent, warmingUp) <= FewSites.among(sitesOf(offers()));
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */

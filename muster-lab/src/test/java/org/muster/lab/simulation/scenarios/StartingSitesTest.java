@@ -1,0 +1,98 @@
+package org.muster.lab.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.muster.core.query.MissingSite;
+import org.muster.core.query.Terms;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Faults.Outage;
+import org.muster.lab.simulation.pact.Reply;
+import org.muster.lab.simulation.pact.Site;
+
+/** A pact of 400, in which one site is "a few in a thousand". The tests share it, to save time. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class StartingSitesTest {
+  private static final long COLD_JOB_MILLIS = 3_000;
+
+  private final Trial trial = new Run(Setup.of(1), _ -> {}, false).found(400, 0.01, 1);
+  private final List<Site> sites = trial.pact.sites();
+
+  @BeforeEach
+  void letAllSitesWarmUp() {
+    sites.forEach(site -> site.model().delayEachJob(0));
+    trial.world.runFor(31_000);
+  }
+
+  @Test
+  void aSlowSiteIsAwaitedFromFifteenSecondsAfterItsStart() {
+    Site site = sites.get(100);
+    long startedAt = restartCold(List.of(site));
+
+    assertThat(missing(Trial.TERMS)).containsExactly(site.name());
+
+    trial.world.runFor(startedAt + 15_000 - trial.world.now());
+    assertThat(missing(Trial.TERMS)).isEmpty();
+  }
+
+  @Test
+  void aStartingSiteIsAwaitedIfTheTermsNeedIt() {
+    Site site = sites.get(150);
+    restartCold(List.of(site));
+
+    assertThat(missing(Trial.TERMS.toBuilder().addRequireSites(site.name()).build())).isEmpty();
+  }
+
+  @Test
+  void noMoreThanAFewStartingSitesAreLeftOut() {
+    restartCold(sites.subList(200, 205));
+
+    assertThat(missing(Trial.TERMS)).hasSizeLessThanOrEqualTo(1);
+  }
+
+  /** Returns the time of their start, once they are ready. */
+  private long restartCold(List<Site> restarted) {
+    long startedAt = trial.world.now();
+    for (Site site : restarted) {
+      trial.faults.strike(site, Outage.CRASH).cancel();
+      site.model().delayEachJob(COLD_JOB_MILLIS);
+    }
+    restarted.forEach(this::awaitReady);
+    return startedAt;
+  }
+
+  @Test
+  void aNewcomerDoesNotWaitForMembersWhoseDisksHaveStalled() {
+    Trial own = Crowd.found(new Run(Setup.of(1).withSites(94), _ -> {}, false));
+    own.world.runFor(10_000);
+    own.pact.sites().getLast().host().loop().stallDisk();
+    own.pact.admit();
+    own.world.runFor(1_000);
+    long startedAt = own.world.now();
+
+    Site second = own.pact.admit();
+    own.world.runUntil(30_000, () -> isReady(second));
+
+    assertThat(own.world.now() - startedAt).isLessThan(1);
+  }
+
+  private void awaitReady(Site site) {
+    trial.world.runUntil(10_000, () -> isReady(site));
+  }
+
+  private static boolean isReady(Site site) {
+    return site.condition().equals("READY, INTACT");
+  }
+
+  private List<String> missing(Terms terms) {
+    List<Reply> replies = new ArrayList<>();
+    trial.clients.ask(sites.getFirst(), Shape.HISTOGRAM, terms, replies::add);
+    trial.awaitReplies();
+    return ((Reply.Answered) replies.getFirst())
+        .answer().missing().stream().map(MissingSite::getSite).toList();
+  }
+}
