@@ -53,14 +53,12 @@ public final class Dht {
   private final Overlay overlay;
   private final Reputation reputation;
   private final Audience audience;
-  private final long startedAt;
 
   public Dht(Overlay overlay, Reputation reputation) {
-    this(overlay, reputation, Audience.ALL, overlay.loop().now());
+    this(overlay, reputation, Audience.ALL);
   }
 
-  private Dht(Overlay overlay, Reputation reputation, Audience audience, long startedAt) {
-    this.startedAt = startedAt;
+  private Dht(Overlay overlay, Reputation reputation, Audience audience) {
     this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
@@ -73,7 +71,7 @@ public final class Dht {
 
   /** The table as one query uses it: only the members that it addresses own keys, or relay. */
   public Dht confinedTo(Query query) {
-    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query), startedAt) : this;
+    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query)) : this;
   }
 
   /** Whether the only known way to the site is through a member that may not relay. */
@@ -168,7 +166,7 @@ public final class Dht {
     boolean isSpared = hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL;
     boolean hasJustArrived = detector.hasJustArrived(site, WARMING_UP_MILLIS);
     // To a peer that has just started, all others seem to have.
-    boolean isSenior = overlay.loop().now() - startedAt > 2 * WARMING_UP_MILLIS;
+    boolean isSenior = overlay.ageMillis() > 2 * WARMING_UP_MILLIS;
     boolean[] drawbacks = {
       reputation.isMute().test(site),
       member.filter(Member::outboundOnly).isPresent(),

@@ -38,6 +38,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
   private final Map<Holder, Round> rounds = new HashMap<>();
   private @Nullable Holder chosen;
   private long roundBeganAt;
+  private long reportedAt = Long.MAX_VALUE;
 
   /**
    * @param isReducer whether a site is the reducer of any of the layout's partitions
@@ -84,6 +85,11 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
 
   boolean isAt(String site) {
     return chosen != null && chosen.site().equals(site);
+  }
+
+  /** The greatest long if no reducer has reported yet. */
+  long reportedAt() {
+    return reportedAt;
   }
 
   ReduceReport reportOf(Holder holder) {
@@ -164,6 +170,7 @@ final class PartitionTracker implements Role, Put.Listener<ReduceRequest, Reduce
                     || (step.getAttestation().getPartition() == partition
                         && attestations.isSignedBy(holder.site(), job.query(), step)))) {
       reports.put(holder, report);
+      reportedAt = job.now();
       job.reviewSoon();
     } else {
       dismiss(holder, "it reported a step that it has not signed");

@@ -95,6 +95,7 @@ final class Root implements Cancellable {
   private final Speculation forReducers;
   private final VanishedSites vanished;
   private final Turn turn;
+  private final SlowPassLog log;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
   private @Nullable Shuffle shuffle;
@@ -126,6 +127,7 @@ final class Root implements Cancellable {
     this.askersRoster = request.getRosterSummaryList();
     this.forAggregators = new Speculation(job, timetable.replyBy());
     this.turn = new Turn(job, timetable);
+    this.log = new SlowPassLog(job);
     this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
   }
@@ -232,6 +234,7 @@ final class Root implements Cancellable {
     for (GroupTracker group : groups) {
       if (group.isAwaited()) {
         if (group.newlySilent() == 0 && group.warmingUp() == 0) {
+          log.awaits(group);
           return false;
         }
         silent += group.newlySilent();
@@ -264,6 +267,7 @@ final class Root implements Cancellable {
         job.reviewSoon();
       } else {
         shuffle.run(choice);
+        log.roundStarted();
         state = shuffle.isUnderWay() ? State.REDUCING : State.COLLECTING;
       }
     }
@@ -426,6 +430,7 @@ final class Root implements Cancellable {
     if (!ended) {
       cancel();
       report.accept(outcome);
+      log.ended(Optional.ofNullable(shuffle));
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.muster.protocol.dataflow.root;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +66,20 @@ final class Shuffle {
 
   boolean hasBegun() {
     return !rounds.isEmpty();
+  }
+
+  int roundsStarted() {
+    return rounds.size();
+  }
+
+  /** The reducer that reported last, but for the first partition's, which waits for all others. */
+  List<String> lastReducer() {
+    return partitions.stream()
+        .skip(1)
+        .filter(_ -> hasBegun())
+        .max(Comparator.comparingLong(PartitionTracker::reportedAt))
+        .map(PartitionTracker::workers)
+        .orElse(List.of());
   }
 
   /** Whether the newest round should finish with no more help. */
