@@ -110,7 +110,7 @@ final class ContributionTracker implements Cancellable {
 
     this.job = job;
     this.group = order.getGroup();
-    this.isLargePact = FewSites.among(job.context().overlay().roster().members().size()) > 0;
+    this.isLargePact = FewSites.isLarge(job.context().overlay().roster());
     this.request =
         ContributeRequest.newBuilder()
             .setQuery(order.getQuery())

@@ -1,6 +1,7 @@
 package org.muster.protocol.dataflow.contributor;
 
 import com.google.protobuf.ByteString;
+import org.muster.protocol.dataflow.wire.FewSites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,6 +51,9 @@ public final class Contributor {
   /** For so long after its start, a large pact need not wait for this site. */
   private static final long WARMING_UP_MILLIS = 15_000;
 
+  /** A large pact's queries take this long with no queue, and batching would only add to that. */
+  private static final long LARGE_PACT_MILLIS = 2_000;
+
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
   /** A contribution that is being computed, or is kept. */
@@ -93,7 +97,7 @@ public final class Contributor {
     this.trains =
         new Trains(
             context.loop(),
-            context.admission()::usualWaitMillis,
+            this::addedWaitMillis,
             context.engine()::processorWaitMillis);
     this.pacing = new Pacing(context.loop(), context.admission()::isTurnNear, this::earlyInAGap);
     context.admission().watch(queue::backlogMillis);
@@ -119,9 +123,11 @@ public final class Contributor {
       responder.report(ContributeReply.newBuilder().setWarmingUp(true).build());
     }
     trains.coalesceEventsFor(RELAXED_MILLIS);
-    if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
-      // Other sites' replies wait for trains too, and probing for each would cost what trains save.
+    if (trains.areRunning() || context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {
+      // Other sites' replies are slow too, and probing for each would cost what trains save.
       context.overlay().calls().relaxFor(RELAXED_MILLIS);
+    }
+    if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
 
       // A full train leaves at once, and the handler that the step then sets must be the last.
       Scope seat = new Scope();
@@ -133,6 +139,12 @@ public final class Contributor {
     } else {
       pace(request, responder);
     }
+  }
+
+  /** The part of the pact's usual wait that is a sign of load. */
+  private long addedWaitMillis() {
+    long idle = FewSites.isLarge(context.overlay().roster()) ? LARGE_PACT_MILLIS : 0;
+    return Math.max(0, context.admission().usualWaitMillis() - idle);
   }
 
   private void pace(

@@ -19,7 +19,7 @@ final class Trains {
   static final long LONGEST_GAP_MILLIS = 200;
   static final int SEATS = 32;
 
-  private static final long SLOW_PACT_MILLIS = 2_000;
+  static final long SLOW_PACT_MILLIS = 2_000;
   private static final int GAPS_IN_A_WAIT = 16;
 
   private static final long SATURATED_MILLIS = 25;

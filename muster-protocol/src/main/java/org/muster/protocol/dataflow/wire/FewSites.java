@@ -1,5 +1,7 @@
 package org.muster.protocol.dataflow.wire;
 
+import org.muster.core.roster.Roster;
+
 /**
  * How many sites a root may go on without, of those that have just fallen silent, and again of
  * those that are warming up. In a large pact there are always some of each. When there are many, a
@@ -9,6 +11,11 @@ public final class FewSites {
   private static final double SHARE = 0.003;
 
   private FewSites() {}
+
+  /** Whether the pact has so many members that one of them is only a few. */
+  public static boolean isLarge(Roster roster) {
+    return among(roster.members().size()) > 0;
+  }
 
   public static int among(int sites) {
     return (int) (SHARE * sites);
