@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.reducer;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import org.muster.protocol.dataflow.reducer.SharedStages.Input;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,11 +49,10 @@ final class PartitionRun implements Cancellable {
   /** An answer's rows beyond this need room, and only one round of a reducer may hold such. */
   private static final int SMALL_RESULT_BYTES = 256 << 10;
 
-  private record Input(String sender, long name, int producer) {}
-
   private final Job job;
   private final String root;
   private final BlockStore store;
+  private final SharedStages shared;
   private final Layout layout;
   private final Topology topology;
   private final int partition;
@@ -72,6 +72,7 @@ final class PartitionRun implements Cancellable {
       Job job,
       String root,
       BlockStore store,
+      SharedStages shared,
       Layout layout,
       int partition,
       Round round,
@@ -80,6 +81,7 @@ final class PartitionRun implements Cancellable {
     this.job = job;
     this.root = root;
     this.store = store;
+    this.shared = shared;
     this.layout = layout;
     this.topology = new Topology(job.query().getPlan(), layout.getPartitions());
     this.partition = partition;
@@ -120,12 +122,21 @@ final class PartitionRun implements Cancellable {
             ? job.<ByteString>compute(
                 done -> withLists(query -> engine.finish(query, blocks, done), done),
                 result -> finished(blocks, result, startedAt))
-            : job.<List<Bundle>>compute(
-                done -> withLists(query -> engine.reduce(query, stage, blocks, layout, done), done),
-                made ->
-                    job.hold(
-                        made.subList(0, topology.receivers(stage)),
-                        held -> computed(blocks, held, null, startedAt)));
+            : shared.compute(
+                stage,
+                inputs,
+                done -> reduce(stage, blocks, done),
+                result -> computed(result.read(), result.made(), null, startedAt));
+  }
+
+  private Cancellable reduce(int number, List<Bundle> blocks, Consumer<SharedStages.Result> result) {
+    Engine engine = job.context().engine();
+    return job.<List<Bundle>>compute(
+        done -> withLists(query -> engine.reduce(query, number, blocks, layout, done), done),
+        made ->
+            job.hold(
+                made.subList(0, topology.receivers(number)),
+                held -> result.accept(new SharedStages.Result(blocks, held))));
   }
 
   private <T> Cancellable withLists(Function<Query, Cancellable> step, Consumer<Computed<T>> done) {

@@ -33,6 +33,7 @@ public final class Reducer implements BlockStore.Listener {
   private final Layout layout;
   private final int partition;
   private final BlockStore store;
+  private final SharedStages shared = new SharedStages();
   private final List<PartitionRun> runs = new ArrayList<>();
   private @Nullable PartitionRun withLargeRows;
   private ReduceReport lastReport = ReduceReport.getDefaultInstance();
@@ -98,7 +99,7 @@ public final class Reducer implements BlockStore.Listener {
       context.counters().add(Counter.PARTITIONS_REDUCED, 1);
       runs.add(
           new PartitionRun(
-              job, root.caller(), store, layout, partition, round, this::mayHoldLargeRows));
+              job, root.caller(), store, shared, layout, partition, round, this::mayHoldLargeRows));
       if (runs.size() > MOST_ROUNDS) {
         runs.removeFirst().cancel();
       }

@@ -71,11 +71,20 @@ final class RoundTracker {
 
   /** Whether one of its peers has been lost or has needed a backup. It may finish all the same. */
   boolean isInDoubt(Assignment present) {
-    return broken
-        || present.getNumber() != assignment.getNumber()
-        || choice.offers().stream()
-            .map(Choice.Offer::attempt)
-            .anyMatch(attempt -> !attempt.isUsable(assignment) || attempt.isStuck(assignment));
+    return broken || present.getNumber() != assignment.getNumber() || !canFeed(assignment);
+  }
+
+  /** Its choice, if reducers have been replaced and nothing else is amiss. */
+  Optional<Choice> choiceToRepeat(Assignment present) {
+    return !broken && present.getNumber() != assignment.getNumber() && canFeed(present)
+        ? Optional.of(choice)
+        : Optional.empty();
+  }
+
+  private boolean canFeed(Assignment fed) {
+    return choice.offers().stream()
+        .map(Choice.Offer::attempt)
+        .allMatch(attempt -> attempt.isUsable(fed) && !attempt.isStuck(fed));
   }
 
   boolean isSameAs(Choice other, Assignment present) {

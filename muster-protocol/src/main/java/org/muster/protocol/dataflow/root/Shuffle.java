@@ -16,8 +16,8 @@ import org.muster.protocol.dht.Holder;
  * The root's reducers for one layout, and the rounds that they run.
  *
  * <p>When a reducer is lost, {@link #review} makes a new {@link Assignment} with its successor. The
- * aggregators then push their blocks to that one, and the root starts a new round, because the last
- * is no longer {@linkplain #isUnderWay under way}.
+ * aggregators then push their blocks to that one, and a new round starts. It has the same seals if it can, so that the other reducers need not
+ * compute their first stage again.
  */
 final class Shuffle {
   private final Job job;
@@ -56,6 +56,9 @@ final class Shuffle {
       present.forEach(
           holder -> next.addReducersBuilder().setSite(holder.site()).setStore(holder.id()));
       assignment = next.build();
+      if (hasBegun()) {
+        rounds.getLast().choiceToRepeat(assignment).ifPresent(this::run);
+      }
     }
     if (isUnderWay()) {
       int stages = job.query().getPlan().getStagesCount();
