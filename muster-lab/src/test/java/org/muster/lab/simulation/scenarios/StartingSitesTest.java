@@ -54,6 +54,21 @@ class StartingSitesTest {
     assertThat(missing(Trial.TERMS)).hasSizeLessThanOrEqualTo(1);
   }
 
+  /** A cell would wait 1.5 s for that member, and then rest for 2. */
+  @Test
+  void aRollCallDoesNotWaitForAMemberWhoseDiskHasStalled() {
+    Site stalled = sites.get(300);
+    stalled.host().loop().stallDisk();
+    trial.pact.admit();
+    trial.world.runFor(1_500);
+    long startedAt = trial.world.now();
+
+    awaitReady(trial.pact.admit());
+
+    assertThat(trial.world.now() - startedAt).isLessThan(3_500);
+    trial.faults.strike(stalled, Outage.CRASH).cancel();
+  }
+
   /** Returns the time of their start, once they are ready. */
   private long restartCold(List<Site> restarted) {
     long startedAt = trial.world.now();
@@ -63,21 +78,6 @@ class StartingSitesTest {
     }
     restarted.forEach(this::awaitReady);
     return startedAt;
-  }
-
-  @Test
-  void aNewcomerDoesNotWaitForMembersWhoseDisksHaveStalled() {
-    Trial own = Crowd.found(new Run(Setup.of(1).withSites(94), _ -> {}, false));
-    own.world.runFor(10_000);
-    own.pact.sites().getLast().host().loop().stallDisk();
-    own.pact.admit();
-    own.world.runFor(1_000);
-    long startedAt = own.world.now();
-
-    Site second = own.pact.admit();
-    own.world.runUntil(30_000, () -> isReady(second));
-
-    assertThat(own.world.now() - startedAt).isLessThan(1);
   }
 
   private void awaitReady(Site site) {
