@@ -66,7 +66,8 @@ hold without ingest. We took that for new leaders that arrive between the passes
 - **A tenth of the questions still need every source**, and take about two thirds of the link. Each is a second on it, so a p99 of 5 s needs their keys to be sent once for several questions.
 - A giant costs the other sites a third more passes, and itself twice the processor time. Hints also use an estimated 60% of an analyst's hourly disclosure budget at the steady rate.
 - **No test holds the order on the link.** The simulator's histograms were as quick without it, so that check was removed. The corner has not run since the passes share a snapshot.
-- Of 13 bugs planted for `GiantsTest`, ten were caught, by one or another of its versions. Not caught were sums that can be negative, an anti join against too many rows, and a count that is compared with other than 0. Questions for the last two were added, and not tried against them.
+- Of 13 bugs planted for `GiantsTest`, ten were caught, by one or another of its versions. Not caught were sums that can be negative, an anti join against too many rows, and a count that is compared with other than 0. Each of those now has a test of three sites, which tries every subset of the scout's findings as the hint, and fails with its bug planted.
+  The first try for the sums passed with the bug: thresholds take a plain ranking by a sum, so the question needs a HAVING to be probed.
 - Nothing here has run at 3,000 sites. There the flagship keeps its thresholds, which were counted to hold.
 
 ## An independent tester

@@ -2,11 +2,17 @@ package org.muster.sql.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Table;
+import org.muster.engine.SiteProfile;
 import org.muster.engine.rows.QueryException;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
@@ -28,6 +34,10 @@ final class GiantsTest {
   private static final int QUESTIONS_PER_PACT = 15;
   private static final int FALSE_HINTS = 4;
   private static final CostEstimator FIVE_SITES = new CostEstimator(SiteStatistics.NONE, 5);
+  private static final String LEADER = "192.0.2.1";
+  private static final String RUNNER_UP = "192.0.2.2";
+  private static final int TCP = 6;
+  private static final int UDP = 17;
 
   private final Random random = new Random(1);
   private final List<String> wrong = new ArrayList<>();
@@ -44,6 +54,81 @@ final class GiantsTest {
   void soDoesOneWithUnusualRowsKeysTestsAndOrders() throws Exception {
     compare(this::unusualQuestion);
     assertThat(Math.min(proved, unproved)).isGreaterThan(COUNT / 9);
+  }
+
+  /**
+   * The giant's best source has a negative sum, which would pull the bound below the leader.
+   * Without a HAVING, the planner would never try a probe.
+   */
+  @Test
+  void aGiantsNegativeSumDoesNotLowerTheBoundOnOtherSources() throws Exception {
+    compareUnderEveryHint(
+        "SELECT src_ip, sum(bytes - 100) AS m FROM flows GROUP BY 1 HAVING count(*) < 5",
+        List.of(
+            List.of(packet("192.0.2.3", 80, TCP, 10)),
+            List.of(packet(LEADER, 80, TCP, 150)),
+            List.of(packet(RUNNER_UP, 80, TCP, 120))));
+  }
+
+  /** No part can decide the inner HAVING. Without it, the anti join would drop the leader. */
+  @Test
+  void anAntiJoinIsNotMadeAgainstMoreRowsThanThereAre() throws Exception {
+    compareUnderEveryHint(
+        """
+        SELECT src_ip, count(DISTINCT dst_port) AS m FROM flows f WHERE NOT EXISTS (
+          SELECT 1 FROM (SELECT src_ip FROM flows GROUP BY 1 HAVING count(*) > 5) w
+          WHERE w.src_ip = f.src_ip) GROUP BY 1""",
+        List.of(
+            List.of(packet(RUNNER_UP, 1, TCP, 40), packet(RUNNER_UP, 2, TCP, 40)),
+            List.of(packet(LEADER, 1, TCP, 40), packet(LEADER, 2, TCP, 40)),
+            List.of(packet(LEADER, 3, TCP, 40))));
+  }
+
+  /** The leader passes the test only with the row that the giant keeps. */
+  @Test
+  void aCountThatMustBeOneIsNotTestedWithoutTheGiantsRows() throws Exception {
+    compareUnderEveryHint(
+        """
+        SELECT src_ip, count(DISTINCT site) AS m FROM flows
+        GROUP BY 1 HAVING count(*) FILTER (WHERE proto = 17) = 1""",
+        List.of(
+            List.of(packet(LEADER, 53, UDP, 40)),
+            List.of(packet(LEADER, 80, TCP, 40), packet(RUNNER_UP, 53, UDP, 40)),
+            List.of(packet(LEADER, 80, TCP, 40), packet(RUNNER_UP, 80, TCP, 40))));
+  }
+
+  private static String packet(String source, int port, int protocol, int bytes) {
+    return "%s,%s,10.1.0.1,%d,%d,1,%d\n"
+        .formatted(SampleLogs.AS_OF.minusSeconds(60), source, port, protocol, bytes);
+  }
+
+  /** Asks for the group with the greatest {@code m}, in a pact whose first site is a giant. */
+  private void compareUnderEveryHint(String groups, List<List<String>> flowsBySite)
+      throws Exception {
+    List<SampleLogs.Site> sites = new ArrayList<>();
+    for (List<String> flows : flowsBySite) {
+      String csv = "ts,src_ip,dst_ip,dst_port,proto,packets,bytes\n" + String.join("", flows);
+      SiteProfile profile = new SiteProfile("site-%04d".formatted(sites.size()), "isp", "eu");
+      sites.add(new SampleLogs.Site(profile, ImmutableMap.of(Table.FLOWS, csv)));
+    }
+    SampleLogs logs = new SampleLogs(sites);
+    String sql = groups + " ORDER BY m DESC NULLS LAST, 1 LIMIT 1";
+    try (LoadedPact pact = new LoadedPact(logs);
+        Postgres postgres = new Postgres();
+        Postgres.Session reference = postgres.load(logs)) {
+      ResultRows expected = reference.ask(sql);
+      Pass first = firstPass(sql, List.of("site-0000"));
+      if (first instanceof Pass.Scout scout) {
+        for (Set<Integer> hint :
+            Sets.powerSet(ImmutableSet.copyOf(HintsTest.findings(pact, scout)))) {
+          check(scout.next().apply(List.copyOf(hint)), pact, expected, hint + ": " + sql);
+        }
+      } else {
+        check(first, pact, expected, sql);
+      }
+    }
+    assertThat(wrong).isEmpty();
+    assertThat(proved).isPositive();
   }
 
   private void compare(Supplier<String> questions) throws Exception {
@@ -71,9 +156,7 @@ final class GiantsTest {
             .distinct()
             .mapToObj("site-%04d"::formatted)
             .toList();
-    if (!(new Planner()
-            .firstPass(sql, SampleLogs.AS_OF, FIVE_SITES, HintsTest.EAGER.sparing(giants))
-        instanceof Pass.Scout scout)) {
+    if (!(firstPass(sql, giants) instanceof Pass.Scout scout)) {
       return;
     }
     List<List<Integer>> hints = new ArrayList<>(List.of(HintsTest.findings(before, scout)));
@@ -84,20 +167,26 @@ final class GiantsTest {
       hints.add(fresh.stream().filter(finding -> finding % FALSE_HINTS != dropped).toList());
     }
     for (List<Integer> hint : hints) {
-      if (!(scout.next().apply(hint) instanceof Pass.Hinted hinted)) {
-        continue;
+      if (scout.next().apply(hint) instanceof Pass.Hinted hinted) {
+        check(hinted, after, expected, "%s %s: %s".formatted(giants, hint, sql));
       }
-      try {
-        after
-            .run(hinted.plan(), 1)
-            .differenceFrom(expected, true)
-            .ifPresentOrElse(
-                difference -> wrong.add("%s %s: %s%n%s".formatted(giants, hint, sql, difference)),
-                () -> proved++);
-      } catch (QueryException failure) {
-        assertThat(failure.reason().getUnproved()).as("%s: %s", sql, failure).isTrue();
-        unproved++;
-      }
+    }
+  }
+
+  private static Pass firstPass(String sql, List<String> giants) {
+    return new Planner()
+        .firstPass(sql, SampleLogs.AS_OF, FIVE_SITES, HintsTest.EAGER.sparing(giants));
+  }
+
+  private void check(Pass pass, LoadedPact pact, ResultRows expected, String description) {
+    try {
+      pact.run(pass.plan(), 1)
+          .differenceFrom(expected, true)
+          .ifPresentOrElse(
+              difference -> wrong.add("%s%n%s".formatted(description, difference)), () -> proved++);
+    } catch (QueryException failure) {
+      assertThat(failure.reason().getUnproved()).as("%s: %s", description, failure).isTrue();
+      unproved++;
     }
   }
 
