@@ -21,7 +21,7 @@ In the second it would be counted without a batch that a quorum had noted. Seed 
 - The guess that the simulator's stricter operator was the cause is wrong: all three seeds fail with its excuse never lapsing, too.
 
 **Test.** `RecoveryTest.aWitnessBehindACutLinkIsPassedEachNote`, both of whose cases fail without the fix. `aSiteThatWasCutOffWhileHalfOfItsWitnessesWereWipedCannotTell` runs the two histories.
-`ScenariosTest.aSiteWhoseWitnessWasWipedIsCountedOnceItsOperatorAccepts` is seed 652.
+`ScenariosTest.aSiteThatCannotTellWhatItLacksIsCountedOnceItsOperatorAccepts` runs seed 652.
 
 **The simulator's check was changed**, since it demanded what no peer can do. Its operator accepted a loss only at a site that had lost its own disk. It now does so too at one that restarted
 while half of its witnesses had lost theirs since its last note, and nobody has a note of its last batch (`LostNotes`). That covers seed 652, and seed 5 at 14 sites.

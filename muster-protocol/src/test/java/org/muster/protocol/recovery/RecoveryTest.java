@@ -597,6 +597,84 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
 
+  /** A known limit. Both histories end with the same disks, since the same copies are put back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norCanItIfTheWipedWitnessTookANoteAndRestartedDuringItsCheck(boolean losesABatch) {
+    roster = SeededPact.of(3).roster();
+    Site site = startPact();
+    Site sound = site.witnesses().getFirst();
+    Site wiped = site.witnesses().getLast();
+    wiped.wipe();
+    wiped.missesItsRoster = true;
+    wiped.isRosterCaughtUp = false;
+    assertThat(wiped.restart()).isEqualTo(CHECKING);
+    site.ingest();
+    Cancellable away = world.network().partition(List.of(sound.name));
+    site.ingest();
+    world.runFor(1_000);
+    Backup image = site.backUp();
+    Backup ofWitness = wiped.backUp();
+    if (losesABatch) {
+      assertThat(site.ingest()).isLessThan(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+    }
+    site.restore(image);
+    wiped.restore(ofWitness);
+    mendOnceItsFramesAreLost(away);
+    wiped.isRosterCaughtUp = true;
+    wiped.boot();
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  /** A known limit: in both histories the disk is empty, and no note or mark was ever written. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norCanANewcomerThatLostItsDiskBeforeItsFirstNote(boolean losesABatch) {
+    Site site = join();
+    Cancellable cut = world.network().partition(List.of(site.name));
+    if (losesABatch) {
+      site.host.keyDisk().setFull(true);
+      site.ingest();
+    }
+    assertThat(site.host.keyDisk().names()).isEmpty();
+    site.wipe();
+    site.host.keyDisk().setFull(false);
+    site.missesItsRoster = true;
+    mendOnceItsFramesAreLost(cut);
+    assertThat(site.restart()).isEqualTo(RECOVERING);
+  }
+
+  /** A known limit: only the silent two can say which history it was. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norCanASiteWithTwoWitnessesWipedAndTwoSilent(boolean losesABatch) {
+    Site site = startPact();
+    List<Site> quorum = site.witnesses().subList(0, 4);
+    List<Site> wiped = quorum.subList(0, 2);
+    List<Site> silent = quorum.subList(2, 4);
+    site.ingest();
+    Backup image = site.backUp();
+    List<String> together = new ArrayList<>(names(quorum));
+    together.add(site.name);
+    Cancellable cut = world.network().partition(together);
+    if (losesABatch) {
+      assertThat(site.ingest()).isLessThan(Recovery.ACKNOWLEDGE_WITHIN_MILLIS);
+    }
+    site.restore(image);
+    silent.forEach(witness -> witness.host.crash());
+    wiped.forEach(Site::wipe);
+    wiped.forEach(witness -> witness.missesItsRoster = true);
+    mendOnceItsFramesAreLost(cut);
+    wiped.forEach(Site::boot);
+    site.boot();
+    world.runFor(60_000);
+    assertThat(site.standing()).isEqualTo(CHECKING);
+
+    silent.forEach(Site::boot);
+    world.runFor(20_000);
+    assertThat(site.standing()).isEqualTo(losesABatch ? RECOVERING : INTACT);
+  }
+
   /** A known limit: so looks a loss of power at both sites. */
   @Test
   void anImageIsCountedUntilTheWitnessThatWasCutOffWithItReturns() {

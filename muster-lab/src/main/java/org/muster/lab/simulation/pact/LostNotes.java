@@ -7,40 +7,17 @@ import java.util.Map;
 import java.util.Set;
 import org.muster.core.roster.Member;
 import org.muster.core.transport.Frame;
-import org.muster.protocol.recovery.Note;
-import org.muster.protocol.recovery.NoteRequest;
 import org.muster.testkit.world.Network;
 
 /**
- * Finds the sites that have lost their disks, or restarted, while a quorum of their witnesses had
- * lost theirs. It goes by the notes that the network has delivered and the disks that were struck,
- * and not by what any peer believes.
+ * Finds the sites whose last batch may have been noted on lost disks alone. It goes by the notes
+ * that the network has delivered and the disks that were struck, and not by what any peer believes.
  */
 final class LostNotes implements Network.Observer {
-  private static final class Trace {
-    Note latest = Note.getDefaultInstance();
+  private final Map<String, NoteTrace> traces = new HashMap<>();
 
-    /** The IDs of the members that have lost a disk since the site last sent them a note. */
-    final Set<Long> forgetful = new HashSet<>();
-
-    /** Whether the run that sent the latest note has lost its disk. */
-    boolean hasLostItsDisk;
-
-    /** It lasts until a later run is intact, or it would excuse any later wait. */
-    boolean wasLostWithAQuorum;
-
-    /** The members that still have a note of the latest batch. */
-    final Set<String> holders = new HashSet<>();
-
-    long sequenceAtStart;
-
-    boolean hasForgetfulQuorum() {
-      long lost = latest.getWitnessesList().stream().filter(forgetful::contains).count();
-      return 2 * lost >= latest.getWitnessesCount();
-    }
-  }
-
-  private final Map<String, Trace> traces = new HashMap<>();
+  /** The IDs of those that have lost a disk, and cannot yet say which sites joined after that. */
+  private final Set<Long> unmended = new HashSet<>();
 
   @Override
   public void delivering(String from, String to, Frame frame) {
@@ -49,42 +26,27 @@ final class LostNotes implements Network.Observer {
         Frame.Relayed relayed = frame.getFromRelay();
         delivering(relayed.getSite(), to, Frame.parseFrom(relayed.getFrame()));
       } else if (frame.getRequest().getProcedure().equals("note")) {
-        NoteRequest request = NoteRequest.parseFrom(frame.getRequest().getBody());
-        if (request.hasNote()) {
-          noted(from, to, request.getNote());
-        }
+        of(from).requested(to, frame.getRequest());
+      } else if (frame.hasReply()) {
+        of(to).replied(frame.getReply());
       }
     } catch (InvalidProtocolBufferException forged) {
       // A hostile member wrote it, and its receiver drops it too.
     }
   }
 
-  private void noted(String site, String witness, Note note) {
-    Trace trace = traces.computeIfAbsent(site, _ -> new Trace());
-    // After a restart, a whole disk looks like an image that lacks what that quorum had noted.
-    trace.wasLostWithAQuorum |=
-        note.getRun() != trace.latest.getRun()
-            && trace.latest.getWitnessesCount() > 0
-            && (trace.holders.isEmpty() || trace.sequenceAtStart > trace.latest.getSequence())
-            && trace.hasForgetfulQuorum();
-    if (note.getSequence() != trace.latest.getSequence()) {
-      trace.holders.clear();
-    }
-    trace.holders.add(witness);
-    trace.hasLostItsDisk &= note.getRun() == trace.latest.getRun();
-    trace.wasLostWithAQuorum &= trace.hasLostItsDisk || note.getRecovering();
-    trace.latest = note;
-    trace.forgetful.remove(Member.idOf(witness));
+  NoteTrace of(String site) {
+    return traces.computeIfAbsent(site, _ -> new NoteTrace(unmended));
   }
 
   void diskWasLost(String loser) {
-    traces.forEach(
-        (site, trace) -> {
-          trace.hasLostItsDisk |= site.equals(loser);
-          trace.holders.remove(loser);
-          trace.forgetful.add(Member.idOf(loser));
-          trace.wasLostWithAQuorum |= trace.hasLostItsDisk && trace.hasForgetfulQuorum();
-        });
+    unmended.add(Member.idOf(loser));
+    of(loser).siteLostItsDisk();
+    traces.values().forEach(trace -> trace.witnessLostItsDisk(loser));
+  }
+
+  void becameReady(String site) {
+    unmended.remove(Member.idOf(site));
   }
 
   /**
@@ -92,18 +54,9 @@ final class LostNotes implements Network.Observer {
    * that again. So it cannot vouch for the notes that it took in between.
    */
   void starts(String site, long sequence, boolean wasChecking) {
-    Trace own = traces.get(site);
-    if (own == null) {
-      return;
-    }
-    own.sequenceAtStart = sequence;
-    if (own.hasLostItsDisk && wasChecking) {
+    of(site).siteStarts(sequence);
+    if (of(site).hasLostItsDisk() && wasChecking) {
       diskWasLost(site);
     }
-  }
-
-  boolean wasLostWithAQuorum(String site) {
-    Trace trace = traces.get(site);
-    return trace != null && trace.wasLostWithAQuorum;
   }
 }

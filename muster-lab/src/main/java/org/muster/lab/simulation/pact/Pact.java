@@ -127,6 +127,11 @@ public final class Pact {
     return (int) sites.stream().limit(profile.sites()).filter(site -> !site.isExpelled()).count();
   }
 
+  /** Whether the site is one of those with which the run began. */
+  public boolean beganWith(Site site) {
+    return sites.subList(0, profile.sites()).contains(site);
+  }
+
   /** The sites with a file for this answer, whether they are up or not. */
   public Stream<Site> holdersOf(String answerId) {
     String locator = Copies.locator(answerId);

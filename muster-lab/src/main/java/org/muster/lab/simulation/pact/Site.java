@@ -162,8 +162,8 @@ public final class Site {
     return hasUnmendedDisk;
   }
 
-  public boolean wasLostWithAQuorumOfWitnesses() {
-    return pact.lostNotes().wasLostWithAQuorum(name());
+  public NoteTrace notes() {
+    return pact.lostNotes().of(name());
   }
 
   /** Returns the members whose IDs are nearest to the site's, nearest first. */
@@ -398,6 +398,7 @@ public final class Site {
     if (stack().isReady()) {
       pact.tell(name() + " is ready");
       hasUnmendedDisk = false;
+      pact.lostNotes().becameReady(name());
       firstReadyAt = Math.min(firstReadyAt, pact.world().now());
       downtime.cancel();
     } else {

@@ -31,8 +31,25 @@ final class Operators {
   /** Acts at the recovering sites whose last batch may have been noted on lost disks alone. */
   void acceptUntraceableLosses() {
     running()
-        .filter(site -> site.isRecovering() && site.wasLostWithAQuorumOfWitnesses())
+        .filter(
+            site ->
+                site.isRecovering() && (site.notes().isUntraceable() || isNewAmongLostDisks(site)))
         .forEach(Site::acceptLoss);
+  }
+
+  /** A sound member that joined after the site may never have heard from it, and proves nothing. */
+  private boolean isNewAmongLostDisks(Site site) {
+    List<Site> earlier = pact.sites().subList(0, pact.sites().indexOf(site));
+    return site.notes()
+        .isNewAmongLostDisks(
+            site.nearestOthers(POSSIBLE_WITNESSES).stream()
+                .filter(
+                    other ->
+                        pact.beganWith(other)
+                            || earlier.contains(other)
+                            || other.diskWasHarmedSince(0))
+                .map(Site::name)
+                .toList());
   }
 
   private Stream<Site> running() {
@@ -44,19 +61,28 @@ final class Operators {
    * expelled or wiped.
    */
   private boolean lacksWitnessesForGood(Site site) {
+    List<String> expelled = pact.sites().stream().filter(Site::isExpelled).map(Site::name).toList();
     return site.awaitsDestroyedWitnesses()
-        && Stream.concat(
-                    site.nearestOthers(POSSIBLE_WITNESSES).stream(),
-                    pact.sites().stream().filter(Site::isExpelled))
-                .filter(other -> other.diskWasHarmedSince(0))
-                .distinct()
-                .count()
-            >= WITNESS_QUORUM;
+        && (site.notes().namesWitnesses()
+            ? site.notes().hasLostAQuorum(expelled)
+            : mayHaveLostAQuorum(site));
+  }
+
+  /** A site that finds no note must take any of its nearest members for a witness. */
+  private boolean mayHaveLostAQuorum(Site site) {
+    return Stream.concat(
+                site.nearestOthers(POSSIBLE_WITNESSES).stream(),
+                pact.sites().stream().filter(Site::isExpelled))
+            .filter(other -> other.diskWasHarmedSince(0))
+            .distinct()
+            .count()
+        >= WITNESS_QUORUM;
   }
 
   /**
    * Whether all the copies of an answer may have been on disks that are lost now, the site's among
-   * them. Had a destroyed one only been cut off, it would hold the last copy.
+   * them. Had a destroyed one only been cut off, it would hold the last copy. The answer may be
+   * from before the sound newcomers joined, when fewer copies were promised.
    */
   private boolean lacksReplicasForGood(Site site) {
     if (!site.awaitsAnswers() || !site.hasUnmendedDisk()) {
@@ -64,7 +90,12 @@ final class Operators {
     }
     List<Site> others = site.nearestOthers(POSSIBLE_REPLICAS - 1);
     long lost = 1 + others.stream().filter(Site::hasUnmendedDisk).count();
+    long earlierSize =
+        1
+            + others.stream()
+                .filter(other -> pact.beganWith(other) || other.hasUnmendedDisk())
+                .count();
     return others.stream().anyMatch(Site::isDestroyed)
-        && lost >= SameAnswerForever.promisedCopies(1 + others.size());
+        && lost >= SameAnswerForever.promisedCopies((int) earlierSize);
   }
 }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.muster.core.testing.ExpectedFailure;
 
 /** Each scenario at a size that suits the test suite. A broken promise throws. */
 class ScenariosTest {
@@ -36,15 +35,10 @@ class ScenariosTest {
     assertThat(Scenario.MIXED.run(Setup.of(seed), _ -> {}).answers()).isPositive();
   }
 
-  @Test
-  @ExpectedFailure("simulated-sites-wait-without-their-operator")
-  void aWholeSiteWithOneWipedWitnessOfTwoIsCounted() {
-    assertThat(Scenario.MIXED.run(Setup.of(316), _ -> {}).answers()).isPositive();
-  }
-
-  @Test
-  void aSiteWhoseWitnessWasWipedIsCountedOnceItsOperatorAccepts() {
-    assertThat(Scenario.MIXED.run(Setup.of(652), _ -> {}).answers()).isPositive();
+  @ParameterizedTest
+  @ValueSource(ints = {316, 462, 652, 775, 1212})
+  void aSiteThatCannotTellWhatItLacksIsCountedOnceItsOperatorAccepts(int seed) {
+    assertThat(Scenario.MIXED.run(Setup.of(seed), _ -> {}).answers()).isPositive();
   }
 
   @Test
