@@ -98,6 +98,20 @@ public final class Workspace implements AutoCloseable {
     return granted;
   }
 
+  /**
+   * Reserves for what neither engine can do without. That may pass the operators' limit, but not
+   * the heap's. A failure is this peer's fault, since another may have room. A negative number gives bytes back.
+   */
+  public void insistOnHeap(long bytes) {
+    if (bytes > Math.max(0, heap.roomOnHeap())) {
+      throw new UncheckedSqlException(
+          new SQLException("A question needs more of the heap than MUSTER_MEMORY leaves just now."));
+    }
+    long taken = Math.max(bytes, -reservedBytes);
+    heap.add(taken);
+    reservedBytes += taken;
+  }
+
   /** How much of the heap this piece of work has reserved. */
   public long reservedHeap() {
     return reservedBytes;

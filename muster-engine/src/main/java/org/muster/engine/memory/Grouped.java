@@ -1,5 +1,9 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.memory.RunPages.Run;
+import com.google.common.collect.AbstractIterator;
+import org.muster.engine.rows.HeapPeak;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Function;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -21,18 +25,41 @@ final class Grouped implements Pipeline.Computed {
   /** Making groups again costs less than collecting so much garbage that has grown old. */
   private static final long MOST_KEPT_BYTES = 32 << 20;
 
+  /** The groups of an ordinary range take less. */
+  private static final long UNCOUNTED_BYTES = 4 << 20;
+
   private final Aggregation aggregation;
-  private final Heap heap;
+  private final Resources heap;
   private final List<Type> types;
-  private final HeldRows kept = new HeldRows();
+  private HeldRows kept = new HeldRows();
   private int keptUntil;
   private long keptBytes;
   private boolean isFull;
 
-  Grouped(Aggregation aggregation, Heap heap) {
+  Grouped(Aggregation aggregation, Resources heap) {
     this.aggregation = aggregation;
     this.heap = heap;
     types = aggregation.heldTypes();
+  }
+
+  /** Keeps all that there is room for, but lets go of them if their reservation is taken back. */
+  void keepMore() {
+    if (isCounted() || isFull) {
+      return;
+    }
+    HeldRows first = kept;
+    int until = keptUntil;
+    long bytes = keptBytes;
+    heap.onFallback(
+        () -> {
+          kept = first;
+          keptUntil = until;
+          keptBytes = bytes;
+          isFull = true;
+        });
+    kept = new HeldRows();
+    first.read().forEachRemaining(kept::accept);
+    keep(Long.MAX_VALUE);
   }
 
   /** Keeps further ranges while there is room, until it has more than so many groups. */
@@ -147,9 +174,27 @@ final class Grouped implements Pipeline.Computed {
       }
       return Iterators.concat(
           ready.iterator(),
-          Iterators.transform(
-              aggregation.read(Math.max(from, keptUntil), to, sorts, sieve, () -> room),
-              RunPages.Run::of));
+          counted(aggregation.read(Math.max(from, keptUntil), to, sorts, sieve, () -> room)));
+    }
+
+    /** The aggregation counts a run only while it makes it, and a partition's may be large. */
+    private Iterator<RunPages.Run> counted(Iterator<Rows> runs) {
+      return new AbstractIterator<>() {
+        private final HeapPeak reserved = new HeapPeak(heap);
+
+        @Override
+        protected RunPages.@Nullable Run computeNext() {
+          reserved.shrinkTo(0);
+          if (runs.hasNext()) {
+            reserved.reach(room.usedBytes() - UNCOUNTED_BYTES);
+            return RunPages.Run.of(runs.next());
+          }
+          if (room.bytes() > 2 * UNCOUNTED_BYTES) {
+            room.vectors().forEach(Vector::free);
+          }
+          return endOfData();
+        }
+      };
     }
 
     private int countBefore(Rows run, int code) {

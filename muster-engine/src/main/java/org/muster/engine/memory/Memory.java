@@ -39,7 +39,7 @@ public final class Memory {
     TableCopy known = tables.getIfPresent(key);
     return known != null
         ? known
-        : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, ticker));
+        : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
   }
 
   /** The key must name all that the value depends on. */
@@ -61,17 +61,19 @@ public final class Memory {
     tables.cleanUp();
     derived.tidy();
 
-    recount();
+    var _ = claim();
   }
 
-  /** Call it when a copy may have changed its size. */
-  public void recount() {
-    copies.set(copiedBytes());
+  /** Counts the copies anew, unless they have grown by more than the heap has room for. */
+  private synchronized boolean claim() {
+    long more = copiedBytes() - copies.held();
+    boolean granted = more <= Math.max(0, copies.roomOnHeap());
+    copies.add(granted ? more : 0);
+    return granted;
   }
 
   private long room() {
-    // Rows that are given up take seconds to read again, so a copy does not yield to a passing
-    // need.
+    // Rows that are given up take seconds to read again. So a passing need of others only stops a copy from growing.
     return copies.limit() - copiedBytes();
   }
 }

@@ -201,7 +201,7 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
    */
   public Pipeline keepingGroups() {
     if (source instanceof Encoded encoded && encoded.codes instanceof Grouped grouped) {
-      grouped.keep(Long.MAX_VALUE);
+      grouped.keepMore();
     }
     if ((source instanceof Encoded encoded ? encoded.codes : source) instanceof Produced produced) {
       produced.keep();

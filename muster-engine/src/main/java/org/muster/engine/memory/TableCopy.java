@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -75,9 +76,15 @@ public final class TableCopy {
     private static final long serialVersionUID = 1;
   }
 
+  /** The copy is within its limit, but other uses have the heap just now. */
+  private static final class NotGranted extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final Table table;
   private final boolean isLog;
   private final LongSupplier sharedRoom;
+  private final BooleanSupplier claim;
   private final Ticker ticker;
 
   // These are written only under the lock.
@@ -98,7 +105,9 @@ public final class TableCopy {
   /** Until the next trim, only a window that starts after this time is worth trying to load. */
   private volatile Optional<Long> tooEarly = Optional.empty();
 
-  TableCopy(Table table, LongSupplier sharedRoom, Ticker ticker) {
+  /** The claim asks the heap for the copy's present {@link #bytes}. */
+  TableCopy(Table table, LongSupplier sharedRoom, BooleanSupplier claim, Ticker ticker) {
+    this.claim = claim;
     this.table = table;
     this.isLog = Schema.definition(table).isLog();
     this.sharedRoom = sharedRoom;
@@ -136,8 +145,11 @@ public final class TableCopy {
           if (!gaveWay) {
             return rows;
           }
+        } catch (NotGranted forNow) {
+          return Optional.empty();
         } finally {
           measure();
+          var _ = claim.getAsBoolean();
           updating.unlock();
         }
       }
@@ -221,10 +233,14 @@ public final class TableCopy {
 
   private void rollUp() {
     if (hasRoomForRollUps) {
-      contents = contents.as(contents.rows().rolledUp());
-      measure();
+      CopyContents before = contents;
+      RecentRows rolledUp = before.rows().rolledUp();
+      long known = bytes;
+      measure(rolledUp);
       if (room() < bytes / 32) {
         dropRollUps();
+      } else if (bytes <= known || claim.getAsBoolean()) {
+        contents = before.as(rolledUp);
       }
     }
   }
@@ -394,6 +410,9 @@ public final class TableCopy {
             }
             if (room() < 0) {
               throw new NoRoom();
+            }
+            if (!claim.getAsBoolean()) {
+              throw new NotGranted();
             }
           });
       return Optional.of(rows[0]);

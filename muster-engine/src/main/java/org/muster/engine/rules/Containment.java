@@ -84,7 +84,7 @@ record Containment(int address, Step networks) {
         .kept(name, NetworkSet.class)
         .orElseGet(
             () -> {
-              NetworkSet set = new NetworkSet();
+              NetworkSet set = new NetworkSet(executor.place().workspace()::insistOnHeap);
               executor.runApart(networks, NETWORKS, set);
               set.finish();
               executor.place().keep(name, set, set.bytes());

@@ -107,15 +107,10 @@ record AtSite(Plan plan, SiteData site, Workspace workspace, QueryLists lists) i
   @Override
   public Optional<RecentRows> recentRows(Table table, long fromMicros) {
     TableCopy copy = copyOf(table);
-    long bytes = copy.bytes();
     try {
       return copy.covering(fromMicros, site.snapshot().head(), readerOf(table));
     } catch (SQLException e) {
       throw new UncheckedSqlException(e);
-    } finally {
-      if (copy.bytes() != bytes) {
-        site.memory().recount();
-      }
     }
   }
 

@@ -37,6 +37,7 @@ final class Reassembler {
   }
 
   private static final int FIRST_ALLOCATION_BYTES = 256 << 10;
+  private static final int SURE_BYTES = 8 << 20;
   private static final int SOCKET_BYTES = 128 << 10;
 
   private final MemoryAccount budget;
@@ -107,8 +108,8 @@ final class Reassembler {
   private void grow(Unfinished frame) throws IOException {
     int capacity = Math.min(frame.size, Math.max(FIRST_ALLOCATION_BYTES, 4 * frame.bytes.length));
     int more = capacity - frame.bytes.length;
-    // A refusal breaks the link, so it does not depend on what others hold.
-    if (budget.held() + more > budget.limit()) {
+    // A refusal breaks the link, so a few frames are taken whatever others hold.
+    if (budget.held() + more > Math.min(SURE_BYTES, budget.limit()) && more > budget.room()) {
       throw new ProtocolException("a large frame for which this peer has no memory just now");
     }
     frame.bytes = Arrays.copyOf(frame.bytes, capacity);

@@ -48,7 +48,7 @@ final class Uplink {
   private final MemoryAccount weight;
   private boolean writeIsDue;
 
-  /** The frames of all links may take a quarter of the heap, and those of one link an eighth. */
+  /** While the heap has room, the frames of all links may take a quarter, and those of one an eighth. */
   Uplink(NettyLoop loop, int megabits, HeapAccounts heap) {
     this.weight = heap.open(HeapUse.LINKS);
     this.maxLinkWeight = Math.max(heap.fitted(LEAST_LINK_WEIGHT), weight.limit() / 2);
@@ -63,7 +63,8 @@ final class Uplink {
     long needed = queued.weight() + (order == Transport.URGENT ? 0 : URGENT_RESERVE);
     if (frame.getSerializedSize() > Transport.MAX_FRAME_BYTES
         || link.outbox().weight() + needed > maxLinkWeight
-        || weight.held() + needed > maxPeerWeight) {
+        || weight.held() + needed > maxPeerWeight
+        || (order != Transport.URGENT && queued.weight() > weight.roomOnHeap())) {
       return false;
     }
     weight.add(queued.weight());

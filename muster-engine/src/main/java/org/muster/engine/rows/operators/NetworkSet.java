@@ -1,5 +1,6 @@
 package org.muster.engine.rows.operators;
 
+import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,7 +27,11 @@ public final class NetworkSet implements RowSink {
   private static final List<Field> FIELDS =
       List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT);
 
+  private static final SortedNetworks NONE = new SortedNetworks(new long[0], new long[0], new long[0], new long[0]);
   private static final int LEAST_PENDING = 100_000;
+
+  /** For each known network, while it is sorted again with a quarter as many new ones. */
+  private static final int BYTES_WHILE_GROWING = 104;
 
   // As SortedNetworks describes them.
   private long[] families = {};
@@ -34,8 +39,21 @@ public final class NetworkSet implements RowSink {
   private long[] lows = {};
   private long[] lengths = {};
 
-  private SortedNetworks sorted = new SortedNetworks(families, highs, lows, lengths);
+  private SortedNetworks sorted = NONE;
   private Rows pending = Rows.empty(FIELDS);
+
+  private final LongConsumer heap;
+  private long claimedBytes;
+
+  /** For networks that are few, or whose room is counted elsewhere. */
+  public NetworkSet() {
+    this(_ -> {});
+  }
+
+  /** The consumer hears of the bytes that a large set is about to take, or gives back. It may throw. */
+  public NetworkSet(LongConsumer heap) {
+    this.heap = heap;
+  }
 
   public static NetworkSet of(List<IpNetwork> networks) {
     NetworkSet set = new NetworkSet();
@@ -88,20 +106,30 @@ public final class NetworkSet implements RowSink {
       Arrays.setAll(whole.values(), row -> run.vector(0).value(row) == 4 ? 32 : 128);
       parts.add(whole);
     }
-    pending.append(new Rows(parts));
-    // Sorting the known networks again for every short run would take quadratic time.
-    if (pending.size() > Math.max(LEAST_PENDING, families.length)) {
-      finish();
+    for (int from = 0; from < run.size(); from += LEAST_PENDING) {
+      pending.append(new Rows(parts), from, Math.min(run.size(), from + LEAST_PENDING));
+      // Sorting the known networks again for every short run would take quadratic time.
+      if (pending.size() >= Math.max(LEAST_PENDING, families.length / 4)) {
+        addPending();
+      }
     }
   }
 
   /** Must be called after the last rows, before any search. */
   public void finish() {
+    addPending();
+    claim(Long.BYTES * FIELDS.size());
+  }
+
+  private void addPending() {
+    claim(BYTES_WHILE_GROWING);
     Rows run = pending;
     pending = Rows.empty(run.fields());
     int first = families.length;
     int count = first + run.size();
     Rows all = Rows.empty(List.of(Field.BIGINT, Field.BIGINT, Field.BIGINT, Field.BIGINT));
+    // The old arrays can then be collected one by one.
+    sorted = NONE;
     families = joined(families, run.vector(0), all.vector(0));
     highs = joined(highs, run.vector(1), all.vector(1));
     lows = joined(lows, run.vector(2), all.vector(2));
@@ -162,6 +190,12 @@ public final class NetworkSet implements RowSink {
 
   public long bytes() {
     return sorted.bytes();
+  }
+
+  private void claim(int bytesPerNetwork) {
+    long bytes = (long) bytesPerNetwork * Math.max(0, families.length - LEAST_PENDING);
+    heap.accept(bytes - claimedBytes);
+    claimedBytes = bytes;
   }
 
   private static long[] joined(long[] known, Vector more, Vector into) {
