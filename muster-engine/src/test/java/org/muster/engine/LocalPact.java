@@ -39,6 +39,7 @@ public final class LocalPact implements AutoCloseable {
 
   private final EventLoops loops = new EventLoops(1);
   private final AtomicLong nanos = new AtomicLong();
+  private final HeapAccounts heap;
   private final Workers workers;
   private final List<SiteProfile> profiles;
   private final List<SiteStore> stores = new ArrayList<>();
@@ -65,13 +66,14 @@ public final class LocalPact implements AutoCloseable {
 
   public LocalPact(Path directory, List<SiteProfile> sites, long memoryBytes) throws IOException {
     profiles = sites;
+    // Kept rows and operators may take two thirds of a heap.
+    heap = new HeapAccounts(memoryBytes * 3 / 2);
     workers =
         new Workers(
             2,
             new ScanThreads(2, ROWS_PER_SLICE),
             directory.resolve("spill"),
-            // Kept rows and operators may take two thirds of a heap.
-            new HeapAccounts(memoryBytes * 3 / 2),
+            heap,
             new Ticker() {
               @Override
               public long read() {
@@ -97,6 +99,10 @@ public final class LocalPact implements AutoCloseable {
   /** Moves the clock by which rows leave memory. */
   void advance(Duration time) {
     nanos.addAndGet(time.toNanos());
+  }
+
+  HeapAccounts heap() {
+    return heap;
   }
 
   Workers workers() {

@@ -1,5 +1,7 @@
 package org.muster.runtime.transport;
 
+import org.muster.core.memory.HeapUse;
+import org.muster.core.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.jspecify.annotations.Nullable;
@@ -16,8 +18,8 @@ class UplinkTest implements Link.Owner {
   private static final long ORDER_OF_ROWS = 1;
 
   @AutoClose private final EventLoops loops = new EventLoops(1);
-  private final Uplink uplink =
-      new Uplink(loops.newLoop(), 20, new HeapAccounts((long) HEAP_MEGABYTES << 20));
+  private final HeapAccounts heap = new HeapAccounts((long) HEAP_MEGABYTES << 20);
+  private final Uplink uplink = new Uplink(loops.newLoop(), 20, heap);
   private final Frame megabyte = Endpoint.frame(0, 1 << 20);
 
   @Test
@@ -46,6 +48,16 @@ class UplinkTest implements Link.Owner {
     uplink.dropQueued(broken);
 
     assertThat(fill(link("d"))).isEqualTo(queued);
+  }
+
+  @Test
+  void whileOthersHaveThePoolRowsKeepToTheShareOfLinksAndAProbeStillGoes() {
+    MemoryAccount operators = heap.open(HeapUse.OPERATORS);
+    operators.add(operators.roomOnHeap());
+    Link link = link("a");
+
+    assertThat(fill(link)).isEqualTo(HEAP_MEGABYTES * 3 / 100);
+    assertThat(uplink.offer(link, megabyte, Transport.URGENT, () -> {})).isTrue();
   }
 
   private Link link(String site) {
