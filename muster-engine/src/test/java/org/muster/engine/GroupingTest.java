@@ -133,6 +133,16 @@ class GroupingTest {
                 .formatted(FLOWS)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"bytes % 9 > 0", "NOT src_ip <<= '64.0.0.0/4'", "true"})
+  void manyGroupsOfASourceOrNullAreMadeByRanges(String condition) {
+    check(
+        """
+        SELECT CASE WHEN %s THEN src_ip END, n, count(*), sum(bytes), max(ts)
+        FROM (SELECT * FROM %s) f, (VALUES (1), (2), (3)) thrice(n) GROUP BY 1, 2"""
+            .formatted(condition, FLOWS));
+  }
+
   @Test
   void partitionsOfPartitionsAreMadeInMemory() {
     check(

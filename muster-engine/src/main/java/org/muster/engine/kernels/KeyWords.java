@@ -76,13 +76,17 @@ public final class KeyWords {
     }
   }
 
-  /** Copies values, with NULL for each row whose key had its number before. New ones ascend. */
+  /** Copies values, with NULL for each row whose key had its number before. */
   public static void hideRepeats(
       int[] numbers, int rows, int firstNew, long[] values, long[] shown, boolean[] nulls) {
-    int next = firstNew;
+    // The first flag is that of all the old numbers.
+    byte[] seen = new byte[rows + 1];
+    seen[0] = 1;
     for (int row = 0; row < rows; row++) {
-      int isNew = numbers[row] == next ? 1 : 0;
-      next += isNew;
+      int excess = numbers[row] - firstNew + 1;
+      int flag = excess & (~excess >> 31);
+      int isNew = seen[flag] ^ 1;
+      seen[flag] = 1;
       nulls[row] = isNew == 0;
       shown[row] = values[row] * isNew;
     }

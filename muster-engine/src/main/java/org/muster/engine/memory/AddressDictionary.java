@@ -1,5 +1,8 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Expression;
+import org.muster.core.plan.Call;
+import org.jspecify.annotations.Nullable;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -43,6 +46,10 @@ final class AddressDictionary {
   /** A dictionary that has all of some addresses, and the serial number of each. */
   record Encoded(AddressDictionary dictionary, Vector serials) {}
 
+  private record Hint(Expression buckets, Expression listed, int ipv4Bits, int ipv6Bits) {}
+
+  private record Hinted(Hint hint, CodeSet codes) {}
+
   private static final int MOST_MARKED_SETS = 4;
 
   /** Searching for a network costs about as much as testing so many addresses. */
@@ -65,6 +72,9 @@ final class AddressDictionary {
           .weakKeys()
           .maximumSize(MOST_MARKED_SETS)
           .build();
+
+  /** A plan tests its hint in each of its scans. */
+  private volatile @Nullable Hinted lastHinted;
 
   private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode) {
     this.ipv4 = ipv4;
@@ -150,7 +160,17 @@ final class AddressDictionary {
   }
 
   /** In the order of the codes, this is several times quicker than testing the rows' addresses. */
-  CodeSet codesIn(Bucketing listed, int ipv4Bits, int ipv6Bits) {
+  CodeSet codesIn(Call inBuckets, int ipv4Bits, int ipv6Bits) {
+    Hint hint = new Hint(inBuckets.getArguments(0), inBuckets.getArguments(1), ipv4Bits, ipv6Bits);
+    Hinted last = lastHinted;
+    if (last == null || !last.hint.equals(hint)) {
+      last = new Hinted(hint, mark(new Bucketing(inBuckets), ipv4Bits, ipv6Bits));
+      lastHinted = last;
+    }
+    return last.codes;
+  }
+
+  private CodeSet mark(Bucketing listed, int ipv4Bits, int ipv6Bits) {
     BitSet codes = new BitSet();
     listed.markIpv4(ipv4, ipv4Bits, codes);
     listed.markIpv6(highs, lows, ipv6Bits, ipv4.length, codes);

@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -39,7 +40,7 @@ import org.muster.engine.rows.ordering.KeyHashes;
  * <p>If the keys have a {@linkplain GroupKeys#leader leader}, the groups are made one range of its
  * codes at a time, in arrays that are used again and stay in the processor's cache. Otherwise there
  * is one range, from 0 to 1. A range with too many groups is read several times, each time for the
- * keys that have some bits in their hash.
+ * keys that have some bits in their hash. But if a key is the source or NULL, two readings do.
  */
 final class Aggregation {
   private static final int CODES_IN_RANGE = 1 << 15;
@@ -56,8 +57,21 @@ final class Aggregation {
   private static final int BITS_OF_A_SPLIT = 2;
   private static final int MOST_PARTITION_BITS = 8;
 
-  /** The keys whose hashes end in so many bits of a number. */
-  private record Partition(int bits, int number) {}
+  /** A larger hash table misses the cache so often that a second scan costs less. */
+  private static final int MOST_GROUPS_OF_ALL_SOURCES = 1 << 17;
+
+  /** Of some rows, the keys whose hashes end in so many bits of a number. */
+  private record Partition(Iterable<Page> rows, int bits, int number, boolean splitsBySource) {
+    Partition(Iterable<Page> rows) {
+      this(rows, 0, 0, false);
+    }
+
+    List<Partition> split(int moreBits) {
+      return IntStream.range(0, 1 << moreBits)
+          .mapToObj(part -> new Partition(rows, bits + moreBits, number | part << bits, false))
+          .toList();
+    }
+  }
 
   private final Resources resources;
   private final Pipeline.Source source;
@@ -86,6 +100,7 @@ final class Aggregation {
   private Totals totals;
   private long reservedBytes;
   private int partitionBits;
+  private boolean hasSplitBySource;
 
   Aggregation(Pipeline pipeline, Grouping grouping, Resources resources) {
     this.resources = resources;
@@ -197,21 +212,14 @@ final class Aggregation {
           if (partitions.isEmpty()) {
             from = to;
             to = Math.min(end, endOfRange(from));
-            // What had no room at the last reading is not tried again.
-            int bits = hasRanges() || sifted.isPresent() ? 0 : partitionBits;
-            for (int number = 0; number < 1 << bits; number++) {
-              partitions.push(new Partition(bits, number));
-            }
+            partitions.addAll(partitionsOf(from, to, sifted.isPresent()));
           }
           Partition next = partitions.pop();
           Rows room = rooms.get();
-          Iterator<Page> all = hasRanges() ? pages.read(from, to) : readAll();
+          Iterator<Page> all = next.rows.iterator();
           Iterator<Page> input = sifted.map(codes -> sieve.orElseThrow().sift(all, codes)).orElse(all);
           if (!group(input, from, to, next, sorted, room)) {
-            for (int part = 0; part < 1 << BITS_OF_A_SPLIT; part++) {
-              partitions.push(
-                  new Partition(next.bits + BITS_OF_A_SPLIT, next.number | part << next.bits));
-            }
+            partitions.addAll(next.splitsBySource ? bySource() : next.split(BITS_OF_A_SPLIT));
           } else if (room.size() > 0) {
             return room;
           }
@@ -219,6 +227,42 @@ final class Aggregation {
         return endOfData();
       }
     };
+  }
+
+  /** What had no room at the last reading is not tried again, unless a sieve leaves less. */
+  private List<Partition> partitionsOf(int from, int to, boolean isSifted) {
+    if (hasRanges()) {
+      return List.of(new Partition(() -> pages.read(from, to)));
+    }
+    Partition whole = new Partition(this::readAll, 0, 0, keys.sourceIsNull().isPresent());
+    if (isSifted || (partitionBits == 0 && !hasSplitBySource)) {
+      return List.of(whole);
+    }
+    return hasSplitBySource ? bySource() : whole.split(partitionBits);
+  }
+
+  /** The groups with a source, by its ranges, and then all those that have NULL in its place. */
+  private List<Partition> bySource() {
+    hasSplitBySource = true;
+    Scalar isNull = keys.sourceIsNull().orElseThrow();
+    List<Partition> partitions = new ArrayList<>();
+    for (Iterable<Page> range : rangesOfSources()) {
+      partitions.add(new Partition(() -> CodeSieve.between(0, 1, range.iterator(), isNull)));
+    }
+    partitions.add(new Partition(() -> CodeSieve.between(1, 2, readAll(), isNull)));
+    return partitions;
+  }
+
+  private List<Iterable<Page>> rangesOfSources() {
+    int codes = pages.coded().orElseThrow().dictionaryOf(pages.sortedBy().orElseThrow()).size();
+    List<Iterable<Page>> ranges = new ArrayList<>();
+    for (int next = 0; next < codes; ) {
+      int from = next;
+      int to = pages.endOfRange(from, codes, ROWS_IN_RANGE);
+      ranges.add(() -> pages.read(from, to));
+      next = to;
+    }
+    return ranges;
   }
 
   private AddressDictionary leadingCodes() {
@@ -292,22 +336,13 @@ final class Aggregation {
     if (distinctSources.isEmpty()) {
       return pages.read();
     }
-    int codes = pages.coded().orElseThrow().dictionaryOf(pages.sortedBy().orElseThrow()).size();
     return Iterators.concat(
-        new AbstractIterator<Iterator<Page>>() {
-          private int to;
-
-          @Override
-          protected @Nullable Iterator<Page> computeNext() {
-            if (to >= codes) {
-              return endOfData();
-            }
-            totals.forgetValues(distinctSources::get);
-            int from = to;
-            to = pages.endOfRange(from, codes, ROWS_IN_RANGE);
-            return pages.read(from, to);
-          }
-        });
+        Iterators.transform(
+            rangesOfSources().iterator(),
+            range -> {
+              totals.forgetValues(distinctSources::get);
+              return range.iterator();
+            }));
   }
 
   private GroupNumbers numbersFor(int from, int to) {
@@ -362,6 +397,11 @@ final class Aggregation {
 
   /** Throws {@link Fallback} if it has none, and a smaller partition would not help. */
   private boolean hasRoom(GroupNumbers numbers, Partition partition) {
+    if (partition.splitsBySource
+        && numbers instanceof GroupNumbers.Hashed
+        && numbers.count() > MOST_GROUPS_OF_ALL_SOURCES) {
+      return false;
+    }
     long bytes =
         totals.bytes() + numbers.bytes() + (long) Long.BYTES * types.size() * numbers.count();
     if (bytes <= reservedBytes) {

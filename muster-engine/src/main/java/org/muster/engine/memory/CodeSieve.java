@@ -9,12 +9,17 @@ import com.google.common.collect.Iterators;
 record CodeSieve(int column, int fromCode, int toCode) {
   /** The scalar gives that column's codes. */
   Iterator<Page> sift(Iterator<Page> pages, Scalar codes) {
+    return between(fromCode, toCode, pages, codes);
+  }
+
+  /** The rows for which a scalar gives a number from one to just before another. */
+  static Iterator<Page> between(int from, int to, Iterator<Page> pages, Scalar numbers) {
     int[] places = new int[Page.MOST_ROWS];
     return Iterators.filter(
         pages,
         page -> {
-          long[] values = codes.evaluate(page).getFirst().values();
-          int count = Matching.selectBetween(values, page.size(), fromCode, toCode, places);
+          long[] values = numbers.evaluate(page).getFirst().values();
+          int count = Matching.selectBetween(values, page.size(), from, to, places);
           return page.narrowTo(places, count).size() > 0;
         });
   }

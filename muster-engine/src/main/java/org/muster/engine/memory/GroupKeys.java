@@ -53,6 +53,7 @@ final class GroupKeys {
   private final Map<Expression, Expression> restored = new HashMap<>();
   private final Map<Integer, List<String>> texts = new HashMap<>();
   private final Optional<Subnets> leader;
+  private Optional<Scalar> sourceIsNull = Optional.empty();
   private int fromCode;
   private int toCode;
 
@@ -90,6 +91,14 @@ final class GroupKeys {
   /** What the first part is, if the groups can be made one range of codes at a time. */
   Optional<Subnets> leader() {
     return leader;
+  }
+
+  /**
+   * Present if a key is either NULL or the address by which the input can be read. It gives one for
+   * each row where that key is NULL, and otherwise zero.
+   */
+  Optional<Scalar> sourceIsNull() {
+    return sourceIsNull;
   }
 
   /** A key, from columns that are the parts. */
@@ -211,6 +220,9 @@ final class GroupKeys {
               both.vector(1).values());
           return List.of(both.vector(0));
         };
+    if (pages.sortedBy().equals(Optional.of(column))) {
+      sourceIsNull = Optional.of(marks);
+    }
     Expression isNull =
         addPart(
             new Part(Expressions.truth().getType(), marks, Optional.empty(), Optional.of(TRUTHS)));

@@ -39,6 +39,11 @@ final class Segment implements Page.Block {
   /** A scan by ranges seldom passes more in one step. */
   private static final int NEAR_FENCES = 63;
 
+  /** Ranges of sources should end at multiples of this, where a search remembers its result. */
+  static final int CODES_PER_LANDMARK = 1 << 13;
+
+  private static final int LANDMARKS = 1 << 9;
+
   /** It stores nothing, and so serves for any number of rows. */
   private static final NarrowVector ONES = ones();
 
@@ -56,6 +61,9 @@ final class Segment implements Page.Block {
 
   /** The source of every so-manyth row, so that a search misses the cache only near its end. */
   private final int[] fences;
+
+  /** Where searches have ended. Codes change and threads race, so each is tested before it is used. */
+  private final int[] landmarks;
 
   private final long bytes;
 
@@ -79,9 +87,10 @@ final class Segment implements Page.Block {
     Arrays.setAll(
         fences,
         fence -> (int) vectors[format.source().orElseThrow()].value(fence * ROWS_PER_FENCE));
+    landmarks = new int[fences.length > NEAR_FENCES ? LANDMARKS : 0];
     bytes =
         size
-            + (long) Integer.BYTES * fences.length
+            + (long) Integer.BYTES * (fences.length + landmarks.length)
             + Arrays.stream(vectors).mapToLong(NarrowVector::bytes).sum()
             + Arrays.stream(combined).filter(Objects::nonNull).mapToLong(Vector::bytes).sum();
   }
@@ -97,6 +106,7 @@ final class Segment implements Page.Block {
     size = other.size;
     times = other.times;
     fences = other.fences;
+    landmarks = other.landmarks;
     bytes = other.bytes;
   }
 
@@ -246,6 +256,21 @@ final class Segment implements Page.Block {
     if (fromRow == size || codes[(int) serials.value(fromRow)] >= code) {
       return fromRow;
     }
+    if (code % CODES_PER_LANDMARK != 0 || landmarks.length == 0) {
+      return searchAfter(fromRow, serials, codes, code);
+    }
+    int landmark = code / CODES_PER_LANDMARK % LANDMARKS;
+    int row = landmarks[landmark];
+    if (row <= fromRow
+        || codes[(int) serials.value(row - 1)] >= code
+        || (row < size && codes[(int) serials.value(row)] < code)) {
+      row = searchAfter(fromRow, serials, codes, code);
+      landmarks[landmark] = row;
+    }
+    return row;
+  }
+
+  private int searchAfter(int fromRow, NarrowVector serials, int[] codes, int code) {
     int next = fromRow / ROWS_PER_FENCE + 1;
     int near = Math.min(fences.length, next + NEAR_FENCES);
     int fence =

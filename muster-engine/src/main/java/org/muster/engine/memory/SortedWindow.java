@@ -29,6 +29,7 @@ import org.muster.engine.rows.ordering.SqlOrder;
  */
 final class SortedWindow {
   private static final int ROWS_IN_RANGE = 1 << 15;
+  private static final int MOST_ROWS_IN_REUSED_ROOM = 1 << 19;
 
   /** For the sort's own arrays, and for spans, frames and picks. */
   private static final int WORKING_BYTES_PER_ROW = 64;
@@ -141,11 +142,17 @@ final class SortedWindow {
     long bytesPerRow = WORKING_BYTES_PER_ROW + (long) Long.BYTES * lanes;
     while (wholePartitions.hasNext()) {
       rows.append(new Rows(values.evaluate(wholePartitions.next())));
-      room.reach(rows.bytes() + bytesPerRow * rows.size());
+      // Up to half of the vectors is spare, and will go before the sort.
+      room.reach(Math.max(rows.bytes(), rows.bytes() / 2 + bytesPerRow * rows.size()));
     }
     if (rows.size() == 0) {
       return Collections.emptyIterator();
     }
+    boolean isLarge = rows.size() > MOST_ROWS_IN_REUSED_ROOM;
+    if (isLarge) {
+      rows.vectors().stream().filter(each -> !each.repeats()).forEach(each -> each.reserve(each.size()));
+    }
+    room.reach(rows.bytes() + bytesPerRow * rows.size());
     WindowOrder sorted = new WindowOrder(rows, types, partitionBy, orderBy, ties, sorter);
     List<Vector> fields =
         new ArrayList<>(
@@ -158,6 +165,11 @@ final class SortedWindow {
           .get(function)
           .compute(sorted, Lists.transform(argumentColumns.get(function), this::column), result);
       fields.addAll(result.vectors());
+    }
+    if (isLarge) {
+      // The reader may need what the sort took.
+      sorter = new LaneSort(Interruption::check);
+      room.shrinkTo(rows.bytes() + results.stream().mapToLong(Rows::bytes).sum());
     }
     return Iterators.singletonIterator(RunPages.Run.of(new Rows(fields)));
   }

@@ -311,7 +311,7 @@ record StoredConditions(CodedRows rows) {
     CodeSet codes =
         rows.dictionaryOf(address.getColumn())
             .codesIn(
-                new Bucketing(test),
+                test,
                 ofSubnet ? (int) bits.getFirst().getInteger() : Bucketing.ADDRESS,
                 ofSubnet ? (int) bits.getLast().getInteger() : Bucketing.ADDRESS);
     return Optional.of(new HasAddress(address.getColumn(), codes));

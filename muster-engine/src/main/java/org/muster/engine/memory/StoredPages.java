@@ -143,7 +143,9 @@ final class StoredPages implements Pages {
           new SourceHistogram(
               Lists.transform(scans, SegmentScan::segment), sources.codesOfSerials());
     }
-    return Math.min(end, histogram.endOfRange(fromCode, mostRows));
+    end = Math.min(end, histogram.endOfRange(fromCode, mostRows));
+    int landmark = end - end % Segment.CODES_PER_LANDMARK;
+    return landmark > fromCode && end < sources.size() ? landmark : end;
   }
 
   /** The number of rows, for which all are tested. Once it is known, reading them cannot fail. */

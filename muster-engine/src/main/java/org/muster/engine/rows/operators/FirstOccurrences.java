@@ -12,6 +12,9 @@ import org.muster.engine.rows.Vector;
  * Turns a DISTINCT measure into a plain one, by hiding each value that its group has had before.
  */
 final class FirstOccurrences {
+  /** Among more, many have only one value, which then need not be hashed. */
+  private static final int FEW_GROUPS = 1 << 12;
+
   private final KeyTable seen;
   private final Vector groupNumbers = new Vector(Field.INTEGER);
   private final Vector shown;
@@ -23,7 +26,11 @@ final class FirstOccurrences {
   }
 
   /** The first field of the values, with NULL for each repetition. The next call overwrites it. */
-  Vector of(int[] groups, int count, List<Vector> values) {
+  Vector of(int[] groups, int groupLimit, int count, List<Vector> values) {
+    if (seen.count() == 0 && groupLimit > FEW_GROUPS) {
+      seen.expectCodes(0, groupLimit);
+    }
+    seen.expectCodesUpTo(groupLimit);
     numbers = numbers.length < count ? new int[count] : numbers;
     groupNumbers.clear();
     groupNumbers.append(groups, count);

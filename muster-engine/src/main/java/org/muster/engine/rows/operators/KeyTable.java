@@ -93,7 +93,7 @@ public final class KeyTable {
   }
 
   public long bytes() {
-    return (long) Integer.BYTES * slots.length
+    return (long) Integer.BYTES * (slots.length + firstOfCode.length)
         + Long.BYTES * ((long) keys.length * capacity() + (3L + keys.length) * hashes.length)
         + dictionaries.bytes();
   }
@@ -116,7 +116,8 @@ public final class KeyTable {
       if (keys.length == 1) {
         makeRoom(count + to - from + 1);
         if (codeCount > 0) {
-          addByCode(lanes.getFirst().values(), to);
+          long[] codes = lanes.getFirst().values();
+addByCode(from == 0 ? codes : Arrays.copyOfRange(codes, from, to), to - from);
         } else {
           addWords(to - from, found);
         }
@@ -130,7 +131,7 @@ public final class KeyTable {
 
   /**
    * Promises an empty table that, until it is cleared, the first field will be a code within a
-   * range, the rows will come a page at a time, and no key will be sought. The first key of each
+   * range, and no key will be sought. The first key of each
    * code is then kept in an array. In a flood, hardly any has a second.
    */
   public void expectCodes(int from, int to) {
@@ -139,6 +140,16 @@ public final class KeyTable {
     firstCount = 0;
     firstOfCode = firstOfCode.length < codeCount ? new int[codeCount] : firstOfCode;
     clear(firstOfCode, codeCount);
+  }
+
+  /** Widens the range of {@link #expectCodes}, unless the table has stopped using it. */
+  void expectCodesUpTo(int to) {
+    if (codeCount > 0 && to - firstCode > codeCount) {
+      int known = codeCount;
+      codeCount = to - firstCode;
+      firstOfCode = firstOfCode.length < codeCount ? Arrays.copyOf(firstOfCode, 2 * codeCount) : firstOfCode;
+      ValueCopies.fill(firstOfCode, known, codeCount, 0);
+    }
   }
 
   private void addByCode(long[] codes, int rows) {

@@ -170,6 +170,7 @@ public final class Totals {
           ? input.vector(step.field)
           : firstOccurrences.of(
               groups,
+              rowCounts.length,
               count,
               input.vectors().subList(step.field, step.field + step.distinct.size()));
     }
