@@ -1,5 +1,8 @@
 package org.muster.engine;
 
+import java.util.stream.IntStream;
+import java.io.ByteArrayInputStream;
+import java.util.stream.Collectors;
 import org.muster.core.plan.Plan;
 import org.muster.engine.rows.QueryException;
 import org.muster.core.query.Contribution;
@@ -16,6 +19,8 @@ import org.muster.core.memory.MemoryAccount;
 import org.muster.engine.rows.Fallback;
 import org.muster.core.memory.HeapUse;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.plan.Table;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,12 +59,16 @@ class FullHeapTest {
   }
 
   @Test
-  void aLargeSetOfNetworksWithoutRoomIsThePeersFault() {
+  void aLargeSetOfNetworksWithoutRoomIsThePeersFault() throws IOException {
+    String networks =
+        IntStream.range(0, 300_000)
+            .mapToObj(n -> "%d.%d.%d.0/25\n".formatted(20 + (n >> 16), n >> 8 & 255, n & 255))
+            .collect(Collectors.joining("", "network\n", ""));
+    twins.inMemory.store(0).appendCsv(Table.BLOCKLIST, new ByteArrayInputStream(networks.getBytes(UTF_8)), null);
     String sql =
         """
-        SELECT count(*) FROM flows a WHERE ts > now() - INTERVAL '1 minute' AND NOT EXISTS (
-          SELECT 1 FROM flows b
-          WHERE b.ts > now() - INTERVAL '15 minutes' AND ip_in(a.dst_ip, subnet(b.src_ip, 31)))""";
+        SELECT count(*) FROM flows f WHERE ts > now() - INTERVAL '1 minute'
+        AND EXISTS (SELECT 1 FROM blocklist b WHERE b.site = f.site AND f.src_ip <<= b.network)""";
     Plan plan = new Planner().plan(sql, Instant.ofEpochMilli(ORIGIN));
     String answer = twins.inMemory.run(plan, 1);
 
