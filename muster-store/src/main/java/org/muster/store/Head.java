@@ -79,6 +79,12 @@ public record Head(
         new Doubts(0, NEVER));
   }
 
+  /** Every question pins a head, and the quick compiler makes a record's own hash slow. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(sequence);
+  }
+
   public long retainedFromMillis() {
     return cuts.retainedFromMillis();
   }

@@ -13,7 +13,7 @@ public final class KeySort {
   private static final int MOST_DIGIT_BITS = 15;
   private static final int FEW = 12;
 
-  private final int[][] countsByDepth = new int[Long.SIZE][0];
+  private final int[][] countsByDepth = new int[Long.SIZE][];
   private long[] keys = {};
   private int[] places = {};
   private long[] spareKeys = {};
@@ -113,7 +113,7 @@ public final class KeySort {
     int wanted = Integer.SIZE - Integer.numberOfLeadingZeros(to - from);
     int bits = Math.min(endBit, Math.min(MOST_DIGIT_BITS, wanted));
     int buckets = 1 << bits;
-    if (countsByDepth[depth].length < buckets) {
+    if (countsByDepth[depth] == null || countsByDepth[depth].length < buckets) {
       countsByDepth[depth] = new int[buckets];
     }
     int[] ends = countsByDepth[depth];

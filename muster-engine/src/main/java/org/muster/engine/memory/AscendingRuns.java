@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import org.muster.core.plan.Expression;
 import com.google.common.collect.AbstractIterator;
 import java.util.Collections;
 import java.util.Iterator;
@@ -42,7 +43,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     pagesAscend =
         pages instanceof RunPages runs
             && runs.hasDistinctCodes()
-            && leader.equals(Subnets.ofOneAddress(leader.column()));
+            && leader.areAddresses();
     CodedRows coded = pages.coded().orElseThrow();
     dictionary = coded.dictionaryOf(leader.column());
     outputs = coded.interpreter().compile(pipeline.outputs());
@@ -61,14 +62,17 @@ final class AscendingRuns extends AbstractIterator<Rows> {
           : Optional.empty();
     }
     Pages pages = Pages.of(pipeline, resources);
-    return order.stream()
-        .map(pipeline.outputs()::get)
-        .filter(output -> !output.hasLiteral())
-        .findFirst()
-        .flatMap(first -> Subnets.of(first, source))
-        .filter(leader -> pages.sortedBy().equals(Optional.of(leader.column())))
-        .<Iterator<Rows>>map(leader -> new AscendingRuns(pipeline, pages, leader, resources))
-        .or(() -> Optional.of(new SortedCodes(pipeline, pages, order, resources)));
+    for (int column : order) {
+      Expression first = pipeline.outputs().get(column);
+      Optional<Subnets> leader = Subnets.of(first, source);
+      if (leader.isPresent() && pages.sortedBy().equals(Optional.of(leader.get().column()))) {
+        return Optional.of(new AscendingRuns(pipeline, pages, leader.get(), resources));
+      }
+      if (!first.hasLiteral()) {
+        break;
+      }
+    }
+    return Optional.of(new SortedCodes(pipeline, pages, order, resources));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.memory.CodedLayout.Origin;
+import org.muster.engine.memory.CodedLayout.Form;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -27,66 +29,36 @@ import org.muster.engine.rows.Vector;
  * held.
  */
 final class CodedRows {
-  /**
-   * Where a field is read from: a vector as it is held, or a part of the addresses whose codes it
-   * has.
-   */
-  private record Origin(
-      int vector, @Nullable AddressDictionary dictionary, int part, @Nullable List<String> texts) {}
+  
 
   private final CodedSource source;
   private final IntFunction<AddressDictionary> dictionaries;
-  private final Map<Integer, List<String>> texts;
+  private final IntFunction<List<String>> texts;
   private final Vector textCodes = new Vector(Field.INTEGER);
   private final IdentityHashMap<CodedSource.Search, long[]> marks = new IdentityHashMap<>(1);
   private final Heap heap;
   private final Interpreter interpreter;
-  private final List<Origin> fields = new ArrayList<>();
-  private final int[] vectors;
-
-  /** By the vector, for those of addresses: the field of their codes. */
-  private final int[] codeFields;
+  private final CodedLayout layout;
+ private final List<Origin> fields;
 
   /** The function gives the dictionary of a column of addresses. */
   CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Resources resources) {
-    this(source, dictionaries, Map.of(), resources);
+    this(source, dictionaries, _ -> List.of(), resources);
   }
 
-  /** The map has the texts of each column that is held as their codes. */
+  /** The second function gives the texts of a column that is held as their codes. */
   CodedRows(
       CodedSource source,
       IntFunction<AddressDictionary> dictionaries,
-      Map<Integer, List<String>> texts,
+      IntFunction<List<String>> texts,
       Resources resources) {
     this.texts = texts;
     heap = resources;
     this.source = source;
     this.dictionaries = dictionaries;
-    List<Origin> codes = new ArrayList<>();
-    vectors = new int[source.columns().size()];
-
-    for (int column = 0, vector = 0; column < vectors.length; column++) {
-      vectors[column] = vector;
-
-      for (int part = 0; part < Field.of(source.columns().get(column)).size(); part++) {
-        fields.add(
-            source.isAddress(column)
-                ? new Origin(vector, dictionaries.apply(column), part, null)
-                : new Origin(vector++, null, 0, texts.get(column)));
-      }
-      if (source.isAddress(column)) {
-        codes.add(new Origin(vector++, null, 0, null));
-      }
-    }
-    codeFields = new int[fields.size()];
-    for (Origin each : codes) {
-      codeFields[each.vector] = fields.size();
-      fields.add(each);
-    }
-    source.codedTexts().forEach(column -> fields.add(new Origin(vectors[column], null, 0, null)));
-    boolean hasSerials = source instanceof Pipeline.Stored;
-    codes.forEach(each -> fields.add(hasSerials ? new Origin(~each.vector, null, 0, null) : each));
-    interpreter = new Interpreter(source.types(), resources);
+    layout = source.layout();
+ fields = layout.origins();
+ interpreter = new Interpreter(source.types(), resources);
   }
 
   CodedSource source() {
@@ -99,7 +71,7 @@ final class CodedRows {
 
   /** By their codes, for a column that is held as those. */
   List<String> textsOf(int column) {
-    return requireNonNull(texts.get(column));
+    return texts.apply(column);
   }
 
   /**
@@ -115,15 +87,20 @@ final class CodedRows {
 
   /** As {@link CodedSource#vectorOf}. */
   int vectorOf(int column) {
-    return vectors[column];
+    return layout.vectorOf(column);
   }
 
   private void fillFound(CodedSource.Search search, Page page, Vector target) {
     long[] bits =
         marks.computeIfAbsent(
             search, _ -> dictionaryOf(search.column()).codesIn(search.networks()).bits());
-    target.append(page.field(codeFields[vectors[search.column()]]), 0, page.size());
+    target.append(page.field(layout.codeFieldOf(search.column())), 0, page.size());
     Widening.replaceWithBits(target.values(), 0, page.size(), bits);
+  }
+
+  /** Segments have the serial numbers of addresses at the inverse of their place. */
+  private int placeOf(Origin origin) {
+    return origin.form() == Form.IDENTITY && source instanceof Pipeline.Stored ? ~origin.vector() : origin.vector();
   }
 
   Page.Block blockOf(Page.Block held) {
@@ -135,7 +112,7 @@ final class CodedRows {
           if (wanted[i] >= fields.size()) {
             return null;
           }
-          places[i] = fields.get(wanted[i]).vector;
+          places[i] = placeOf(fields.get(wanted[i]));
         }
         Combinations found = held.combinationsOf(places);
         return found == null
@@ -148,14 +125,14 @@ final class CodedRows {
         Origin origin = field < fields.size() ? fields.get(field) : null;
         if (origin == null) {
           fillFound(source.searches().get(field - fields.size()), page, target);
-        } else if (origin.dictionary != null) {
-          origin.dictionary.decode(origin.part, page.field(codeFields[origin.vector]), target);
-        } else if (origin.texts != null) {
+        } else if (origin.form() == Form.PART_OF_ADDRESS) {
+          dictionaryOf(origin.column()).decode(origin.part(), page.field(layout.codeFieldOf(origin.column())), target);
+        } else if (origin.form() == Form.TEXT) {
           textCodes.clear();
-          held.appendTo(origin.vector, textCodes, page.rows(), page.size());
-          target.appendTexts(textCodes, origin.texts);
+          held.appendTo(origin.vector(), textCodes, page.rows(), page.size());
+          target.appendTexts(textCodes, textsOf(origin.column()));
         } else {
-          held.appendTo(origin.vector, target, page.rows(), page.size());
+          held.appendTo(placeOf(origin), target, page.rows(), page.size());
         }
       }
 
@@ -168,12 +145,10 @@ final class CodedRows {
 
   /** The scalar gives one where the condition is true. It may give false for NULL. */
   Scalar compileCondition(Expression condition) {
-    Scalar test = interpreter.compile(condition);
+    
     List<Integer> read = Expressions.columnsOf(condition);
     return read.size() == 1
-            && (source.isAddress(read.getFirst()) || texts.containsKey(read.getFirst()))
-        ? onceForEachCode(read.getFirst(), test)
-        : test;
+            && (source.isAddress(read.getFirst()) || layout.texts().contains(read.getFirst())) ? onceForEachCode(read.getFirst(), interpreter.compileForDistinctRows(condition)) : interpreter.compile(condition);
   }
 
   private Scalar onceForEachCode(int column, Scalar condition) {

@@ -91,7 +91,7 @@ sealed interface CodedSource extends Pipeline.Source permits Pipeline.Stored, Pi
   }
 
   default boolean isAddress(int column) {
-    return layout().addresses().contains(column);
+    return layout().isAddress(column);
   }
 
   /** The place of a column's first vector in rows as they are held, where an address has one. */

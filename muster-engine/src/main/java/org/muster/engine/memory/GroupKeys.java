@@ -78,7 +78,7 @@ final class GroupKeys {
       }
     }
     leader = found;
-    for (Expression key : Iterables.concat(columnsFirst, keys)) {
+    for (Expression key : HashJoin.concat(columnsFirst, keys)) {
       add(key);
     }
   }
@@ -145,9 +145,11 @@ final class GroupKeys {
 
   /** Without any part there would be a group even if the input had no rows. */
   private Optional<Expression> derived(Expression key) {
-    if (parts.isEmpty()
-        || !Expressions.columnsOf(key).stream()
-            .allMatch(column -> restored.containsKey(Expressions.column(column)))) {
+    boolean follows = !parts.isEmpty();
+    for (int column : Expressions.columnsOf(key)) {
+      follows &= restored.containsKey(Expressions.column(column));
+    }
+    if (!follows) {
       return Optional.empty();
     }
     Pipeline groups = Pipeline.outline(Lists.transform(parts, Part::type));

@@ -92,7 +92,9 @@ public final class HashJoin {
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
+    List<T> both = new ArrayList<>(first);
+ both.addAll(second);
+ return both;
   }
 
   static boolean givesPairs(Join.Kind kind) {

@@ -199,7 +199,7 @@ public final class InMemoryEngine {
   }
 
   private static <T> List<T> plus(List<T> list, T last) {
-    return Stream.concat(list.stream(), Stream.of(last)).toList();
+    return HashJoin.concat(list, List.of(last));
   }
 
   /**
@@ -220,7 +220,7 @@ public final class InMemoryEngine {
               Vector marks = matches.apply(new Rows(keysOf.evaluate(page)));
               if (kind == Join.Kind.MARK) {
                 return new Rows(
-                    Stream.concat(outputs.evaluate(page).stream(), Stream.of(marks)).toList());
+                    plus(outputs.evaluate(page), marks));
               }
               long[] values = marks.values();
               int count = 0;
@@ -271,14 +271,26 @@ public final class InMemoryEngine {
 
   /** A projection of all the rows. The columns that it only passes on are not copied. */
   private Pipeline.Held project(Pipeline.Held held, List<Expression> outputs) {
-    List<Expression> made = outputs.stream().filter(output -> !output.hasColumn()).toList();
+    List<Expression> made = new ArrayList<>();
+    List<Integer> columns = new ArrayList<>();
+    for (Expression output : outputs) {
+      columns.add(output.hasColumn() ? output.getColumn() : held.types().size() + made.size());
+      if (!output.hasColumn()) {
+        made.add(output);
+      }
+    }
+    return (made.isEmpty() ? held : widened(held, made)).columns(columns);
+  }
+
+  /** The rows with further columns. */
+  private Pipeline.Held widened(Pipeline.Held held, List<Expression> made) {
     List<Type> madeTypes = Expressions.typesOf(made, held.types());
     HeldRows wider = new HeldRows();
     Scalar scalars = new Interpreter(held.types(), resources).compile(made);
     for (Iterator<Rows> runs = held.rows().read(); runs.hasNext(); ) {
       Rows run = runs.next();
       Rows added = Rows.empty(Field.of(madeTypes));
-      if (!made.isEmpty()) {
+      
         resources.requireHeap(run.size(), Long.BYTES * added.vectors().size());
         new RunPages(held.types(), HeldRows.of(run), List.of(), resources)
             .read()
@@ -288,15 +300,9 @@ public final class InMemoryEngine {
                   values.vectors().forEach(vector -> resources.requireHeap(vector.textBytes(), 1));
                   added.append(values);
                 });
-      }
-      wider.accept(
-          new Rows(Stream.concat(run.vectors().stream(), added.vectors().stream()).toList()));
+      wider.accept(new Rows(HashJoin.concat(run.vectors(), added.vectors())));
     }
-    int[] next = {held.types().size()};
-    return new Pipeline.Held(
-            Stream.concat(held.types().stream(), madeTypes.stream()).toList(), wider)
-        .columns(
-            outputs.stream().map(each -> each.hasColumn() ? each.getColumn() : next[0]++).toList());
+    return new Pipeline.Held(HashJoin.concat(held.types(), madeTypes), wider);
   }
 
   /** Copies pages to the heap, if it has room. The number of rows is zero if it is not known. */

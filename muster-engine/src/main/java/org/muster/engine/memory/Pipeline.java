@@ -157,10 +157,14 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     public Held columns(List<Integer> columns) {
       int[] fields = Field.positions(types, columns);
       HeldRows picked = new HeldRows();
-      rows.read()
-          .forEachRemaining(
-              run -> picked.accept(new Rows(Arrays.stream(fields).mapToObj(run::vector).toList())));
-      return new Held(columns.stream().map(types::get).toList(), picked);
+      for (Iterator<Rows> runs = rows.read(); runs.hasNext(); ) {
+        picked.accept(runs.next().only(fields));
+      }
+      List<Type> pickedTypes = new ArrayList<>();
+      for (int column : columns) {
+        pickedTypes.add(types.get(column));
+      }
+      return new Held(pickedTypes, picked);
     }
   }
 
@@ -211,17 +215,24 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
   /** Whether the in-memory engine can compute these expressions of the outputs. */
   public boolean supports(List<Expression> expressions) {
-    for (Expression each : expressions) {
-      if (!Expressions.readsOnly(each, outputs.size())) {
-        return false;
+    return projectIfSupported(expressions).isPresent();
+  }
+
+  /** As {@link #project}, but empty unless it {@link #supports} them. */
+  public Optional<Pipeline> projectIfSupported(List<Expression> expressions) {
+    int width = outputs.size();
+    for (int i = 0, count = expressions.size(); i < count; i++) {
+      if (!Expressions.readsOnly(expressions.get(i), width)) {
+        return Optional.empty();
       }
     }
-    for (Expression each : overSource(expressions)) {
-      if (!Interpreter.supports(each, source.types())) {
-        return false;
+    Pipeline projected = project(expressions);
+    for (Expression each : projected.outputs) {
+      if (!each.hasColumn() && !Interpreter.supports(each, source.types())) {
+        return Optional.empty();
       }
     }
-    return true;
+    return Optional.of(projected);
   }
 
   /** Whether it {@link #supports} just what the other does. */
@@ -230,16 +241,36 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
   }
 
   public boolean supportsCondition(Expression condition) {
-    return supports(List.of(condition))
-        && (condition.hasColumn() ? types().get(condition.getColumn()) : condition.getType())
-                .getKind()
-            == Type.Kind.BOOLEAN;
+    return filterIfSupported(List.of(condition)).isPresent();
+  }
+
+  /** As {@link #filter}, but empty unless all are conditions that it {@link #supports}. */
+  public Optional<Pipeline> filterIfSupported(List<Expression> more) {
+    Optional<Pipeline> truths = projectIfSupported(more);
+    if (truths.isEmpty()) {
+      return truths;
+    }
+    for (Type type : truths.get().types()) {
+      if (type.getKind() != Type.Kind.BOOLEAN) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(filterSource(truths.get().outputs, 0));
   }
 
   public Pipeline filter(List<Expression> more) {
+    return filterSource(overSource(more), 0);
+  }
+
+  /** With the conditions that a filter has added to a pipeline that this one {@link #isLike}. */
+  public Pipeline filterLike(Pipeline before, Pipeline after) {
+    return filterSource(after.conditions, before.conditions.size());
+  }
+
+  private Pipeline filterSource(List<Expression> more, int first) {
     List<Expression> all = new ArrayList<>(conditions);
-    for (Expression condition : overSource(more)) {
-      all.addAll(Expressions.conjuncts(condition));
+    for (int i = first; i < more.size(); i++) {
+      Expressions.addConjuncts(more.get(i), all);
     }
     return new Pipeline(source, all, outputs);
   }
@@ -271,9 +302,10 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
     long[] bytes = {0};
     IntFunction<Expression> output =
         column -> {
-          bytes[0] += outputs.get(column).getSerializedSize();
+          Expression expression = outputs.get(column);
+          bytes[0] += expression.getSerializedSize();
           Fallback.unless(bytes[0] <= MOST_EXPRESSION_BYTES, Fallback.Reason.EXPRESSION);
-          return outputs.get(column);
+          return expression;
         };
     return Expressions.substitute(expressions, output);
   }

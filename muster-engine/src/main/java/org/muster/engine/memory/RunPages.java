@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -62,7 +63,7 @@ final class RunPages implements Pages {
 
   private final List<Type> types;
   private final Iterable<Run> runs;
-  private final List<Scalar> conditions;
+  private final List<Scalar> conditions = new ArrayList<>();
   private final Optional<CodedRows> coded;
   private final Optional<Ranges> ranges;
   private final Optional<Function<CodeSieve, Iterator<Run>>> sifter;
@@ -91,7 +92,7 @@ final class RunPages implements Pages {
     this.types = types;
     this.runs = runs;
     Interpreter interpreter = new Interpreter(types, resources);
-    this.conditions = conditions.stream().map(interpreter::compile).toList();
+    for (Expression condition : conditions) { this.conditions.add(interpreter.compile(condition)); }
     coded = Optional.empty();
   }
 
@@ -106,10 +107,7 @@ final class RunPages implements Pages {
     ranges = source.codes().ranges();
  sifter = source.codes().sifter();
     // An address that comes only once is not worth remembering.
-    this.conditions =
-        conditions.stream()
-            .map(hasDistinctCodes() ? rows.interpreter()::compile : rows::compileCondition)
-            .toList();
+    for (Expression condition : conditions) { this.conditions.add(hasDistinctCodes() ? rows.interpreter().compile(condition) : rows.compileCondition(condition)); }
     mostRows = source.codes()::count;
   }
 

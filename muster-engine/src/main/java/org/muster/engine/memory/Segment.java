@@ -52,7 +52,11 @@ final class Segment implements Page.Block {
   private final int size;
 
   /** The rows of a table without times are within every window. */
-  private final @Nullable Bounds times;
+  private final boolean hasTimes;
+
+ // Every scan reads these of every segment, so they are at hand.
+ private final long earliest;
+ private final long latest;
 
   /** The source of every so-manyth row, so that a search misses the cache only near its end. */
   private final int[] fences;
@@ -74,7 +78,9 @@ final class Segment implements Page.Block {
             (place, target, picks, count) ->
                 target.append(requireNonNull(combined[place]), picks, 0, count));
     size = combinations.ofRows().length;
-    times = format.time().map(place -> vectors[place].bounds()).orElse(null);
+    hasTimes = format.time().isPresent();
+    earliest = hasTimes ? bounds(format.time().orElseThrow()).least() : TimeWindow.ALWAYS;
+    latest = hasTimes ? bounds(format.time().orElseThrow()).greatest() : TimeWindow.ALWAYS;
     fences = new int[format.source().isPresent() ? Math.ceilDiv(size, ROWS_PER_FENCE) : 0];
     Arrays.setAll(
         fences,
@@ -95,7 +101,7 @@ final class Segment implements Page.Block {
     System.arraycopy(other.combined, 0, combined, 0, other.combined.length);
     combinations = other.combinations;
     size = other.size;
-    times = other.times;
+    hasTimes = other.hasTimes; earliest = other.earliest; latest = other.latest;
     fences = other.fences;
     bytes = other.bytes;
   }
@@ -294,19 +300,19 @@ final class Segment implements Page.Block {
   }
 
   long earliest() {
-    return times == null ? TimeWindow.ALWAYS : times.least();
+    return earliest;
   }
 
   long latest() {
-    return times == null ? TimeWindow.ALWAYS : times.greatest();
+    return latest;
   }
 
   boolean overlaps(TimeWindow window) {
     return !window.isEmpty()
-        && (times == null || (window.from() <= times.greatest() && window.until() > times.least()));
+        && (!hasTimes || (window.from() <= latest && window.until() > earliest));
   }
 
   boolean isWithin(TimeWindow window) {
-    return times == null || (window.from() <= times.least() && window.until() > times.greatest());
+    return !hasTimes || (window.from() <= earliest && window.until() > latest);
   }
 }

@@ -113,7 +113,7 @@ final class SegmentFilter {
         tests.add(test);
         cheap += part instanceof HasValue && cheap == tests.size() - 1 ? 1 : 0;
       }
-      if (test.equals(deciding)) {
+      if (needsAll ? test.passesNone() : test.passesAll()) {
         return List.of(deciding);
       }
     }
@@ -180,13 +180,12 @@ final class SegmentFilter {
     Combinations combinations = block.combinationsOf(ready.fields);
     Optional<Picks.Test> listed =
         combinations == null ? Optional.empty() : listed(ready.test, combinations);
-    return listed.orElse(
-        (Risky)
+    if (listed.isPresent()) { return listed.get(); }
+ return (Risky)
             picks -> {
               int[] picked = picks.rows();
               picks.keepFirst(
-                  ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
-            });
+                  ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked)); };
   }
 
   private Optional<Picks.Test> listed(Scalar test, Combinations combinations) {

@@ -81,12 +81,13 @@ record StoredConditions(CodedRows rows) {
 
   private StoredCondition leaf(Expression expression, boolean truth) {
     Call call = expression.getCall();
-    return ofAddress(expression, truth)
-        .or(() -> ofValue(call.getOperator(), call.getArgumentsList(), truth))
-        .orElseGet(
-            () ->
-                new IsTrue(
-                    truth ? expression : Expressions.condition(Call.Operator.NOT, expression)));
+    Optional<StoredCondition> test = ofAddress(expression, truth);
+    if (test.isEmpty()) {
+      test = ofValue(call.getOperator(), call.getArgumentsList(), truth);
+    }
+    return test.isPresent()
+        ? test.get()
+        : new IsTrue(truth ? expression : Expressions.condition(Call.Operator.NOT, expression));
   }
 
   /** Passes just the rows that the other does not. */
@@ -178,8 +179,7 @@ record StoredConditions(CodedRows rows) {
           case GREATER -> others(onward(numbers[0], mirrored));
           default -> null;
         };
-    return Optional.ofNullable(whereTrue)
-        .map(set -> new HasValue(subject.getColumn(), truth ? set : others(set)));
+    return whereTrue == null ? Optional.empty() : Optional.of(new HasValue(subject.getColumn(), truth ? whereTrue : others(whereTrue)));
   }
 
   /** The constants as the subject's column stores them. */
@@ -248,21 +248,21 @@ record StoredConditions(CodedRows rows) {
           case IN -> among(operands);
           case IN_BUCKETS -> hinted(expression.getCall());
           case IP_IN -> operands.getFirst().hasColumn() ? among(operands) : Optional.empty();
-          default ->
-              rows.source()
-                  .searchOf(expression)
-                  .map(
-                      search ->
-                          new HasAddress(
-                              search.column(),
-                              rows.dictionaryOf(search.column()).codesIn(search.networks())));
+          default -> expression.hasColumn() ? rows.source().searchOf(expression).map(this::found) : Optional.empty();
         };
-    found.ifPresent(test -> rows.reserve(test.codes().mostBytes()));
-    return found.map(
-        test ->
-            truth == (operator != Call.Operator.NOT_EQUAL)
-                ? test
-                : new HasAddress(test.column(), test.codes().complement()));
+    if (found.isEmpty()) {
+      return Optional.empty();
+    }
+    HasAddress test = found.get();
+    rows.reserve(test.codes().mostBytes());
+    return Optional.of(
+        truth == (operator != Call.Operator.NOT_EQUAL)
+            ? test
+            : new HasAddress(test.column(), test.codes().complement()));
+  }
+
+  private HasAddress found(CodedSource.Search search) {
+    return new HasAddress(search.column(), rows.dictionaryOf(search.column()).codesIn(search.networks()));
   }
 
   /**
@@ -277,21 +277,25 @@ record StoredConditions(CodedRows rows) {
     if (!address.hasColumn() || !rows.source().isAddress(address.getColumn())) {
       return Optional.empty();
     }
-    List<Literal> constants = operands.stream().skip(1).map(Expression::getLiteral).toList();
-    if (!constants.stream().allMatch(ofFamily ? Literal::hasInteger : Literal::hasNetwork)
-        || !function.getArgumentsList().stream()
-            .skip(1)
-            .allMatch(bits -> bits.getLiteral().hasInteger())) {
-      return Optional.empty();
+    for (int bits = 1; bits < function.getArgumentsCount(); bits++) {
+      if (!function.getArguments(bits).getLiteral().hasInteger()) {
+        return Optional.empty();
+      }
+    }
+    List<Literal> possible = new ArrayList<>();
+    for (int i = 1, count = operands.size(); i < count; i++) {
+      Literal constant = operands.get(i).getLiteral();
+      if (ofFamily ? !constant.hasInteger() : !constant.hasNetwork()) {
+        return Optional.empty();
+      }
+      if (!ofSubnet || hasLength(constant.getNetwork(), function)) {
+        possible.add(constant);
+      }
     }
     AddressDictionary dictionary = rows.dictionaryOf(address.getColumn());
-    List<Literal> possible =
-        constants.stream()
-            .filter(each -> !ofSubnet || hasLength(each.getNetwork(), function))
-            .toList();
     CodeSet codes =
         ofFamily
-            ? dictionary.codesOfFamilies(constants.stream().map(Literal::getInteger).toList())
+            ? dictionary.codesOfFamilies(possible.stream().map(Literal::getInteger).toList())
             : dictionary.codesIn(Constants.column(possible, operands.getLast().getType()));
     return Optional.of(new HasAddress(address.getColumn(), codes));
   }

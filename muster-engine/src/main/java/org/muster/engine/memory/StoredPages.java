@@ -25,7 +25,9 @@ import org.muster.engine.rows.ValueSet;
 final class StoredPages implements Pages {
   private record Bar(int place, ValueSet values) {}
 
-  private final CodedRows stored;
+  private static final Comparator<Segment> OLDEST_FIRST = (one, other) -> Long.compare(one.latest(), other.latest());
+
+private final CodedRows stored;
   private final RecentRows recent;
   private final Optional<Integer> sortedBy;
 
@@ -44,19 +46,18 @@ final class StoredPages implements Pages {
     TimeWindow window = source.windowOf(conditions);
     Optional<Pipeline.Selection> selection = source.selection();
     recent =
-        selection
-            .map(Pipeline.Selection::recent)
-            .or(() -> resources.recentRows(source.table(), window.from()))
-            .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
+        selection.isPresent()
+            ? selection.get().recent()
+            : resources.recentRows(source.table(), window.from()).orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
     stored =
         new CodedRows(
             source,
             recent::dictionaryOf,
-            Maps.toMap(source.codedTexts(), recent::textsOf),
+            recent::textsOf,
             resources);
     sortedBy = source.source();
     openScans(source, conditions, window, resources);
-    scans.sort(Comparator.comparingLong(scan -> scan.segment().latest()));
+    
   }
 
   private void openScans(
@@ -64,7 +65,8 @@ final class StoredPages implements Pages {
     Optional<Pipeline.Selection> selection = source.selection();
     SegmentFilter filter = new SegmentFilter(stored, recent.format());
     List<Segment> segments = recent.segments(window, source.grain());
-    StoredConditions translator = new StoredConditions(stored);
+    segments.sort(OLDEST_FIRST);
+StoredConditions translator = new StoredConditions(stored);
     List<StoredCondition> all = translator.of(conditions);
     // Tests of addresses come first, and are quick as it is.
     boolean mayBeKnown =

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import java.util.Map;
+import java.util.EnumMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -23,8 +25,7 @@ import org.muster.core.schema.TableDefinition;
  */
 record StoredTable(
     Optional<Integer> time, Optional<Integer> source, CodedLayout records, CodedLayout weighted) {
-  private static final ImmutableMap<Table, StoredTable> ALL =
-      Maps.toMap(Schema.TABLES, StoredTable::workOut);
+  private static final Map<Table, StoredTable> ALL = new EnumMap<>(Maps.toMap(Schema.TABLES, StoredTable::workOut));
 
   static StoredTable of(Table table) {
     return requireNonNull(ALL.get(table));

@@ -36,8 +36,10 @@ record Subnets(int column, int ipv4Bits, int ipv6Bits) {
 
   /** The least code from this one on that is the first of its subnet, or else the end. */
   int roundUp(AddressDictionary dictionary, int code) {
-    return code == 0 || code >= dictionary.size() || (ipv4Bits == 32 && ipv6Bits == 128)
+    return code == 0 || code >= dictionary.size() || areAddresses()
         ? code
         : dictionary.endOfSubnet(code - 1, ipv4Bits, ipv6Bits);
   }
+
+boolean areAddresses() { return ipv4Bits == 32 && ipv6Bits == 128; }
 }

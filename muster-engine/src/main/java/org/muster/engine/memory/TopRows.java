@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -36,9 +38,9 @@ final class TopRows {
   private final Resources resources;
   private final Pages pages;
   private final List<Type> types;
-  private final List<SortKey> keys;
+  private final List<SortKey> keys = new ArrayList<>();
   private final int[][] fieldsOfKeys;
-  private final List<Scalar> keyValues;
+  private final List<Scalar> keyValues = new ArrayList<>();
   private final Scalar outputs;
   private final int wanted;
 
@@ -58,20 +60,22 @@ final class TopRows {
     this.resources = resources;
     pages = Pages.of(input, resources);
     types = input.types();
-    keys =
-        sort.getKeysList().stream()
-            .takeWhile(key -> canCompare(types.get(key.getColumn())))
-            .toList();
-    fieldsOfKeys =
-        keys.stream()
-            .map(key -> Field.positions(types, List.of(key.getColumn())))
-            .toArray(int[][]::new);
-    isTotal = keys.stream().map(SortKey::getColumn).distinct().count() == types.size();
-    Interpreter interpreter = new Interpreter(input.source().types(), resources);
-    keyValues =
-        keys.stream()
-            .map(key -> interpreter.compile(input.outputs().get(key.getColumn())))
-            .toList();
+    for (SortKey key : sort.getKeysList()) {
+      if (!canCompare(types.get(key.getColumn()))) {
+        break;
+      }
+      keys.add(key);
+    }
+    Interpreter interpreter = pages.interpreter(input, resources);
+    fieldsOfKeys = new int[keys.size()][];
+    BitSet sorted = new BitSet();
+    for (int key = 0; key < keys.size(); key++) {
+      int column = keys.get(key).getColumn();
+      fieldsOfKeys[key] = Field.positions(types, List.of(column));
+      keyValues.add(interpreter.compile(input.outputs().get(column)));
+      sorted.set(column);
+    }
+    isTotal = sorted.cardinality() == types.size();
     outputs = interpreter.compile(input.outputs());
     wanted = (int) Math.max(1, sort.getOffset() + sort.getLimit());
     held = Rows.empty(Field.of(types));

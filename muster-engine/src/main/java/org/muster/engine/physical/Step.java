@@ -23,7 +23,11 @@ public record Step(
   }
 
   public static Step inDuckDb(Relation relation, List<Step> inputs) {
-    List<Type> types = Trees.typesOf(relation, Lists.transform(inputs, Step::types));
+    List<List<Type>> ofInputs = new ArrayList<>();
+    for (int input = 0, count = inputs.size(); input < count; input++) {
+      ofInputs.add(inputs.get(input).types());
+    }
+    List<Type> types = Trees.typesOf(relation, ofInputs);
     return new Step(
         relation,
         inputs,
@@ -67,7 +71,7 @@ public record Step(
 
   /** The first input. */
   public Step input() {
-    return inputs.getFirst();
+    return inputs.get(0);
   }
 
   public List<Type> types() {

@@ -1,5 +1,6 @@
 package org.muster.engine.physical;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Optional;
@@ -15,10 +16,11 @@ import org.muster.engine.memory.Pipeline;
 public final class StepResult {
   private final Optional<Pipeline> pipeline;
   private final Supplier<Relation> forDuckDb;
+ private @Nullable Relation relation;
 
   StepResult(Optional<Pipeline> pipeline, Supplier<Relation> forDuckDb) {
     this.pipeline = pipeline;
-    this.forDuckDb = Suppliers.memoize(forDuckDb::get);
+    this.forDuckDb = forDuckDb;
   }
 
   /** The relation with these results as its inputs, for DuckDB. */
@@ -35,6 +37,7 @@ public final class StepResult {
    * the rows.
    */
   public Relation forDuckDb() {
-    return forDuckDb.get();
+    if (relation == null) { relation = forDuckDb.get(); }
+ return relation;
   }
 }

@@ -31,11 +31,12 @@ public final class Trees {
     List<Type> first = inputs.isEmpty() ? List.of() : inputs.getFirst();
     List<Type> types = new ArrayList<>();
     switch (relation.getKindCase()) {
-      case SCAN ->
-          pick(
-              Lists.transform(tableOf(relation.getScan()).columns(), Column::getType),
-              relation.getScan().getColumnsList(),
-              types);
+      case SCAN -> {
+        List<Column> columns = tableOf(relation.getScan()).columns();
+        for (int i = 0; i < relation.getScan().getColumnsCount(); i++) {
+          types.add(column(columns, relation.getScan().getColumns(i)).getType());
+        }
+      }
       case LIST ->
           pick(
               relation.getList().getList().getTypesList(),
@@ -70,9 +71,14 @@ public final class Trees {
       case KIND_NOT_SET ->
           throw QueryException.invalidPlan("a relation that this peer does not know");
     }
-    types.replaceAll(
-        type -> type.getNullable() ? type : type.toBuilder().setNullable(true).build());
-    return List.copyOf(types);
+    for (int column = 0; column < types.size(); column++) {
+      types.set(column, nullable(types.get(column)));
+    }
+    return types;
+  }
+
+  private static Type nullable(Type type) {
+    return type.getNullable() ? type : type.toBuilder().setNullable(true).build();
   }
 
   public static TableDefinition tableOf(Scan scan) {
@@ -86,9 +92,9 @@ public final class Trees {
     }
   }
 
-  private static Type column(List<Type> types, int column) {
-    checkPlan(column >= 0 && column < types.size(), "no such column");
-    return types.get(column);
+  private static <T> T column(List<T> columns, int column) {
+    checkPlan(column >= 0 && column < columns.size(), "no such column");
+    return columns.get(column);
   }
 
   /** Whether the relation's rows change only when the site's blocklist does. */
@@ -112,12 +118,12 @@ public final class Trees {
 
   public static boolean allLeaves(Relation relation, Predicate<Relation> test) {
     List<Relation> inputs = RelationTrees.inputs(relation);
-    for (Relation input : inputs) {
-      if (!allLeaves(input, test)) {
+    int count = inputs.size();
+    for (int input = 0; input < count; input++) { if (!allLeaves(inputs.get(input), test)) {
         return false;
       }
     }
-    return !inputs.isEmpty() || test.test(relation);
+    return count > 0 || test.test(relation);
   }
 
   public static Relation filter(Relation input, List<Expression> conditions) {

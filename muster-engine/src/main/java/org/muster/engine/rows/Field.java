@@ -59,9 +59,11 @@ public enum Field {
   }
 
   public static List<Field> of(List<Type> types) {
-    List<Field> fields = new ArrayList<>(2 * types.size());
-    for (int column = 0, count = types.size(); column < count; column++) {
-      for (Field field : arrayOf(types.get(column))) {
+    // Lists are of many classes, and the quick compiler makes each call on one slow.
+    Object[] all = types.toArray();
+    List<Field> fields = new ArrayList<>(2 * all.length + 2);
+    for (Object type : all) {
+      for (Field field : arrayOf((Type) type)) {
         fields.add(field);
       }
     }
@@ -86,15 +88,23 @@ public enum Field {
     return alike;
   }
 
+  /** Where each column's fields begin among the fields of all, and then where the last end. */
+  public static int[] firsts(List<Type> types) {
+    Object[] all = types.toArray();
+    int[] firsts = new int[all.length + 1];
+    for (int column = 0; column < all.length; column++) {
+      firsts[column + 1] = firsts[column] + arrayOf((Type) all[column]).length;
+    }
+    return firsts;
+  }
+
   /** Where the fields of the given columns are among the fields of all. */
   public static int[] positions(List<Type> types, List<Integer> columns) {
-    int count = types.size();
-    int[] firsts = new int[count + 1];
-    for (int column = 0; column < count; column++) {
-      firsts[column + 1] = firsts[column] + arrayOf(types.get(column)).length;
-    }
-    IntArrayList positions = new IntArrayList();
-    for (int column : columns) {
+    int[] firsts = firsts(types);
+    int count = firsts.length - 1;
+    IntArrayList positions = new IntArrayList(firsts[count]);
+    for (int i = 0, wanted = columns.size(); i < wanted; i++) {
+      int column = columns.get(i);
       QueryException.checkPlan(column >= 0 && column < count, "no such key");
       for (int position = firsts[column]; position < firsts[column + 1]; position++) {
         positions.add(position);

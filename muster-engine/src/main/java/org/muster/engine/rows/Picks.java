@@ -15,12 +15,12 @@ public final class Picks {
 
     void narrow(Picks picks);
 
-    default boolean passesAll() {
-      return equals(ALL);
+    @SuppressWarnings("ReferenceEquality") // A record's equals is slow under the quick compiler.
+default boolean passesAll() { return this == ALL;
     }
 
-    default boolean passesNone() {
-      return equals(NONE);
+    @SuppressWarnings("ReferenceEquality")
+default boolean passesNone() { return this == NONE;
     }
   }
 

@@ -22,7 +22,7 @@ public final class Rows {
 
   public static Rows empty(List<Field> fields) {
     List<Vector> vectors = new ArrayList<>(fields.size());
-    for (int i = 0; i < fields.size(); i++) {
+    for (int i = 0, count = fields.size(); i < count; i++) {
       vectors.add(new Vector(fields.get(i)));
     }
     return new Rows(vectors);
@@ -37,6 +37,15 @@ public final class Rows {
 
   public Vector vector(int position) {
     return (Vector) byPosition[position];
+  }
+
+  /** Some of the vectors, without copying them. */
+  public Rows only(int[] positions) {
+    List<Vector> some = new ArrayList<>(positions.length);
+    for (int position : positions) {
+      some.add(vector(position));
+    }
+    return new Rows(some);
   }
 
   public List<Field> fields() {

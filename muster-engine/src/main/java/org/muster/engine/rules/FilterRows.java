@@ -15,7 +15,7 @@ import org.muster.engine.physical.Trees;
 import org.muster.engine.rows.Fallback;
 
 /** Adds conditions to a pipeline. If only some conjuncts have kernels, DuckDB tests the rest. */
-record FilterRows(Pipeline expected, List<Expression> conditions) implements Operator.InMemory {
+record FilterRows(Pipeline expected, List<Expression> conditions, Pipeline result) implements Operator.InMemory {
 
   private record InPart(FilterRows first, List<Expression> rest) implements Operator {
     @Override
@@ -37,18 +37,19 @@ record FilterRows(Pipeline expected, List<Expression> conditions) implements Ope
       return Optional.empty();
     }
     Pipeline input = step.input().outline();
+    List<Expression> conjuncts =
+        Expressions.conjuncts(planner.named(step.relation().getFilter().getCondition()));
+    Optional<Pipeline> outline = input.filterIfSupported(conjuncts);
+    if (outline.isPresent()) {
+      return Optional.of(step.computedBy(new FilterRows(input, conjuncts, outline.get()), outline.get()));
+    }
     List<Expression> supported = new ArrayList<>();
     List<Expression> rest = new ArrayList<>();
-    for (Expression conjunct :
-        Expressions.conjuncts(planner.named(step.relation().getFilter().getCondition()))) {
+    for (Expression conjunct : conjuncts) {
       (input.supportsCondition(conjunct) ? supported : rest).add(conjunct);
     }
-    FilterRows filter = new FilterRows(input, List.copyOf(supported));
-    Pipeline outline = input.filter(supported);
-    return Optional.of(
-        rest.isEmpty()
-            ? step.computedBy(filter, outline)
-            : step.with(new InPart(filter, List.copyOf(rest))));
+    FilterRows first = new FilterRows(input, supported, input.filter(supported));
+    return Optional.of(step.with(new InPart(first, rest)));
   }
 
   @Override
@@ -59,10 +60,11 @@ record FilterRows(Pipeline expected, List<Expression> conditions) implements Ope
   @Override
   public Pipeline compute(List<Pipeline> inputs, InMemoryEngine engine) {
     Pipeline input = inputs.getFirst();
+    if (input.isLike(expected)) {
+      return input.filterLike(expected, result);
+    }
     // A join may have left its input's expressions in place, where the outline has plain columns.
-    Fallback.unless(
-        input.isLike(expected) || conditions.stream().allMatch(input::supportsCondition),
-        Fallback.Reason.EXPRESSION);
-    return input.filter(conditions);
+
+    return input.filterIfSupported(conditions).orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION));
   }
 }

@@ -26,11 +26,13 @@ record LeastRows(long count, List<Integer> keys) {
     if (aggregate.getMeasuresCount() == 0) {
       return Optional.empty();
     }
-    return Expressions.conjuncts(filter.getFilter().getCondition()).stream()
-        .map(condition -> leastCount(condition.getCall(), aggregate))
-        .filter(count -> count >= LEAST_WORTH_TESTING)
-        .findFirst()
-        .map(count -> new LeastRows(count, aggregate.getKeysList()));
+    for (Expression condition : Expressions.conjuncts(filter.getFilter().getCondition())) {
+      long count = leastCount(condition.getCall(), aggregate);
+      if (count >= LEAST_WORTH_TESTING) {
+        return Optional.of(new LeastRows(count, aggregate.getKeysList()));
+      }
+    }
+    return Optional.empty();
   }
 
   /**

@@ -1,5 +1,10 @@
 package org.muster.engine.rules;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Maps;
+import java.util.EnumSet;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +33,9 @@ public final class PhysicalPlanner {
   private interface Rule {
     Optional<Step> apply(Step step, PhysicalPlanner planner);
   }
+
+  private static final Map<Relation.KindCase, Rule[]> RULES =
+      new EnumMap<>(Maps.toMap(EnumSet.allOf(Relation.KindCase.class), kind -> rulesFor(kind).toArray(Rule[]::new)));
 
   /**
    * A later rule overrides an earlier one, so the general come first, and those that prune inputs
@@ -157,7 +165,7 @@ public final class PhysicalPlanner {
 
   private Step stepFor(Relation relation, List<Step> inputs) {
     Step step = Step.inDuckDb(relation, inputs);
-    for (Rule rule : rulesFor(relation.getKindCase())) {
+    for (Rule rule : requireNonNull(RULES.get(relation.getKindCase()))) {
       step = apply(rule, step);
     }
     return step;

@@ -11,7 +11,7 @@ import org.muster.engine.physical.Step;
 import org.muster.engine.rows.Fallback;
 
 /** Gives a pipeline other outputs. */
-record ProjectRows(Pipeline expected, List<Expression> outputs) implements Operator.InMemory {
+record ProjectRows(Pipeline expected, List<Expression> outputs, Pipeline result) implements Operator.InMemory {
 
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Pipeline input = step.input().outline();
@@ -19,9 +19,9 @@ record ProjectRows(Pipeline expected, List<Expression> outputs) implements Opera
     for (Expression output : step.relation().getProject().getExpressionsList()) {
       outputs.add(planner.named(output));
     }
-    return step.input().inMemory() && !outputs.isEmpty() && input.supports(outputs)
-        ? Optional.of(step.computedBy(new ProjectRows(input, outputs), input.project(outputs)))
-        : Optional.empty();
+    Optional<Pipeline> outline =
+        step.input().inMemory() && !outputs.isEmpty() ? input.projectIfSupported(outputs) : Optional.empty();
+    return outline.map(result -> step.computedBy(new ProjectRows(input, outputs, result), result));
   }
 
   @Override
@@ -31,9 +31,9 @@ record ProjectRows(Pipeline expected, List<Expression> outputs) implements Opera
 
   @Override
   public Pipeline compute(List<Pipeline> inputs, InMemoryEngine engine) {
-    Fallback.unless(
-        inputs.getFirst().isLike(expected) || inputs.getFirst().supports(outputs),
-        Fallback.Reason.EXPRESSION);
-    return inputs.getFirst().project(outputs);
+    Pipeline input = inputs.getFirst();
+    return input.isLike(expected)
+        ? new Pipeline(input.source(), input.conditions(), result.outputs())
+        : input.projectIfSupported(outputs).orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION));
   }
 }

@@ -95,8 +95,8 @@ public final class Decimals {
   }
 
   private boolean hasDecimals(Expression expression) {
-    for (Expression argument : expression.getCall().getArgumentsList()) {
-      if (hasDecimals(argument)) {
+    for (int i = 0, count = Expressions.argumentCount(expression); i < count; i++) {
+      if (hasDecimals(expression.getCall().getArguments(i))) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import java.util.Collections;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +17,12 @@ import org.muster.core.plan.Type;
 /** Builds and takes apart the expressions of a plan. */
 public final class Expressions {
   /** Every query needs these many times, and a message remembers its size and its hash. */
-  private static final ImmutableList<Expression> FIRST_COLUMNS =
-      IntStream.range(0, 64)
-          .mapToObj(Expressions::newColumn)
-          .collect(ImmutableList.toImmutableList());
+  private static final Expression[] FIRST_COLUMNS =
+      IntStream.range(0, 64).mapToObj(Expressions::newColumn).toArray(Expression[]::new);
+
+  /** By their number. */
+  private static final List<List<Expression>> LISTS_OF_COLUMNS =
+      IntStream.range(0, FIRST_COLUMNS.length).mapToObj(Expressions::newColumns).toList();
 
   private static final Expression TRUTH =
       literal(Type.Kind.BOOLEAN, Literal.newBuilder().setBoolean(true));
@@ -27,8 +30,7 @@ public final class Expressions {
   private Expressions() {}
 
   public static Expression column(int position) {
-    return position >= 0 && position < FIRST_COLUMNS.size()
-        ? FIRST_COLUMNS.get(position)
+    return position >= 0 && position < FIRST_COLUMNS.length ? FIRST_COLUMNS[position]
         : newColumn(position);
   }
 
@@ -37,9 +39,11 @@ public final class Expressions {
   }
 
   public static List<Expression> columns(int count) {
-    return count <= FIRST_COLUMNS.size()
-        ? FIRST_COLUMNS.subList(0, count)
-        : IntStream.range(0, count).mapToObj(Expressions::column).toList();
+    return count < FIRST_COLUMNS.length ? LISTS_OF_COLUMNS.get(count) : newColumns(count);
+  }
+
+  private static List<Expression> newColumns(int count) {
+    return IntStream.range(0, count).mapToObj(Expressions::column).toList();
   }
 
   public static Expression literal(Type.Kind kind, Literal.Builder value) {
@@ -62,10 +66,11 @@ public final class Expressions {
   }
 
   public static Expression call(Type type, Call.Operator operator, List<Expression> arguments) {
-    return Expression.newBuilder()
-        .setType(type)
-        .setCall(Call.newBuilder().setOperator(operator).addAllArguments(arguments))
-        .build();
+    Call.Builder call = Call.newBuilder().setOperator(operator);
+    for (int i = 0, count = arguments.size(); i < count; i++) {
+      call.addArguments(arguments.get(i));
+    }
+    return Expression.newBuilder().setType(type).setCall(call).build();
   }
 
   public static Expression condition(Call.Operator operator, Expression... arguments) {
@@ -73,9 +78,10 @@ public final class Expressions {
   }
 
   public static List<Type> typesOf(List<Expression> expressions, List<Type> columns) {
-    List<Type> types = new ArrayList<>(expressions.size());
-    for (Expression each : expressions) {
-      types.add(typeOf(each, columns));
+    int count = expressions.size();
+    List<Type> types = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      types.add(typeOf(expressions.get(i), columns));
     }
     return types;
   }
@@ -86,15 +92,25 @@ public final class Expressions {
 
   /** The conditions that must all hold for this one to. */
   public static List<Expression> conjuncts(Expression condition) {
-    Call call = condition.getCall();
-    if (call.getOperator() != Call.Operator.AND || call.getArgumentsCount() == 0) {
-      return List.of(condition);
-    }
     List<Expression> parts = new ArrayList<>();
-    for (int i = 0; i < call.getArgumentsCount(); i++) {
-      parts.addAll(conjuncts(call.getArguments(i)));
-    }
+    addConjuncts(condition, parts);
     return parts;
+  }
+
+  public static void addConjuncts(Expression condition, List<Expression> parts) {
+    int count = argumentCount(condition);
+    if (count == 0 || condition.getCall().getOperator() != Call.Operator.AND) {
+      parts.add(condition);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      addConjuncts(condition.getCall().getArguments(i), parts);
+    }
+  }
+
+  /** Most expressions are leaves, whose empty lists need not be asked. */
+  static int argumentCount(Expression expression) {
+    return expression.hasCall() ? expression.getCall().getArgumentsCount() : 0;
   }
 
   /** The expression with another in the place of each column. */
@@ -105,8 +121,10 @@ public final class Expressions {
 
   public static List<Expression> substitute(
       List<Expression> expressions, IntFunction<Expression> ofColumn) {
-    List<Expression> results = new ArrayList<>(expressions.size());
-    for (Expression each : expressions) {
+    int count = expressions.size();
+    List<Expression> results = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      Expression each = expressions.get(i);
       results.add(each.hasColumn() ? ofColumn.apply(each.getColumn()) : substitute(each, ofColumn));
     }
     return results;
@@ -121,9 +139,7 @@ public final class Expressions {
 
   /** Whether every column that it reads is among the first so many. */
   public static boolean readsOnly(Expression expression, int width) {
-    Call call = expression.getCall();
-    for (int i = 0; i < call.getArgumentsCount(); i++) {
-      if (!readsOnly(call.getArguments(i), width)) {
+    for (int i = 0, count = argumentCount(expression); i < count; i++) { if (!readsOnly(expression.getCall().getArguments(i), width)) {
         return false;
       }
     }
@@ -133,30 +149,32 @@ public final class Expressions {
 
   /** In ascending order, and each once. */
   public static List<Integer> columnsOf(Expression expression) {
-    Set<Integer> columns = new TreeSet<>();
+    List<Integer> columns = new ArrayList<>();
     addColumns(expression, columns);
-    return List.copyOf(columns);
+    return columns;
   }
 
-  private static void addColumns(Expression expression, Set<Integer> columns) {
-    if (expression.hasColumn()) {
-      columns.add(expression.getColumn());
+  private static void addColumns(Expression expression, List<Integer> columns) {
+    int found = expression.hasColumn() ? Collections.binarySearch(columns, expression.getColumn()) : 0;
+    if (found < 0) {
+      columns.add(~found, expression.getColumn());
     }
-    Call call = expression.getCall();
-    for (int i = 0; i < call.getArgumentsCount(); i++) {
-      addColumns(call.getArguments(i), columns);
+    for (int i = 0, count = argumentCount(expression); i < count; i++) {
+      addColumns(expression.getCall().getArguments(i), columns);
     }
   }
 
   @SuppressWarnings("ReferenceEquality") // A tree in which no leaf is replaced is not built again.
   private static Expression mapLeaves(Expression expression, UnaryOperator<Expression> change) {
-    Call call = expression.getCall();
-    if (call.getArgumentsCount() == 0) {
+    int count = argumentCount(expression);
+    if (count == 0) {
       return change.apply(expression);
     }
-    List<Expression> arguments = new ArrayList<>(call.getArgumentsCount());
+    Call call = expression.getCall();
+    List<Expression> arguments = new ArrayList<>(count);
     boolean isChanged = false;
-    for (Expression argument : call.getArgumentsList()) {
+    for (int i = 0; i < count; i++) {
+      Expression argument = call.getArguments(i);
       Expression mapped = mapLeaves(argument, change);
       isChanged |= mapped != argument;
       arguments.add(mapped);

@@ -1,5 +1,6 @@
 package org.muster.engine.memory.expressions;
 
+import org.muster.engine.rows.QueryException;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -59,11 +60,16 @@ public final class Interpreter {
   private enum Input {
     ALL_ROWS,
     PERHAPS_COMBINATIONS,
-    DISTINCT_ROWS
+ /** Only what reads no column would be computed twice. */
+ DISTINCT_CODES,
+ DISTINCT_ROWS
   }
 
   private final List<Type> columns;
   private final Heap heap;
+
+ /** Empty until a column is read. */
+ private int[] firstFields = {};
 
   public Interpreter(List<Type> columns, Heap heap) {
     this.columns = columns;
@@ -103,13 +109,26 @@ public final class Interpreter {
 
   /** The fields of all the expressions, one after another. */
   public Scalar compile(List<Expression> expressions) {
-    return new Program(
-        Lists.transform(expressions, new Decimals(columns)::rewrite), Input.ALL_ROWS);
+    return programOf(expressions, Input.ALL_ROWS);
   }
 
   /** The scalar throws {@link Fallback} where DuckDB might fail, or if the heap has no room. */
   public Scalar compile(Expression expression) {
     return expression.hasColumn() ? column(expression.getColumn()) : compile(List.of(expression));
+  }
+
+  /** The same, for a caller that gives it each value of the columns only once. */
+  public Scalar compileForDistinctRows(Expression expression) {
+    return programOf(List.of(expression), Input.DISTINCT_CODES);
+  }
+
+  private Scalar programOf(List<Expression> expressions, Input input) {
+    Decimals decimals = new Decimals(columns);
+    List<Expression> rewritten = new ArrayList<>(expressions);
+    for (int i = 0; i < rewritten.size(); i++) {
+      rewritten.set(i, decimals.rewrite(rewritten.get(i)));
+    }
+    return new Program(rewritten, input);
   }
 
   /** Expressions that are all evaluated on the same page, and so can share their calls' results. */
@@ -159,10 +178,11 @@ public final class Interpreter {
 
     /** Empty unless this is the outermost call that reads only columns with few values. */
     private Optional<Scalar> forEachCombination(Expression expression) {
-      List<Integer> read = input == Input.ALL_ROWS ? Expressions.columnsOf(expression) : List.of();
-      if (read.isEmpty()
-          || !OFTEN_FEW.containsAll(
-              Lists.transform(read, column -> columns.get(column).getKind()))) {
+      List<Integer> read =
+          input == Input.ALL_ROWS && readsOnly(OFTEN_FEW, expression)
+              ? Expressions.columnsOf(expression)
+              : List.of();
+      if (read.isEmpty()) {
         return Optional.empty();
       }
       Scalar ofRows = new Program(List.of(expression), Input.PERHAPS_COMBINATIONS);
@@ -188,7 +208,7 @@ public final class Interpreter {
       List<Type> types = argumentTypes(expression, columns);
       Optional<Supplier<Kernel>> quick = Kernels.find(expression, types);
       Optional<Scalar> remembered =
-          quick.isPresent() || input == Input.DISTINCT_ROWS
+          quick.isPresent() || input == Input.DISTINCT_ROWS || (input == Input.DISTINCT_CODES && !readsOnly(Set.of(), expression))
               ? Optional.empty()
               : forEachDistinctValue(expression);
       if (remembered.isPresent()) {
@@ -222,16 +242,43 @@ public final class Interpreter {
     }
   }
 
+  private boolean readsOnly(Set<Type.Kind> kinds, Expression expression) {
+    for (int i = 0, count = Expressions.argumentCount(expression); i < count; i++) {
+      if (!readsOnly(kinds, expression.getCall().getArguments(i))) {
+        return false;
+      }
+    }
+    return !expression.hasColumn() || kinds.contains(columns.get(expression.getColumn()).getKind());
+  }
+
   private Scalar column(int column) {
-    int[] fields = Field.positions(columns, List.of(column));
-    List<Vector> result = new ArrayList<>(fields.length);
-    return page -> {
+    if (firstFields.length == 0) {
+      firstFields = Field.firsts(columns);
+    }
+    QueryException.checkPlan(column >= 0 && column < firstFields.length - 1, "no such column");
+    return new ColumnFields(firstFields[column], firstFields[column + 1]);
+  }
+
+  /** A page's fields, from one to just before another. */
+  private static final class ColumnFields implements Scalar {
+    private final int first;
+    private final int end;
+    private final List<Vector> result;
+
+    ColumnFields(int first, int end) {
+      this.first = first;
+      this.end = end;
+      result = new ArrayList<>(end - first);
+    }
+
+    @Override
+    public List<Vector> evaluate(Page page) {
       result.clear();
-      for (int field : fields) {
+      for (int field = first; field < end; field++) {
         result.add(page.field(field));
       }
       return result;
-    };
+    }
   }
 
   private static Scalar constant(Expression literal) {
@@ -267,10 +314,13 @@ public final class Interpreter {
 
   /** Empty if the columns that the expression reads are unlikely to repeat their values. */
   private Optional<Scalar> forEachDistinctValue(Expression expression) {
+    if (!readsOnly(RECURRING, expression)) {
+      return Optional.empty();
+    }
     List<Expression> read = Lists.transform(Expressions.columnsOf(expression), Expressions::column);
     List<Expression> keys = read.isEmpty() ? List.of(Expressions.truth()) : read;
     List<Type> types = Expressions.typesOf(keys, columns);
-    if (!KeyTable.suits(types) || !RECURRING.containsAll(Lists.transform(types, Type::getKind))) {
+    if (!KeyTable.suits(types) ) {
       return Optional.empty();
     }
     Scalar ofDistinct = new Program(List.of(expression), Input.DISTINCT_ROWS);

@@ -94,7 +94,7 @@ final class Kernels {
       case IS_NOT_DISTINCT_FROM -> when(count == 2 && areComparable(), () -> Logic::isNotDistinct);
       case IN -> strict(count > 1 && areComparable() && listsValues(), this::among);
       case CASE -> when(count >= 3 && count % 2 == 1 && isWellTypedCase(), Logic::firstThatApplies);
-      case COALESCE -> when(types.stream().allMatch(this::isResultType), Logic::firstNotNull);
+      case COALESCE -> when(allAreResultType(), Logic::firstNotNull);
       case CAST -> count == 1 ? cast(kinds.getFirst()) : Optional.empty();
       case ADD, SUBTRACT ->
           strict(
@@ -231,17 +231,15 @@ final class Kernels {
   private boolean areComparable() {
     Type.Kind first = kinds.getFirst();
     return kind == BOOLEAN
-        && (WHOLE.containsAll(kinds)
-            || ((ORDERED.contains(first) || first == TEXT) && argumentsAre(first)));
+        && (argumentsAre(first) ? ORDERED.contains(first) || first == TEXT : WHOLE.containsAll(kinds));
   }
 
   private boolean isWellTypedCase() {
-    return IntStream.range(0, types.size())
-        .allMatch(
-            i ->
-                (i % 2 == 0 && i + 1 < types.size())
-                    ? kinds.get(i) == BOOLEAN
-                    : isResultType(types.get(i)));
+    boolean all = true;
+    for (int i = 0; i < types.size(); i++) {
+      all &= (i % 2 == 0 && i + 1 < types.size()) ? kinds.get(i) == BOOLEAN : isResultType(types.get(i));
+    }
+    return all;
   }
 
   /** DuckDB computes in the wider of the arguments' types, and overflows there. */
@@ -269,7 +267,19 @@ final class Kernels {
   }
 
   private boolean argumentsAre(Type.Kind wanted) {
-    return Collections.frequency(kinds, wanted) == kinds.size();
+    boolean all = true;
+    for (int i = 0; i < kinds.size(); i++) {
+      all &= kinds.get(i) == wanted;
+    }
+    return all;
+  }
+
+  private boolean allAreResultType() {
+    boolean all = true;
+    for (Type argument : types) {
+      all &= isResultType(argument);
+    }
+    return all;
   }
 
   private boolean isResultType(Type other) {

@@ -35,7 +35,9 @@ public final class Page {
     }
   }
 
-  private final Rows copied;
+  private final List<Type> types;
+ private List<Field> fields = List.of();
+ private @Nullable Vector[] copied = {};
   private final List<Vector> filled = new ArrayList<>();
   private Block block = (_, _, _, _) -> {};
   private int[] rows = {};
@@ -43,7 +45,7 @@ public final class Page {
   private int[] some = {};
 
   public Page(List<Type> types) {
-    copied = Rows.empty(Field.of(types));
+    this.types = types;
   }
 
   /** Makes this the page of other rows. What was computed from the earlier ones becomes invalid. */
@@ -87,7 +89,15 @@ public final class Page {
   }
 
   public Vector field(int position) {
-    Vector vector = copied.vector(position);
+    if (copied.length == 0) {
+      fields = Field.of(types);
+      copied = new Vector[fields.size()];
+    }
+    Vector vector = copied[position];
+    if (vector == null) {
+      vector = new Vector(fields.get(position));
+      copied[position] = vector;
+    }
     if (vector.size() < size) {
       filled.add(vector);
       block.fill(position, vector, this);

@@ -77,10 +77,13 @@ public final class KeyTable {
 
   /** Whether equal values of these types have equal bits. */
   public static boolean suits(List<Type> types) {
-    return Field.of(types).size() <= MOST_FIELDS
-        && types.stream()
-            .noneMatch(
-                type -> type.getKind() == Type.Kind.DOUBLE || type.getKind() == Type.Kind.DECIMAL);
+    for (int column = 0, count = types.size(); column < count; column++) {
+      Type.Kind kind = types.get(column).getKind();
+      if (kind == Type.Kind.DOUBLE || kind == Type.Kind.DECIMAL) {
+        return false;
+      }
+    }
+    return Field.of(types).size() <= MOST_FIELDS;
   }
 
   public int count() {

@@ -59,8 +59,11 @@ public final class Packer implements ExchangeWriter {
 
   public Batch finish() {
     Batch.Builder batch = writer.finish(number);
-    rowsByHash.values().removeIf(rows -> rows < batch.getRows() / LEAST_SHARE);
-    return (rowsByHash.isEmpty() ? batch : batch.addAllHeavyKeys(heavyKeys())).build();
+    if (countsKeys) {
+      rowsByHash.values().removeIf(rows -> rows < batch.getRows() / LEAST_SHARE);
+      batch.addAllHeavyKeys(heavyKeys());
+    }
+    return batch.build();
   }
 
   private void countKeys(long[] hashes, int count) {
