@@ -13,19 +13,24 @@ import java.util.stream.IntStream;
  */
 public final class BucketSet {
   private static final int WORDS_PER_MEMBER = 2;
-  private static final int MOST_WORDS = 4_096;
+  private static final int LEAST_WORDS = 512;
+private static final int MOST_WORDS = 4_096;
 
   private final int[] members;
 
   /** The members' low bits. Most other buckets are ruled out here, without a search. */
   private final long[] marks;
 
+/** If no member has more bits than its mark, smaller buckets need no search either. */
+private final int exactBelow;
+
   private BucketSet(int[] members) {
     this.members = members;
     marks =
         new long
             [IntMath.ceilingPowerOfTwo(
-                Math.clamp((long) WORDS_PER_MEMBER * members.length, 1, MOST_WORDS))];
+                Math.clamp((long) WORDS_PER_MEMBER * members.length, LEAST_WORDS, MOST_WORDS))];
+ exactBelow = members.length > 0 && members[0] >= 0 && members[members.length - 1] < Long.SIZE * marks.length ? Long.SIZE * marks.length : 0;
     for (int member : members) {
       marks[wordOf(member)] |= 1L << member;
     }
@@ -33,13 +38,17 @@ public final class BucketSet {
 
   /** Throws {@link NumberFormatException} unless the text is such a list. */
   public static BucketSet parse(String text) {
-    return new BucketSet(
-        Splitter.on(',')
-            .omitEmptyStrings()
-            .splitToStream(text)
-            .mapToInt(Integer::parseInt)
-            .sorted()
-            .toArray());
+    int[] members = new int[Math.ceilDiv(text.length(), 2)];
+    int count = 0;
+    for (int start = 0, end; start < text.length(); start = end + 1) {
+      int comma = text.indexOf(',', start);
+      end = comma < 0 ? text.length() : comma;
+      if (end > start) {
+        members[count++] = Integer.parseInt(text, start, end, 10);
+      }
+    }
+    Arrays.sort(members, 0, count);
+    return new BucketSet(Arrays.copyOf(members, count));
   }
 
   public static String text(IntStream members) {
@@ -47,7 +56,7 @@ public final class BucketSet {
   }
 
   public boolean contains(int bucket) {
-    return (marks[wordOf(bucket)] >>> bucket & 1) != 0 && Arrays.binarySearch(members, bucket) >= 0;
+    return (marks[wordOf(bucket)] >>> bucket & 1) != 0 && ((bucket >= 0 && bucket < exactBelow) || Arrays.binarySearch(members, bucket) >= 0);
   }
 
   private int wordOf(int bucket) {

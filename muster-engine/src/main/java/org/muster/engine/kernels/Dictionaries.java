@@ -30,6 +30,37 @@ public final class Dictionaries {
     }
   }
 
+  /** How many of some ascending pairs of signed halves are less than one or, past equals, no greater. */
+  public static int countBefore(long[] highs, long[] lows, long high, long low, boolean pastEquals) {
+    int from = 0;
+    int to = highs.length;
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      if (compare(highs[middle], lows[middle], high, low) < (pastEquals ? 1 : 0)) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from;
+  }
+
+  /** For each of some ascending pairs, the offset plus its place among others, or -1. */
+  public static int[] findEach(long[] highs, long[] lows, long[] otherHighs, long[] otherLows, int offset) {
+    int[] places = new int[highs.length];
+    for (int one = 0, other = 0; one < places.length; ) {
+      int order = other == otherHighs.length ? -1 : compare(highs[one], lows[one], otherHighs[other], otherLows[other]);
+      places[one] = order == 0 ? offset + other : -1;
+      one += order <= 0 ? 1 : 0;
+      other += order >= 0 ? 1 : 0;
+    }
+    return places;
+  }
+
+  private static int compare(long high, long low, long otherHigh, long otherLow) {
+    return high != otherHigh ? Long.compare(high, otherHigh) : Long.compare(low, otherLow);
+  }
+
   /** Merges two ascending sets of unsigned numbers. */
   public static int[] union(int[] ones, int[] others) {
     int[] all = new int[ones.length + others.length];
@@ -50,8 +81,7 @@ public final class Dictionaries {
     int count = 0;
     for (int one = 0, other = 0; one < highs.length || other < otherHighs.length; count++) {
       int order = Boolean.compare(one == highs.length, other == otherHighs.length);
-      order = order != 0 ? order : Long.compare(highs[one], otherHighs[other]);
-      order = order != 0 ? order : Long.compare(lows[one], otherLows[other]);
+      order = order != 0 ? order : compare(highs[one], lows[one], otherHighs[other], otherLows[other]);
       all[0][count] = order <= 0 ? highs[one] : otherHighs[other];
       all[1][count] = order <= 0 ? lows[one] : otherLows[other];
       one += order <= 0 ? 1 : 0;

@@ -1,17 +1,31 @@
 package org.muster.engine.kernels;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 
 /**
  * Loops that test stored numbers, which are unsigned, and write the rows that pass. Each returns
  * how many did. Those named {@code select} read a run of rows, and those named {@code keep} read
- * the rows that an earlier loop passed. None branches on a value.
+ * the rows that an earlier loop passed. A branch on a value is the
+ * quickest while hardly any row passes, so a {@code select} begins with one, and goes on without.
  */
 public final class Filters {
+  private static final int[] FIRST_ROWS = IntStream.range(0, 4096).toArray();
+
   private Filters() {}
 
+  /** Whether mispredicted branches have come to cost more than doing without them would. */
+  private static boolean areMany(int kept, int tested) {
+    return kept > 4 + tested / 32;
+  }
+
   public static void selectAll(int first, int count, int[] rows, int offset) {
-    for (int i = 0; i < count; i++) {
+    // The compiler adds arrays with vectors, but does not count with them.
+    int copied = offset == 0 ? Math.min(count, FIRST_ROWS.length) : 0;
+    for (int i = 0; i < copied; i++) {
+      rows[i] = first + FIRST_ROWS[i];
+    }
+    for (int i = copied; i < count; i++) {
       rows[offset + i] = first + i;
     }
   }
@@ -26,7 +40,17 @@ public final class Filters {
   /** The table has a one for each number that passes, and otherwise a zero. */
   public static int selectListed(byte[] numbers, byte[] table, int from, int to, int[] rows) {
     int kept = 0;
-    for (int row = from; row < to; row++) {
+    int rest = to;
+    for (int row = from; row < to; row++) { 
+      if (table[numbers[row] & 0xff] != 0) {
+        rows[kept++] = row;
+        if (areMany(kept, row - from)) {
+          rest = row + 1;
+          break;
+        }
+      }
+    }
+    for (int row = rest; row < to; row++) { 
       rows[kept] = row;
       kept += table[numbers[row] & 0xff];
     }
@@ -67,7 +91,17 @@ public final class Filters {
   public static int selectWithin(
       char[] numbers, int first, int length, int from, int to, int[] rows) {
     int kept = 0;
-    for (int row = from; row < to; row++) {
+    int rest = to;
+    for (int row = from; row < to; row++) { 
+      if (((numbers[row] - first) & 0xffff) < length) {
+        rows[kept++] = row;
+        if (areMany(kept, row - from)) {
+          rest = row + 1;
+          break;
+        }
+      }
+    }
+    for (int row = rest; row < to; row++) { 
       rows[kept] = row;
       kept += (((numbers[row] - first) & 0xffff) - length) >>> 31;
     }
@@ -77,7 +111,17 @@ public final class Filters {
   public static int selectWithin(
       int[] numbers, int first, long length, int from, int to, int[] rows) {
     int kept = 0;
-    for (int row = from; row < to; row++) {
+    int rest = to;
+    for (int row = from; row < to; row++) { 
+      if (((numbers[row] - first) & 0xffff_ffffL) < length) {
+        rows[kept++] = row;
+        if (areMany(kept, row - from)) {
+          rest = row + 1;
+          break;
+        }
+      }
+    }
+    for (int row = rest; row < to; row++) { 
       rows[kept] = row;
       kept += (int) ((((numbers[row] - first) & 0xffff_ffffL) - length) >>> 63);
     }

@@ -1,5 +1,6 @@
 package org.muster.engine.kernels;
 
+import java.util.Arrays;
 /**
  * Loops that pack the fields of keys into one number, and take them out again. A field is kept as
  * its excess over a base. A NULL's value is zero.
@@ -13,11 +14,13 @@ public final class KeyWords {
    */
   public static long pack(
       long[] values, int from, int to, long base, int shift, long kept, long[] words) {
+    // The compiler uses vectors only if arrays that might be one are at the same index.
+    long[] some = from == 0 ? values : Arrays.copyOfRange(values, from, to);
     long all = 0;
-    for (int row = from; row < to; row++) {
-      long excess = values[row] - base;
+    for (int row = 0, count = to - from; row < count; row++) {
+      long excess = some[row] - base;
       all |= excess;
-      words[row - from] = (words[row - from] & kept) | (excess << shift);
+      words[row] = (words[row] & kept) | (excess << shift);
     }
     return all;
   }
@@ -129,9 +132,7 @@ public final class KeyWords {
   }
 
   public static void number(int first, int count, int[] rows) {
-    for (int i = 0; i < count; i++) {
-      rows[i] = first + i;
-    }
+    Filters.selectAll(first, count, rows, 0);
   }
 
   public static void takeDigit(

@@ -98,8 +98,8 @@ public final class Matching {
     for (int i = 0, size = count; i < size; i++) {
       int low = from[i];
       int high = to[i];
-      // Most networks hold no address, so the upper end is first sought at the lower.
-      for (int middle = isLower ? (low + high) >>> 1 : low;
+      // Most networks hold no address, so each end is first sought at the lower.
+      for (int middle = low;
           low < high;
           middle = (low + high) >>> 1) {
         int field = 0;
@@ -116,6 +116,20 @@ public final class Matching {
       }
       moved[i] = low;
     }
+  }
+
+  /**
+   * For each of the first so many addresses, which are a family and two signed halves, one number
+   * that never descends where they ascend. It tells all IPv4 addresses apart.
+   */
+  public static long[] abridged(long[][] addresses, int size) {
+    long[] numbers = new long[size];
+    for (int row = 0; row < size; row++) {
+      long high = addresses[1][row];
+      numbers[row] =
+          addresses[0][row] == 6 ? (high ^ Long.MIN_VALUE) >>> 1 : addresses[2][row] + Long.MIN_VALUE;
+    }
+    return numbers;
   }
 
   /** The searches take each step together, so none waits for its own last step or for a branch. */
@@ -301,13 +315,15 @@ public final class Matching {
 
   /** Writes the place of each of some ascending unsigned values among others, or -1. */
   public static void findEach(int[] values, int[] others, int[] places) {
-    int place = 0;
-    for (int i = 0; i < values.length; i++) {
-      int value = values[i] ^ Integer.MIN_VALUE;
-      while (place < others.length && (others[place] ^ Integer.MIN_VALUE) < value) {
-        place++;
-      }
-      places[i] = place < others.length && others[place] == values[i] ? place : -1;
+    int next = 0;
+    for (int place = 0; next < values.length && place < others.length; ) {
+      long difference = Integer.toUnsignedLong(values[next]) - Integer.toUnsignedLong(others[place]);
+      int isLess = (int) (difference >> 63);
+      int isGreater = (int) (-difference >> 63);
+      places[next] = place | isLess | isGreater;
+      next += 1 + isGreater;
+      place += 1 + isLess;
     }
+    Arrays.fill(places, next, values.length, -1);
   }
 }

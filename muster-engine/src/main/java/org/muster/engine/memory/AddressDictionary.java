@@ -170,18 +170,7 @@ final class AddressDictionary {
       return Searches.countLess(
           ipv4, Math.clamp(low, -1, 1L << Integer.SIZE) + (pastEquals ? 1 : 0));
     }
-    int from = ipv4.length;
-    int to = size();
-    while (from < to) {
-      int middle = (from + to) >>> 1;
-      int order = compare(middle, high, low);
-      if (order < 0 || (order == 0 && pastEquals)) {
-        from = middle + 1;
-      } else {
-        to = middle;
-      }
-    }
-    return from;
+    return ipv4.length + Dictionaries.countBefore(highs, lows, high, low, pastEquals);
   }
 
   /** The same for an address of another dictionary. All come before that one's end. */
@@ -206,10 +195,8 @@ final class AddressDictionary {
   int[] codesOf(AddressDictionary other) {
     int[] codes = new int[other.size()];
     Matching.findEach(other.ipv4, ipv4, codes);
-    for (int wide = 0; wide < other.highs.length; wide++) {
-      int theirs = other.ipv4.length + wide;
-      codes[theirs] = codeOf(countBefore(other, theirs), 6, other.highs[wide], other.lows[wide]);
-    }
+    int[] wide = Dictionaries.findEach(other.highs, other.lows, highs, lows, ipv4.length);
+    System.arraycopy(wide, 0, codes, other.ipv4.length, wide.length);
     return codes;
   }
 

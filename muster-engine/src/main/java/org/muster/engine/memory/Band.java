@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.ObjectArrays;
+import java.util.Arrays;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -100,6 +102,13 @@ record Band(boolean isOnLeft, List<Edge> edges) {
     return others;
   }
 
+  /** The fields of so many sorted subjects, as {@link #narrow} searches them. */
+  long[][] searchable(long[][] subjects, int size) {
+    return edges.isEmpty() || edges.getFirst().operator != Call.Operator.IP_IN
+        ? subjects
+        : ObjectArrays.concat(subjects, Matching.abridged(subjects, size));
+  }
+
   /** Narrows each candidate's range of the sorted subjects to those within its bounds. */
   void narrow(Matching matches, long[][] subjects, Rows bounds) {
     for (int edge = 0; edge < edges.size(); edge++) {
@@ -121,7 +130,8 @@ record Band(boolean isOnLeft, List<Edge> edges) {
     }
   }
 
-  private static void narrowToNetworks(Matching matches, long[][] addresses, Rows networks) {
+  private static void narrowToNetworks(Matching matches, long[][] subjects, Rows networks) {
+ long[][] addresses = Arrays.copyOf(subjects, subjects.length - 1);
     long[][] firsts = new long[addresses.length][networks.size()];
     long[][] lasts = new long[addresses.length][networks.size()];
     long[] first = new long[addresses.length];
@@ -133,6 +143,8 @@ record Band(boolean isOnLeft, List<Edge> edges) {
         lasts[field][row] = last[field];
       }
     }
+    // Searches of one field run side by side, and leave the exact ones hardly a step to take.
+    matches.narrow(new long[][] {subjects[addresses.length]}, new long[][] {Matching.abridged(firsts, networks.size())}, true, false);
     matches.narrow(addresses, firsts, true, false);
     matches.narrow(addresses, lasts, false, true);
   }

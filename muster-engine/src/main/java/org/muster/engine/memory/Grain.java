@@ -1,5 +1,6 @@
 package org.muster.engine.memory;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -20,10 +21,10 @@ final class Grain {
   private boolean bySource;
 
   /** Of the buckets of time. */
-  private final Set<Long> widths = new HashSet<>();
+  private final LongArrayList widths = new LongArrayList();
 
   /** The times that are told apart from those just before them. */
-  private final Set<Long> cuts = new HashSet<>();
+  private final LongArrayList cuts = new LongArrayList();
 
   Grain(Pipeline.Stored log) {
     this.log = log.weighted(this);
@@ -44,7 +45,8 @@ final class Grain {
     List<Expression> operands = expression.getCall().getArgumentsList();
     Optional<TimeWindow> window = TimeWindow.of(expression, time);
     if (window.isPresent()) {
-      cuts.addAll(List.of(window.get().from(), window.get().until()));
+      cuts.add(window.get().from());
+cuts.add(window.get().until());
       return true;
     }
     if (expression.getCall().getOperator() == Call.Operator.TIME_BUCKET
@@ -99,12 +101,12 @@ final class Grain {
       earliest = Math.min(earliest, segment.earliest());
       latest = Math.max(latest, segment.latest());
     }
-    for (long cut : cuts) {
+    for (int i = 0; i < cuts.size(); i++) { long cut = cuts.getLong(i);
       if (cut > earliest && cut <= latest && !(bySecond && cut % SECOND_MICROS == 0)) {
         return false;
       }
     }
-    for (long width : widths) {
+    for (int i = 0; i < widths.size(); i++) { long width = widths.getLong(i);
       if (Math.floorDiv(earliest, width) != Math.floorDiv(latest, width)
           && !(bySecond && width % SECOND_MICROS == 0)) {
         return false;

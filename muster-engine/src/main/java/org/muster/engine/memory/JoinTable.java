@@ -194,12 +194,12 @@ final class JoinTable {
     sorter.sort(lanesOf(HashJoin.concat(List.of(numberOfRow), unsortedSubjects.vectors())), size());
     subjects.clear();
     subjects.append(unsortedSubjects, order(), 0, size());
-    sortedSubjects = lanesOf(subjects.vectors());
+    sortedSubjects = band.searchable(lanesOf(subjects.vectors()), size());
   }
 
-  /** Sorting takes three times what the numbers do. */
+  /** Sorting takes three times what the numbers do, and searching may take as much as they. */
   private long bytesOfRows() {
-    return rows.bytes() + 2 * unsortedSubjects.bytes() + 4 * numberOfRow.bytes();
+    return rows.bytes() + 2 * unsortedSubjects.bytes() + 5 * numberOfRow.bytes();
   }
 
   private static long[][] lanesOf(List<Vector> fields) {

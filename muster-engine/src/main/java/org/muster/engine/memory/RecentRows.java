@@ -58,9 +58,15 @@ public final class RecentRows {
   /** Together with those segments of some earlier copies that this one lacks. */
   long bytes(Collection<Minutes> earlier) {
     Set<Segment> all = Sets.newIdentityHashSet();
+    Set<Object> counted = Sets.newIdentityHashSet();
     for (Minutes each : Iterables.concat(earlier, List.of(minutes))) {
-      all.addAll(each.segments());
-      each.rollUps().segments().forEach(all::add);
+      all.addAll(each.open());
+      if (counted.add(each.sealed())) {
+        all.addAll(each.sealed());
+      }
+      if (counted.add(each.rollUps())) {
+        each.rollUps().segments().forEach(all::add);
+      }
     }
     return all.stream().mapToLong(Segment::bytes).sum()
         + format.texts().values().stream().mapToLong(TextDictionary::bytes).sum()

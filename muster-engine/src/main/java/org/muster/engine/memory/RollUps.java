@@ -51,12 +51,14 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
       }
     }
     long unfinished = Math.floorDiv(latest + Minutes.MICROS, STRETCH_MICROS);
-    return new RollUps(
+    RollUps all = new RollUps(
         minutes,
         byStretch.headMap(unfinished).values().stream()
             .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
             .map(parts -> ofStretch(parts, format))
             .toList());
+    // Versions of a copy that share their roll-ups are quicker to measure.
+    return all.equals(this) ? this : all;
   }
 
   /** Without those that were made from any other segment. */

@@ -48,6 +48,17 @@ final class Frequencies {
     return slots[slotOf(hash)] - 1;
   }
 
+  /** Writes each row's share of its key, or a weight if it is the only one. Gives their sum. */
+  double shareOut(double ofOnlyRow, double[] shares) {
+    double total = 0;
+    for (int row = 0; row < size; row++) {
+      int times = counts[firsts[row]];
+      shares[row] = times == 1 ? ofOnlyRow : 1.0 / times;
+      total += shares[row];
+    }
+    return total;
+  }
+
   /** For each first, the sum of its rows' weights. */
   double[] totals(double[] weights) {
     double[] totals = new double[size];

@@ -47,18 +47,10 @@ final class PackedSize {
       case BOOLEAN -> 1;
       default ->
           column.meaning() == Meaning.NUMBER
-              ? meanLength(column, sampled)
+              ? SampleKernels.meanLength(column.codes(), sampled)
               : Math.min(UNKNOWN_BITS, DoubleMath.log2(column.domain()));
     };
   }
 
-  private static double meanLength(SampledColumn column, int sampled) {
-    long total = 0;
-    for (int row = 0; row < sampled; row++) {
-      long value = column.at(row);
-      total +=
-          value == ValueCodes.NULL ? 1 : Long.SIZE - Long.numberOfLeadingZeros(Math.abs(value));
-    }
-    return (double) total / sampled;
-  }
+  
 }

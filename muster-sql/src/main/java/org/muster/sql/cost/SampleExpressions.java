@@ -36,7 +36,9 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
           "week", 604_800_000_000L,
           "month", 2_592_000_000_000L);
 
-  private static final Network PSEUDONYMS =
+  private static final long[] ALWAYS = {1};
+
+private static final Network PSEUDONYMS =
       Network.newBuilder()
           .setAddress(ByteString.copyFrom(Pseudonyms.RANGE.address().toBytes()))
           .setBits(Pseudonyms.RANGE.bits())
@@ -98,15 +100,15 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
           case AND -> connect(arguments, 0);
           case OR -> connect(arguments, 1);
           case IS_NULL -> each(Meaning.NUMBER, arguments, row -> bit(first.at(row) == NULL));
-          case EQUAL, IS_NOT_DISTINCT_FROM -> strict(arguments, (a, b) -> bit(same(first, a, b)));
-          case NOT_EQUAL -> strict(arguments, (a, b) -> bit(!same(first, a, b)));
+          case EQUAL, IS_NOT_DISTINCT_FROM -> equality(arguments, true);
+          case NOT_EQUAL -> equality(arguments, false);
+          case LESS -> areNumbers(arguments) ? comparison(arguments, 0b001) : null;
+          case LESS_OR_EQUAL -> areNumbers(arguments) ? comparison(arguments, 0b011) : null;
+          case GREATER -> areNumbers(arguments) ? comparison(arguments, 0b100) : null;
+          case GREATER_OR_EQUAL -> areNumbers(arguments) ? comparison(arguments, 0b110) : null;
           case IN -> among(first, arguments.subList(1, arguments.size()));
-          case CASE -> each(arguments.get(1).meaning(), arguments, row -> choose(arguments, row));
-          case COALESCE ->
-              each(
-                  first.meaning(),
-                  arguments,
-                  row -> first.at(row) == NULL ? last.at(row) : first.at(row));
+          case CASE -> choice(arguments);
+ case COALESCE -> firstKnown(arguments);
           case CAST -> expression.getType().getKind() == Type.Kind.TEXT ? null : first;
           case SUBNET ->
               each(
@@ -120,7 +122,7 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
               buckets(
                   last, UNIT_MICROS.getOrDefault(call.getArguments(0).getLiteral().getText(), 1L));
           default ->
-              arguments.stream().allMatch(argument -> argument.meaning() == Meaning.NUMBER)
+              areNumbers(arguments)
                   ? arithmetic(expression).map(rule -> strict(arguments, rule)).orElse(null)
                   : null;
         });
@@ -146,10 +148,7 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
     return Optional.ofNullable(
         switch (expression.getCall().getOperator()) {
           case NOT -> (a, _) -> 1 - a;
-          case LESS -> (a, b) -> bit(a < b);
-          case LESS_OR_EQUAL -> (a, b) -> bit(a <= b);
-          case GREATER -> (a, b) -> bit(a > b);
-          case GREATER_OR_EQUAL -> (a, b) -> bit(a >= b);
+          
           case ADD -> Long::sum;
           case SUBTRACT -> (a, b) -> a - b;
           case MULTIPLY -> (a, b) -> a * b;
@@ -165,19 +164,14 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
 
   /** AND is decided by any argument that is 0, and OR by any that is 1. */
   private SampledColumn connect(List<SampledColumn> arguments, long deciding) {
-    return each(
-        Meaning.NUMBER,
-        arguments,
-        row -> {
-          long result = 1 - deciding;
-          for (SampledColumn argument : arguments) {
-            if (argument.at(row) == deciding) {
-              return deciding;
-            }
-            result = argument.at(row) == NULL ? NULL : result;
-          }
-          return result;
-        });
+    long[] codes = roomFor(arguments);
+    Arrays.fill(codes, 1 - deciding);
+    for (long outcome : new long[] {NULL, deciding}) {
+      for (SampledColumn argument : arguments) {
+        SampleKernels.copyWhere(argument.codes(), outcome, argument.codes(), codes);
+      }
+    }
+    return SampledColumn.derived(codes, Meaning.NUMBER, arguments);
   }
 
   private SampledColumn among(SampledColumn value, List<SampledColumn> options) {
@@ -207,41 +201,55 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
     return new SampledColumn(starts, Meaning.NUMBER, 0, most);
   }
 
-  private static long choose(List<SampledColumn> arguments, int row) {
-    for (int test = 0; test + 1 < arguments.size(); test += 2) {
-      if (arguments.get(test).at(row) == 1) {
-        return arguments.get(test + 1).at(row);
-      }
+  private SampledColumn choice(List<SampledColumn> arguments) {
+    long[] codes = roomFor(arguments);
+    SampleKernels.copyWhere(ALWAYS, 1, arguments.getLast().codes(), codes);
+    for (int test = arguments.size() / 2 * 2 - 2; test >= 0; test -= 2) {
+      SampleKernels.copyWhere(arguments.get(test).codes(), 1, arguments.get(test + 1).codes(), codes);
     }
-    return arguments.getLast().at(row);
+    return SampledColumn.derived(codes, arguments.get(1).meaning(), arguments);
   }
 
-  private static boolean same(SampledColumn column, long first, long second) {
-    return column.meaning() == Meaning.ADDRESS
-        ? ValueCodes.withoutLocality(first) == ValueCodes.withoutLocality(second)
-        : first == second;
+  private SampledColumn firstKnown(List<SampledColumn> arguments) {
+    SampledColumn first = arguments.getFirst();
+    long[] codes = roomFor(arguments);
+    SampleKernels.copyWhere(ALWAYS, 1, first.codes(), codes);
+    SampleKernels.copyWhere(first.codes(), NULL, arguments.getLast().codes(), codes);
+    return SampledColumn.derived(codes, first.meaning(), arguments);
+  }
+
+  private SampledColumn equality(List<SampledColumn> arguments, boolean wanted) {
+    return arguments.getFirst().meaning() == Meaning.ADDRESS
+        ? strict(arguments, (a, b) -> bit((ValueCodes.withoutLocality(a) == ValueCodes.withoutLocality(b)) == wanted))
+        : comparison(arguments, wanted ? 0b010 : 0b101);
+  }
+
+  private SampledColumn comparison(List<SampledColumn> arguments, int truths) {
+    long[] codes = roomFor(arguments);
+    SampleKernels.compare(arguments.getFirst().codes(), arguments.getLast().codes(), truths, codes);
+    return SampledColumn.derived(codes, Meaning.NUMBER, arguments);
+  }
+
+  private static boolean areNumbers(List<SampledColumn> arguments) {
+    return arguments.stream().allMatch(argument -> argument.meaning() == Meaning.NUMBER);
   }
 
   /** An operator of the first and the last argument, which gives NULL if either is. */
   private SampledColumn strict(List<SampledColumn> arguments, LongBinaryOperator rule) {
-    SampledColumn first = arguments.getFirst();
-    SampledColumn last = arguments.getLast();
-    return each(
-        Meaning.NUMBER,
-        arguments,
-        row ->
-            first.at(row) == NULL || last.at(row) == NULL
-                ? NULL
-                : rule.applyAsLong(first.at(row), last.at(row)));
+    long[] codes = roomFor(arguments);
+    SampleKernels.strict(arguments.getFirst().codes(), arguments.getLast().codes(), rule, codes);
+    return SampledColumn.derived(codes, Meaning.NUMBER, arguments);
   }
 
   private SampledColumn each(Meaning meaning, List<SampledColumn> inputs, IntToLongFunction value) {
-    long[] codes = new long[inputs.stream().allMatch(SampledColumn::isConstant) ? 1 : rows.size()];
+    long[] codes = roomFor(inputs);
     Arrays.setAll(codes, value);
     return SampledColumn.derived(codes, meaning, inputs);
   }
 
-  private static long bit(boolean value) {
+  private long[] roomFor(List<SampledColumn> inputs) { return new long[inputs.stream().allMatch(SampledColumn::isConstant) ? 1 : rows.size()]; }
+
+private static long bit(boolean value) {
     return value ? 1 : 0;
   }
 }

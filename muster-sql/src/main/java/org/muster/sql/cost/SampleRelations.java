@@ -182,11 +182,7 @@ final class SampleRelations {
 
   private static SampledColumn times(Table table, int size, long from, long span) {
     long millis = Math.max(1, span / 1000);
-    long[] codes = new long[size];
-    int seed = table.getNumber();
-    for (int row = 0; row < size; row++) {
-      codes[row] = from + 1000 * Math.floorMod(ValueCodes.combine(seed, row), millis);
-    }
+    long[] codes = SampleKernels.times(table.getNumber(), size, from, millis);
     return new SampledColumn(codes, Meaning.NUMBER, 0.9, millis);
   }
 

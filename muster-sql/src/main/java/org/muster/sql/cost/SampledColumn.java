@@ -72,15 +72,7 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
     return codes[codes.length == 1 ? 0 : row];
   }
 
-  int[] rowsThatAreTrue(int size) {
-    int[] rows = new int[size];
-    int found = 0;
-    for (int row = 0; row < size; row++) {
-      rows[found] = row;
-      found += at(row) == 1 ? 1 : 0;
-    }
-    return Arrays.copyOf(rows, found);
-  }
+  
 
   boolean isConstant() {
     return codes.length == 1 && domain == 1;
@@ -90,11 +82,7 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
     if (codes.length == 1) {
       return this;
     }
-    long[] picked = new long[rows.length];
-    for (int i = 0; i < rows.length; i++) {
-      picked[i] = codes[rows[i]];
-    }
-    return new SampledColumn(picked, meaning, novelty, domain);
+    return new SampledColumn(SampleKernels.pick(codes, rows), meaning, novelty, domain);
   }
 
   SampledColumn withDomain(double most) {

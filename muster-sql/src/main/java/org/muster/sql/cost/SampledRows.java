@@ -96,7 +96,7 @@ record SampledRows(
 
   /** The rows for which the column is true. */
   SampledRows where(SampledColumn test, Outlook outlook) {
-    int[] passed = test.rowsThatAreTrue(size());
+    int[] passed = SampleKernels.rowsThatAreTrue(test.codes(), size());
     if (passed.length == size()) {
       return this;
     }
@@ -153,9 +153,7 @@ record SampledRows(
   private long[] hash(List<SampledColumn> key) {
     long[] hashes = new long[size()];
     for (SampledColumn column : key) {
-      for (int row = 0; row < hashes.length; row++) {
-        hashes[row] = ValueCodes.combine(hashes[row], column.at(row));
-      }
+      SampleKernels.include(column.codes(), hashes);
     }
     return hashes;
   }
@@ -197,12 +195,7 @@ record SampledRows(
     // The groups that the sample lacks are rare ones, and so resemble those that it has once.
     double rare = Math.max(1, (groups - seen.distinct + seen.once) / Math.max(1, seen.once));
     double[] ofGroups = new double[size()];
-    double total = 0;
-    for (int row = 0; row < ofGroups.length; row++) {
-      int times = seen.counts[seen.firsts[row]];
-      ofGroups[row] = times == 1 ? rare : 1.0 / times;
-      total += ofGroups[row];
-    }
+    double total = seen.shareOut(rare, ofGroups);
     return new SampledRows(columns, ofGroups, 1, total, origin, counted).withCount(groups);
   }
 
