@@ -1,6 +1,5 @@
 package org.muster.core.plan;
 
-import com.google.common.base.Splitter;
 import com.google.common.math.IntMath;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -14,15 +13,15 @@ import java.util.stream.IntStream;
 public final class BucketSet {
   private static final int WORDS_PER_MEMBER = 2;
   private static final int LEAST_WORDS = 512;
-private static final int MOST_WORDS = 4_096;
+  private static final int MOST_WORDS = 4_096;
 
   private final int[] members;
 
   /** The members' low bits. Most other buckets are ruled out here, without a search. */
   private final long[] marks;
 
-/** If no member has more bits than its mark, smaller buckets need no search either. */
-private final int exactBelow;
+  /** If no member has more bits than its mark, smaller buckets need no search either. */
+  private final int exactBelow;
 
   private BucketSet(int[] members) {
     this.members = members;
@@ -30,7 +29,12 @@ private final int exactBelow;
         new long
             [IntMath.ceilingPowerOfTwo(
                 Math.clamp((long) WORDS_PER_MEMBER * members.length, LEAST_WORDS, MOST_WORDS))];
- exactBelow = members.length > 0 && members[0] >= 0 && members[members.length - 1] < Long.SIZE * marks.length ? Long.SIZE * marks.length : 0;
+    exactBelow =
+        members.length > 0
+                && members[0] >= 0
+                && members[members.length - 1] < Long.SIZE * marks.length
+            ? Long.SIZE * marks.length
+            : 0;
     for (int member : members) {
       marks[wordOf(member)] |= 1L << member;
     }
@@ -56,7 +60,8 @@ private final int exactBelow;
   }
 
   public boolean contains(int bucket) {
-    return (marks[wordOf(bucket)] >>> bucket & 1) != 0 && ((bucket >= 0 && bucket < exactBelow) || Arrays.binarySearch(members, bucket) >= 0);
+    return (marks[wordOf(bucket)] >>> bucket & 1) != 0
+        && ((bucket >= 0 && bucket < exactBelow) || Arrays.binarySearch(members, bucket) >= 0);
   }
 
   private int wordOf(int bucket) {

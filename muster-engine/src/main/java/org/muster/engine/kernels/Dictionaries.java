@@ -1,6 +1,7 @@
 package org.muster.engine.kernels;
 
 import java.util.Arrays;
+
 /** Loops that keep a dictionary of addresses up to date. */
 public final class Dictionaries {
   private Dictionaries() {}
@@ -30,8 +31,12 @@ public final class Dictionaries {
     }
   }
 
-  /** How many of some ascending pairs of signed halves are less than one or, past equals, no greater. */
-  public static int countBefore(long[] highs, long[] lows, long high, long low, boolean pastEquals) {
+  /**
+   * How many of some ascending pairs of signed halves are less than one or, past equals, no
+   * greater.
+   */
+  public static int countBefore(
+      long[] highs, long[] lows, long high, long low, boolean pastEquals) {
     int from = 0;
     int to = highs.length;
     while (from < to) {
@@ -46,10 +51,14 @@ public final class Dictionaries {
   }
 
   /** For each of some ascending pairs, the offset plus its place among others, or -1. */
-  public static int[] findEach(long[] highs, long[] lows, long[] otherHighs, long[] otherLows, int offset) {
+  public static int[] findEach(
+      long[] highs, long[] lows, long[] otherHighs, long[] otherLows, int offset) {
     int[] places = new int[highs.length];
     for (int one = 0, other = 0; one < places.length; ) {
-      int order = other == otherHighs.length ? -1 : compare(highs[one], lows[one], otherHighs[other], otherLows[other]);
+      int order =
+          other == otherHighs.length
+              ? -1
+              : compare(highs[one], lows[one], otherHighs[other], otherLows[other]);
       places[one] = order == 0 ? offset + other : -1;
       one += order <= 0 ? 1 : 0;
       other += order >= 0 ? 1 : 0;
@@ -81,7 +90,8 @@ public final class Dictionaries {
     int count = 0;
     for (int one = 0, other = 0; one < highs.length || other < otherHighs.length; count++) {
       int order = Boolean.compare(one == highs.length, other == otherHighs.length);
-      order = order != 0 ? order : compare(highs[one], lows[one], otherHighs[other], otherLows[other]);
+      order =
+          order != 0 ? order : compare(highs[one], lows[one], otherHighs[other], otherLows[other]);
       all[0][count] = order <= 0 ? highs[one] : otherHighs[other];
       all[1][count] = order <= 0 ? lows[one] : otherLows[other];
       one += order <= 0 ? 1 : 0;

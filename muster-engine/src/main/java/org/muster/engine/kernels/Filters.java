@@ -1,13 +1,13 @@
 package org.muster.engine.kernels;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Loops that test stored numbers, which are unsigned, and write the rows that pass. Each returns
  * how many did. Those named {@code select} read a run of rows, and those named {@code keep} read
- * the rows that an earlier loop passed. A branch on a value is the
- * quickest while hardly any row passes, so a {@code select} begins with one, and goes on without.
+ * the rows that an earlier loop passed. A branch on a value is the quickest while hardly any row
+ * passes, so a {@code select} begins with one, and goes on without.
  */
 public final class Filters {
   private static final int[] FIRST_ROWS = IntStream.range(0, 4096).toArray();
@@ -41,7 +41,7 @@ public final class Filters {
   public static int selectListed(byte[] numbers, byte[] table, int from, int to, int[] rows) {
     int kept = 0;
     int rest = to;
-    for (int row = from; row < to; row++) { 
+    for (int row = from; row < to; row++) {
       if (table[numbers[row] & 0xff] != 0) {
         rows[kept++] = row;
         if (areMany(kept, row - from)) {
@@ -50,7 +50,7 @@ public final class Filters {
         }
       }
     }
-    for (int row = rest; row < to; row++) { 
+    for (int row = rest; row < to; row++) {
       rows[kept] = row;
       kept += table[numbers[row] & 0xff];
     }
@@ -92,7 +92,7 @@ public final class Filters {
       char[] numbers, int first, int length, int from, int to, int[] rows) {
     int kept = 0;
     int rest = to;
-    for (int row = from; row < to; row++) { 
+    for (int row = from; row < to; row++) {
       if (((numbers[row] - first) & 0xffff) < length) {
         rows[kept++] = row;
         if (areMany(kept, row - from)) {
@@ -101,7 +101,7 @@ public final class Filters {
         }
       }
     }
-    for (int row = rest; row < to; row++) { 
+    for (int row = rest; row < to; row++) {
       rows[kept] = row;
       kept += (((numbers[row] - first) & 0xffff) - length) >>> 31;
     }
@@ -112,7 +112,7 @@ public final class Filters {
       int[] numbers, int first, long length, int from, int to, int[] rows) {
     int kept = 0;
     int rest = to;
-    for (int row = from; row < to; row++) { 
+    for (int row = from; row < to; row++) {
       if (((numbers[row] - first) & 0xffff_ffffL) < length) {
         rows[kept++] = row;
         if (areMany(kept, row - from)) {
@@ -121,7 +121,7 @@ public final class Filters {
         }
       }
     }
-    for (int row = rest; row < to; row++) { 
+    for (int row = rest; row < to; row++) {
       rows[kept] = row;
       kept += (int) ((((numbers[row] - first) & 0xffff_ffffL) - length) >>> 63);
     }

@@ -1,6 +1,7 @@
 package org.muster.engine.kernels;
 
 import java.util.Arrays;
+
 /**
  * Loops that pack the fields of keys into one number, and take them out again. A field is kept as
  * its excess over a base. A NULL's value is zero.

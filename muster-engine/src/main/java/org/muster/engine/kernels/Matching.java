@@ -99,9 +99,7 @@ public final class Matching {
       int low = from[i];
       int high = to[i];
       // Most networks hold no address, so each end is first sought at the lower.
-      for (int middle = low;
-          low < high;
-          middle = (low + high) >>> 1) {
+      for (int middle = low; low < high; middle = (low + high) >>> 1) {
         int field = 0;
         while (field < last && subjects[field][middle] == bounds[field][i]) {
           field++;
@@ -127,7 +125,9 @@ public final class Matching {
     for (int row = 0; row < size; row++) {
       long high = addresses[1][row];
       numbers[row] =
-          addresses[0][row] == 6 ? (high ^ Long.MIN_VALUE) >>> 1 : addresses[2][row] + Long.MIN_VALUE;
+          addresses[0][row] == 6
+              ? (high ^ Long.MIN_VALUE) >>> 1
+              : addresses[2][row] + Long.MIN_VALUE;
     }
     return numbers;
   }
@@ -317,7 +317,8 @@ public final class Matching {
   public static void findEach(int[] values, int[] others, int[] places) {
     int next = 0;
     for (int place = 0; next < values.length && place < others.length; ) {
-      long difference = Integer.toUnsignedLong(values[next]) - Integer.toUnsignedLong(others[place]);
+      long difference =
+          Integer.toUnsignedLong(values[next]) - Integer.toUnsignedLong(others[place]);
       int isLess = (int) (difference >> 63);
       int isGreater = (int) (-difference >> 63);
       places[next] = place | isLess | isGreater;

@@ -188,7 +188,8 @@ final class AddressDictionary {
   AddressDictionary union(AddressDictionary other) {
     int[] narrow = Dictionaries.union(ipv4, other.ipv4);
     long[][] wide = Dictionaries.union(highs, lows, other.highs, other.lows);
-    return new AddressDictionary(narrow, wide[0], wide[1], Rows.numbers(0, narrow.length + wide[0].length));
+    return new AddressDictionary(
+        narrow, wide[0], wide[1], Rows.numbers(0, narrow.length + wide[0].length));
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */

@@ -1,12 +1,12 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Expression;
 import com.google.common.collect.AbstractIterator;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Field;
@@ -41,9 +41,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     this.leader = leader;
     this.heap = heap;
     pagesAscend =
-        pages instanceof RunPages runs
-            && runs.hasDistinctCodes()
-            && leader.areAddresses();
+        pages instanceof RunPages runs && runs.hasDistinctCodes() && leader.areAddresses();
     CodedRows coded = pages.coded().orElseThrow();
     dictionary = coded.dictionaryOf(leader.column());
     outputs = coded.interpreter().compile(pipeline.outputs());

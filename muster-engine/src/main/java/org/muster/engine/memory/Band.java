@@ -1,10 +1,10 @@
 package org.muster.engine.memory;
 
-import com.google.common.collect.ObjectArrays;
-import java.util.Arrays;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -131,7 +131,7 @@ record Band(boolean isOnLeft, List<Edge> edges) {
   }
 
   private static void narrowToNetworks(Matching matches, long[][] subjects, Rows networks) {
- long[][] addresses = Arrays.copyOf(subjects, subjects.length - 1);
+    long[][] addresses = Arrays.copyOf(subjects, subjects.length - 1);
     long[][] firsts = new long[addresses.length][networks.size()];
     long[][] lasts = new long[addresses.length][networks.size()];
     long[] first = new long[addresses.length];
@@ -144,7 +144,11 @@ record Band(boolean isOnLeft, List<Edge> edges) {
       }
     }
     // Searches of one field run side by side, and leave the exact ones hardly a step to take.
-    matches.narrow(new long[][] {subjects[addresses.length]}, new long[][] {Matching.abridged(firsts, networks.size())}, true, false);
+    matches.narrow(
+        new long[][] {subjects[addresses.length]},
+        new long[][] {Matching.abridged(firsts, networks.size())},
+        true,
+        false);
     matches.narrow(addresses, firsts, true, false);
     matches.narrow(addresses, lasts, false, true);
   }

@@ -1,13 +1,7 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.memory.CodedLayout.Origin;
-import org.muster.engine.memory.CodedLayout.Form;
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Call;
@@ -15,6 +9,8 @@ import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Type;
 import org.muster.engine.kernels.Widening;
+import org.muster.engine.memory.CodedLayout.Form;
+import org.muster.engine.memory.CodedLayout.Origin;
 import org.muster.engine.memory.expressions.Combinations;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.memory.expressions.Interpreter;
@@ -29,7 +25,6 @@ import org.muster.engine.rows.Vector;
  * held.
  */
 final class CodedRows {
-  
 
   private final CodedSource source;
   private final IntFunction<AddressDictionary> dictionaries;
@@ -39,7 +34,7 @@ final class CodedRows {
   private final Heap heap;
   private final Interpreter interpreter;
   private final CodedLayout layout;
- private final List<Origin> fields;
+  private final List<Origin> fields;
 
   /** The function gives the dictionary of a column of addresses. */
   CodedRows(CodedSource source, IntFunction<AddressDictionary> dictionaries, Resources resources) {
@@ -57,8 +52,8 @@ final class CodedRows {
     this.source = source;
     this.dictionaries = dictionaries;
     layout = source.layout();
- fields = layout.origins();
- interpreter = new Interpreter(source.types(), resources);
+    fields = layout.origins();
+    interpreter = new Interpreter(source.types(), resources);
   }
 
   CodedSource source() {
@@ -100,7 +95,9 @@ final class CodedRows {
 
   /** Segments have the serial numbers of addresses at the inverse of their place. */
   private int placeOf(Origin origin) {
-    return origin.form() == Form.IDENTITY && source instanceof Pipeline.Stored ? ~origin.vector() : origin.vector();
+    return origin.form() == Form.IDENTITY && source instanceof Pipeline.Stored
+        ? ~origin.vector()
+        : origin.vector();
   }
 
   Page.Block blockOf(Page.Block held) {
@@ -126,7 +123,8 @@ final class CodedRows {
         if (origin == null) {
           fillFound(source.searches().get(field - fields.size()), page, target);
         } else if (origin.form() == Form.PART_OF_ADDRESS) {
-          dictionaryOf(origin.column()).decode(origin.part(), page.field(layout.codeFieldOf(origin.column())), target);
+          dictionaryOf(origin.column())
+              .decode(origin.part(), page.field(layout.codeFieldOf(origin.column())), target);
         } else if (origin.form() == Form.TEXT) {
           textCodes.clear();
           held.appendTo(origin.vector(), textCodes, page.rows(), page.size());
@@ -145,10 +143,12 @@ final class CodedRows {
 
   /** The scalar gives one where the condition is true. It may give false for NULL. */
   Scalar compileCondition(Expression condition) {
-    
+
     List<Integer> read = Expressions.columnsOf(condition);
     return read.size() == 1
-            && (source.isAddress(read.getFirst()) || layout.texts().contains(read.getFirst())) ? onceForEachCode(read.getFirst(), interpreter.compileForDistinctRows(condition)) : interpreter.compile(condition);
+            && (source.isAddress(read.getFirst()) || layout.texts().contains(read.getFirst()))
+        ? onceForEachCode(read.getFirst(), interpreter.compileForDistinctRows(condition))
+        : interpreter.compile(condition);
   }
 
   private Scalar onceForEachCode(int column, Scalar condition) {

@@ -2,10 +2,8 @@ package org.muster.engine.memory;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.engine.rows.Field;
@@ -46,7 +44,7 @@ final class Grain {
     Optional<TimeWindow> window = TimeWindow.of(expression, time);
     if (window.isPresent()) {
       cuts.add(window.get().from());
-cuts.add(window.get().until());
+      cuts.add(window.get().until());
       return true;
     }
     if (expression.getCall().getOperator() == Call.Operator.TIME_BUCKET
@@ -101,12 +99,14 @@ cuts.add(window.get().until());
       earliest = Math.min(earliest, segment.earliest());
       latest = Math.max(latest, segment.latest());
     }
-    for (int i = 0; i < cuts.size(); i++) { long cut = cuts.getLong(i);
+    for (int i = 0; i < cuts.size(); i++) {
+      long cut = cuts.getLong(i);
       if (cut > earliest && cut <= latest && !(bySecond && cut % SECOND_MICROS == 0)) {
         return false;
       }
     }
-    for (int i = 0; i < widths.size(); i++) { long width = widths.getLong(i);
+    for (int i = 0; i < widths.size(); i++) {
+      long width = widths.getLong(i);
       if (Math.floorDiv(earliest, width) != Math.floorDiv(latest, width)
           && !(bySecond && width % SECOND_MICROS == 0)) {
         return false;

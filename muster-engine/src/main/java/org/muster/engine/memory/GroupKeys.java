@@ -1,7 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Heap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +18,7 @@ import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -56,7 +55,12 @@ final class GroupKeys {
   private int fromCode;
   private int toCode;
 
-  GroupKeys(Pipeline.Source source, List<Expression> keys, Pages pages, Interpreter interpreter, Heap heap) {
+  GroupKeys(
+      Pipeline.Source source,
+      List<Expression> keys,
+      Pages pages,
+      Interpreter interpreter,
+      Heap heap) {
     sharedCodes = new SharedCodes.Maker(pages.mostRows(), heap);
     this.source = source;
     this.pages = pages;
@@ -139,7 +143,11 @@ final class GroupKeys {
     if (!restored.containsKey(key)) {
       restored.put(
           key,
-          derived(key).or(() -> coded(key)).or(() -> eitherAddress(key)).or(() -> codedText(key)).orElseGet(() -> plain(key)));
+          derived(key)
+              .or(() -> coded(key))
+              .or(() -> eitherAddress(key))
+              .or(() -> codedText(key))
+              .orElseGet(() -> plain(key)));
     }
   }
 

@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
@@ -93,8 +91,8 @@ public final class HashJoin {
 
   static <T> List<T> concat(List<T> first, List<T> second) {
     List<T> both = new ArrayList<>(first);
- both.addAll(second);
- return both;
+    both.addAll(second);
+    return both;
   }
 
   static boolean givesPairs(Join.Kind kind) {
@@ -187,7 +185,8 @@ public final class HashJoin {
     return Expressions.call(
         type,
         Call.Operator.CASE,
-        List.of(Expressions.condition(Call.Operator.NOT, isAbsent), address, Expressions.nullOf(type)));
+        List.of(
+            Expressions.condition(Call.Operator.NOT, isAbsent), address, Expressions.nullOf(type)));
   }
 
   private static List<Type> orNull(List<Type> types, boolean mayBeNull) {
@@ -198,7 +197,7 @@ public final class HashJoin {
 
   /** Only an inner join has its pairs tested after they are decoded. */
   private boolean keepsCodes(Pipeline left, Pipeline right) {
- List<Type> types = concat(left.types(), right.types());
+    List<Type> types = concat(left.types(), right.types());
     Predicate<Type> isAddress = type -> type.getKind() == Type.Kind.INET;
     boolean testsAddress =
         kind != Join.Kind.INNER

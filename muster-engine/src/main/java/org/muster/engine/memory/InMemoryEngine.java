@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Join;
@@ -219,8 +218,7 @@ public final class InMemoryEngine {
             page -> {
               Vector marks = matches.apply(new Rows(keysOf.evaluate(page)));
               if (kind == Join.Kind.MARK) {
-                return new Rows(
-                    plus(outputs.evaluate(page), marks));
+                return new Rows(plus(outputs.evaluate(page), marks));
               }
               long[] values = marks.values();
               int count = 0;
@@ -290,16 +288,16 @@ public final class InMemoryEngine {
     for (Iterator<Rows> runs = held.rows().read(); runs.hasNext(); ) {
       Rows run = runs.next();
       Rows added = Rows.empty(Field.of(madeTypes));
-      
-        resources.requireHeap(run.size(), Long.BYTES * added.vectors().size());
-        new RunPages(held.types(), HeldRows.of(run), List.of(), resources)
-            .read()
-            .forEachRemaining(
-                page -> {
-                  Rows values = new Rows(scalars.evaluate(page));
-                  values.vectors().forEach(vector -> resources.requireHeap(vector.textBytes(), 1));
-                  added.append(values);
-                });
+
+      resources.requireHeap(run.size(), Long.BYTES * added.vectors().size());
+      new RunPages(held.types(), HeldRows.of(run), List.of(), resources)
+          .read()
+          .forEachRemaining(
+              page -> {
+                Rows values = new Rows(scalars.evaluate(page));
+                values.vectors().forEach(vector -> resources.requireHeap(vector.textBytes(), 1));
+                added.append(values);
+              });
       wider.accept(new Rows(HashJoin.concat(run.vectors(), added.vectors())));
     }
     return new Pipeline.Held(HashJoin.concat(held.types(), madeTypes), wider);

@@ -1,13 +1,12 @@
 package org.muster.engine.memory;
 
-import java.util.function.Function;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Scan;
@@ -127,7 +126,9 @@ public record Pipeline(Source source, List<Expression> conditions, List<Expressi
 
     Iterator<RunPages.Run> runs();
 
-    /** Gives at least the rows that a sieve wants. Present if that costs little more than a scan. */
+    /**
+     * Gives at least the rows that a sieve wants. Present if that costs little more than a scan.
+     */
     default Optional<Function<CodeSieve, Iterator<RunPages.Run>>> sifter() {
       return Optional.empty();
     }

@@ -45,7 +45,8 @@ public final class RecentRows {
   }
 
   /**
-   * The segments that reach into a window, in a new list. Given a grain, they are weighted and may be roll-ups.
+   * The segments that reach into a window, in a new list. Given a grain, they are weighted and may
+   * be roll-ups.
    */
   List<Segment> segments(TimeWindow window, Optional<Grain> grain) {
     List<Segment> records = minutes.segments();

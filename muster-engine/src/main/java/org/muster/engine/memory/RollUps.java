@@ -51,12 +51,13 @@ record RollUps(List<RollUp> ofMinutes, List<RollUp> ofStretches) {
       }
     }
     long unfinished = Math.floorDiv(latest + Minutes.MICROS, STRETCH_MICROS);
-    RollUps all = new RollUps(
-        minutes,
-        byStretch.headMap(unfinished).values().stream()
-            .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
-            .map(parts -> ofStretch(parts, format))
-            .toList());
+    RollUps all =
+        new RollUps(
+            minutes,
+            byStretch.headMap(unfinished).values().stream()
+                .filter(parts -> parts.size() > 1 && parts.size() <= MOST_SEGMENTS_IN_STRETCH)
+                .map(parts -> ofStretch(parts, format))
+                .toList());
     // Versions of a copy that share their roll-ups are quicker to measure.
     return all.equals(this) ? this : all;
   }

@@ -1,9 +1,9 @@
 package org.muster.engine.memory;
 
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -88,11 +88,13 @@ final class RunPages implements Pages {
       Resources resources) {
     this.mostRows = mostRows;
     ranges = Optional.empty();
- sifter = Optional.empty();
+    sifter = Optional.empty();
     this.types = types;
     this.runs = runs;
     Interpreter interpreter = new Interpreter(types, resources);
-    for (Expression condition : conditions) { this.conditions.add(interpreter.compile(condition)); }
+    for (Expression condition : conditions) {
+      this.conditions.add(interpreter.compile(condition));
+    }
     coded = Optional.empty();
   }
 
@@ -105,9 +107,14 @@ final class RunPages implements Pages {
 
     coded = Optional.of(rows);
     ranges = source.codes().ranges();
- sifter = source.codes().sifter();
+    sifter = source.codes().sifter();
     // An address that comes only once is not worth remembering.
-    for (Expression condition : conditions) { this.conditions.add(hasDistinctCodes() ? rows.interpreter().compile(condition) : rows.compileCondition(condition)); }
+    for (Expression condition : conditions) {
+      this.conditions.add(
+          hasDistinctCodes()
+              ? rows.interpreter().compile(condition)
+              : rows.compileCondition(condition));
+    }
     mostRows = source.codes()::count;
   }
 
@@ -154,7 +161,8 @@ final class RunPages implements Pages {
 
   @Override
   public Iterator<Page> readAtLeast(CodeSieve wanted) {
-    return Iterators.concat(Iterators.transform(sifter.orElseThrow().apply(wanted), pager()::apply));
+    return Iterators.concat(
+        Iterators.transform(sifter.orElseThrow().apply(wanted), pager()::apply));
   }
 
   private Function<Run, Iterator<Page>> pager() {

@@ -54,9 +54,9 @@ final class Segment implements Page.Block {
   /** The rows of a table without times are within every window. */
   private final boolean hasTimes;
 
- // Every scan reads these of every segment, so they are at hand.
- private final long earliest;
- private final long latest;
+  // Every scan reads these of every segment, so they are at hand.
+  private final long earliest;
+  private final long latest;
 
   /** The source of every so-manyth row, so that a search misses the cache only near its end. */
   private final int[] fences;
@@ -101,7 +101,9 @@ final class Segment implements Page.Block {
     System.arraycopy(other.combined, 0, combined, 0, other.combined.length);
     combinations = other.combinations;
     size = other.size;
-    hasTimes = other.hasTimes; earliest = other.earliest; latest = other.latest;
+    hasTimes = other.hasTimes;
+    earliest = other.earliest;
+    latest = other.latest;
     fences = other.fences;
     bytes = other.bytes;
   }

@@ -180,12 +180,15 @@ final class SegmentFilter {
     Combinations combinations = block.combinationsOf(ready.fields);
     Optional<Picks.Test> listed =
         combinations == null ? Optional.empty() : listed(ready.test, combinations);
-    if (listed.isPresent()) { return listed.get(); }
- return (Risky)
-            picks -> {
-              int[] picked = picks.rows();
-              picks.keepFirst(
-                  ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked)); };
+    if (listed.isPresent()) {
+      return listed.get();
+    }
+    return (Risky)
+        picks -> {
+          int[] picked = picks.rows();
+          picks.keepFirst(
+              ready.test.select(page.turnTo(block, picked, picks.count()), picked, picked));
+        };
   }
 
   private Optional<Picks.Test> listed(Scalar test, Combinations combinations) {

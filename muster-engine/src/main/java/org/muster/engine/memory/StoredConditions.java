@@ -179,7 +179,9 @@ record StoredConditions(CodedRows rows) {
           case GREATER -> others(onward(numbers[0], mirrored));
           default -> null;
         };
-    return whereTrue == null ? Optional.empty() : Optional.of(new HasValue(subject.getColumn(), truth ? whereTrue : others(whereTrue)));
+    return whereTrue == null
+        ? Optional.empty()
+        : Optional.of(new HasValue(subject.getColumn(), truth ? whereTrue : others(whereTrue)));
   }
 
   /** The constants as the subject's column stores them. */
@@ -248,7 +250,10 @@ record StoredConditions(CodedRows rows) {
           case IN -> among(operands);
           case IN_BUCKETS -> hinted(expression.getCall());
           case IP_IN -> operands.getFirst().hasColumn() ? among(operands) : Optional.empty();
-          default -> expression.hasColumn() ? rows.source().searchOf(expression).map(this::found) : Optional.empty();
+          default ->
+              expression.hasColumn()
+                  ? rows.source().searchOf(expression).map(this::found)
+                  : Optional.empty();
         };
     if (found.isEmpty()) {
       return Optional.empty();
@@ -262,7 +267,8 @@ record StoredConditions(CodedRows rows) {
   }
 
   private HasAddress found(CodedSource.Search search) {
-    return new HasAddress(search.column(), rows.dictionaryOf(search.column()).codesIn(search.networks()));
+    return new HasAddress(
+        search.column(), rows.dictionaryOf(search.column()).codesIn(search.networks()));
   }
 
   /**

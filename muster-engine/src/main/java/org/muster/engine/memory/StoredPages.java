@@ -2,7 +2,6 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -25,9 +24,10 @@ import org.muster.engine.rows.ValueSet;
 final class StoredPages implements Pages {
   private record Bar(int place, ValueSet values) {}
 
-  private static final Comparator<Segment> OLDEST_FIRST = (one, other) -> Long.compare(one.latest(), other.latest());
+  private static final Comparator<Segment> OLDEST_FIRST =
+      (one, other) -> Long.compare(one.latest(), other.latest());
 
-private final CodedRows stored;
+  private final CodedRows stored;
   private final RecentRows recent;
   private final Optional<Integer> sortedBy;
 
@@ -48,16 +48,12 @@ private final CodedRows stored;
     recent =
         selection.isPresent()
             ? selection.get().recent()
-            : resources.recentRows(source.table(), window.from()).orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
-    stored =
-        new CodedRows(
-            source,
-            recent::dictionaryOf,
-            recent::textsOf,
-            resources);
+            : resources
+                .recentRows(source.table(), window.from())
+                .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
+    stored = new CodedRows(source, recent::dictionaryOf, recent::textsOf, resources);
     sortedBy = source.source();
     openScans(source, conditions, window, resources);
-    
   }
 
   private void openScans(
@@ -66,7 +62,7 @@ private final CodedRows stored;
     SegmentFilter filter = new SegmentFilter(stored, recent.format());
     List<Segment> segments = recent.segments(window, source.grain());
     segments.sort(OLDEST_FIRST);
-StoredConditions translator = new StoredConditions(stored);
+    StoredConditions translator = new StoredConditions(stored);
     List<StoredCondition> all = translator.of(conditions);
     // Tests of addresses come first, and are quick as it is.
     boolean mayBeKnown =

@@ -1,12 +1,11 @@
 package org.muster.engine.memory;
 
-import java.util.Map;
-import java.util.EnumMap;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
@@ -25,7 +24,8 @@ import org.muster.core.schema.TableDefinition;
  */
 record StoredTable(
     Optional<Integer> time, Optional<Integer> source, CodedLayout records, CodedLayout weighted) {
-  private static final Map<Table, StoredTable> ALL = new EnumMap<>(Maps.toMap(Schema.TABLES, StoredTable::workOut));
+  private static final Map<Table, StoredTable> ALL =
+      new EnumMap<>(Maps.toMap(Schema.TABLES, StoredTable::workOut));
 
   static StoredTable of(Table table) {
     return requireNonNull(ALL.get(table));

@@ -41,5 +41,7 @@ record Subnets(int column, int ipv4Bits, int ipv6Bits) {
         : dictionary.endOfSubnet(code - 1, ipv4Bits, ipv6Bits);
   }
 
-boolean areAddresses() { return ipv4Bits == 32 && ipv6Bits == 128; }
+  boolean areAddresses() {
+    return ipv4Bits == 32 && ipv6Bits == 128;
+  }
 }

@@ -1,6 +1,5 @@
 package org.muster.engine.physical;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import org.muster.core.plan.Relation;

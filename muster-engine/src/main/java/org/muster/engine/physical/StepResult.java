@@ -1,10 +1,9 @@
 package org.muster.engine.physical;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.engine.memory.Pipeline;
@@ -16,7 +15,7 @@ import org.muster.engine.memory.Pipeline;
 public final class StepResult {
   private final Optional<Pipeline> pipeline;
   private final Supplier<Relation> forDuckDb;
- private @Nullable Relation relation;
+  private @Nullable Relation relation;
 
   StepResult(Optional<Pipeline> pipeline, Supplier<Relation> forDuckDb) {
     this.pipeline = pipeline;
@@ -37,7 +36,9 @@ public final class StepResult {
    * the rows.
    */
   public Relation forDuckDb() {
-    if (relation == null) { relation = forDuckDb.get(); }
- return relation;
+    if (relation == null) {
+      relation = forDuckDb.get();
+    }
+    return relation;
   }
 }

@@ -119,7 +119,8 @@ public final class Trees {
   public static boolean allLeaves(Relation relation, Predicate<Relation> test) {
     List<Relation> inputs = RelationTrees.inputs(relation);
     int count = inputs.size();
-    for (int input = 0; input < count; input++) { if (!allLeaves(inputs.get(input), test)) {
+    for (int input = 0; input < count; input++) {
+      if (!allLeaves(inputs.get(input), test)) {
         return false;
       }
     }

@@ -16,11 +16,13 @@ public final class Picks {
     void narrow(Picks picks);
 
     @SuppressWarnings("ReferenceEquality") // A record's equals is slow under the quick compiler.
-default boolean passesAll() { return this == ALL;
+    default boolean passesAll() {
+      return this == ALL;
     }
 
     @SuppressWarnings("ReferenceEquality")
-default boolean passesNone() { return this == NONE;
+    default boolean passesNone() {
+      return this == NONE;
     }
   }
 

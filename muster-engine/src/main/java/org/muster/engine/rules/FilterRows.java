@@ -15,7 +15,8 @@ import org.muster.engine.physical.Trees;
 import org.muster.engine.rows.Fallback;
 
 /** Adds conditions to a pipeline. If only some conjuncts have kernels, DuckDB tests the rest. */
-record FilterRows(Pipeline expected, List<Expression> conditions, Pipeline result) implements Operator.InMemory {
+record FilterRows(Pipeline expected, List<Expression> conditions, Pipeline result)
+    implements Operator.InMemory {
 
   private record InPart(FilterRows first, List<Expression> rest) implements Operator {
     @Override
@@ -41,7 +42,8 @@ record FilterRows(Pipeline expected, List<Expression> conditions, Pipeline resul
         Expressions.conjuncts(planner.named(step.relation().getFilter().getCondition()));
     Optional<Pipeline> outline = input.filterIfSupported(conjuncts);
     if (outline.isPresent()) {
-      return Optional.of(step.computedBy(new FilterRows(input, conjuncts, outline.get()), outline.get()));
+      return Optional.of(
+          step.computedBy(new FilterRows(input, conjuncts, outline.get()), outline.get()));
     }
     List<Expression> supported = new ArrayList<>();
     List<Expression> rest = new ArrayList<>();
@@ -65,6 +67,8 @@ record FilterRows(Pipeline expected, List<Expression> conditions, Pipeline resul
     }
     // A join may have left its input's expressions in place, where the outline has plain columns.
 
-    return input.filterIfSupported(conditions).orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION));
+    return input
+        .filterIfSupported(conditions)
+        .orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION));
   }
 }

@@ -1,12 +1,13 @@
 package org.muster.engine.rules;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
-import java.util.EnumSet;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.muster.core.plan.Exchange;
@@ -35,7 +36,9 @@ public final class PhysicalPlanner {
   }
 
   private static final Map<Relation.KindCase, Rule[]> RULES =
-      new EnumMap<>(Maps.toMap(EnumSet.allOf(Relation.KindCase.class), kind -> rulesFor(kind).toArray(Rule[]::new)));
+      new EnumMap<>(
+          Maps.toMap(
+              EnumSet.allOf(Relation.KindCase.class), kind -> rulesFor(kind).toArray(Rule[]::new)));
 
   /**
    * A later rule overrides an earlier one, so the general come first, and those that prune inputs

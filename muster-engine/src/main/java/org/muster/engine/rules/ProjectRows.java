@@ -11,7 +11,8 @@ import org.muster.engine.physical.Step;
 import org.muster.engine.rows.Fallback;
 
 /** Gives a pipeline other outputs. */
-record ProjectRows(Pipeline expected, List<Expression> outputs, Pipeline result) implements Operator.InMemory {
+record ProjectRows(Pipeline expected, List<Expression> outputs, Pipeline result)
+    implements Operator.InMemory {
 
   static Optional<Step> plan(Step step, PhysicalPlanner planner) {
     Pipeline input = step.input().outline();
@@ -20,7 +21,9 @@ record ProjectRows(Pipeline expected, List<Expression> outputs, Pipeline result)
       outputs.add(planner.named(output));
     }
     Optional<Pipeline> outline =
-        step.input().inMemory() && !outputs.isEmpty() ? input.projectIfSupported(outputs) : Optional.empty();
+        step.input().inMemory() && !outputs.isEmpty()
+            ? input.projectIfSupported(outputs)
+            : Optional.empty();
     return outline.map(result -> step.computedBy(new ProjectRows(input, outputs, result), result));
   }
 
@@ -34,6 +37,8 @@ record ProjectRows(Pipeline expected, List<Expression> outputs, Pipeline result)
     Pipeline input = inputs.getFirst();
     return input.isLike(expected)
         ? new Pipeline(input.source(), input.conditions(), result.outputs())
-        : input.projectIfSupported(outputs).orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION));
+        : input
+            .projectIfSupported(outputs)
+            .orElseThrow(() -> new Fallback(Fallback.Reason.EXPRESSION));
   }
 }

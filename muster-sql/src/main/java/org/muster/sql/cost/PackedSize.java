@@ -51,6 +51,4 @@ final class PackedSize {
               : Math.min(UNKNOWN_BITS, DoubleMath.log2(column.domain()));
     };
   }
-
-  
 }

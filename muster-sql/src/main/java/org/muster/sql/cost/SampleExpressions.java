@@ -38,7 +38,7 @@ record SampleExpressions(SampledRows rows, Outlook outlook) {
 
   private static final long[] ALWAYS = {1};
 
-private static final Network PSEUDONYMS =
+  private static final Network PSEUDONYMS =
       Network.newBuilder()
           .setAddress(ByteString.copyFrom(Pseudonyms.RANGE.address().toBytes()))
           .setBits(Pseudonyms.RANGE.bits())
@@ -108,7 +108,7 @@ private static final Network PSEUDONYMS =
           case GREATER_OR_EQUAL -> areNumbers(arguments) ? comparison(arguments, 0b110) : null;
           case IN -> among(first, arguments.subList(1, arguments.size()));
           case CASE -> choice(arguments);
- case COALESCE -> firstKnown(arguments);
+          case COALESCE -> firstKnown(arguments);
           case CAST -> expression.getType().getKind() == Type.Kind.TEXT ? null : first;
           case SUBNET ->
               each(
@@ -148,7 +148,7 @@ private static final Network PSEUDONYMS =
     return Optional.ofNullable(
         switch (expression.getCall().getOperator()) {
           case NOT -> (a, _) -> 1 - a;
-          
+
           case ADD -> Long::sum;
           case SUBTRACT -> (a, b) -> a - b;
           case MULTIPLY -> (a, b) -> a * b;
@@ -205,7 +205,8 @@ private static final Network PSEUDONYMS =
     long[] codes = roomFor(arguments);
     SampleKernels.copyWhere(ALWAYS, 1, arguments.getLast().codes(), codes);
     for (int test = arguments.size() / 2 * 2 - 2; test >= 0; test -= 2) {
-      SampleKernels.copyWhere(arguments.get(test).codes(), 1, arguments.get(test + 1).codes(), codes);
+      SampleKernels.copyWhere(
+          arguments.get(test).codes(), 1, arguments.get(test + 1).codes(), codes);
     }
     return SampledColumn.derived(codes, arguments.get(1).meaning(), arguments);
   }
@@ -220,7 +221,10 @@ private static final Network PSEUDONYMS =
 
   private SampledColumn equality(List<SampledColumn> arguments, boolean wanted) {
     return arguments.getFirst().meaning() == Meaning.ADDRESS
-        ? strict(arguments, (a, b) -> bit((ValueCodes.withoutLocality(a) == ValueCodes.withoutLocality(b)) == wanted))
+        ? strict(
+            arguments,
+            (a, b) ->
+                bit((ValueCodes.withoutLocality(a) == ValueCodes.withoutLocality(b)) == wanted))
         : comparison(arguments, wanted ? 0b010 : 0b101);
   }
 
@@ -247,9 +251,11 @@ private static final Network PSEUDONYMS =
     return SampledColumn.derived(codes, meaning, inputs);
   }
 
-  private long[] roomFor(List<SampledColumn> inputs) { return new long[inputs.stream().allMatch(SampledColumn::isConstant) ? 1 : rows.size()]; }
+  private long[] roomFor(List<SampledColumn> inputs) {
+    return new long[inputs.stream().allMatch(SampledColumn::isConstant) ? 1 : rows.size()];
+  }
 
-private static long bit(boolean value) {
+  private static long bit(boolean value) {
     return value ? 1 : 0;
   }
 }

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
 
 /**
- * The loops over a sample's rows, which even a small peer gives to the optimising compiler. An array
- * of one code stands for that code in every row.
+ * The loops over a sample's rows, which even a small peer gives to the optimising compiler. An
+ * array of one code stands for that code in every row.
  */
 final class SampleKernels {
   private SampleKernels() {}

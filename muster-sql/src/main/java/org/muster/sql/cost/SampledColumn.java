@@ -1,6 +1,5 @@
 package org.muster.sql.cost;
 
-import java.util.Arrays;
 import java.util.List;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Type;
@@ -71,8 +70,6 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
   long at(int row) {
     return codes[codes.length == 1 ? 0 : row];
   }
-
-  
 
   boolean isConstant() {
     return codes.length == 1 && domain == 1;

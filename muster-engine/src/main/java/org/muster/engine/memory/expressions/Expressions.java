@@ -1,11 +1,8 @@
 package org.muster.engine.memory.expressions;
 
-import java.util.Collections;
-import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -30,7 +27,8 @@ public final class Expressions {
   private Expressions() {}
 
   public static Expression column(int position) {
-    return position >= 0 && position < FIRST_COLUMNS.length ? FIRST_COLUMNS[position]
+    return position >= 0 && position < FIRST_COLUMNS.length
+        ? FIRST_COLUMNS[position]
         : newColumn(position);
   }
 
@@ -139,7 +137,8 @@ public final class Expressions {
 
   /** Whether every column that it reads is among the first so many. */
   public static boolean readsOnly(Expression expression, int width) {
-    for (int i = 0, count = argumentCount(expression); i < count; i++) { if (!readsOnly(expression.getCall().getArguments(i), width)) {
+    for (int i = 0, count = argumentCount(expression); i < count; i++) {
+      if (!readsOnly(expression.getCall().getArguments(i), width)) {
         return false;
       }
     }
@@ -155,7 +154,8 @@ public final class Expressions {
   }
 
   private static void addColumns(Expression expression, List<Integer> columns) {
-    int found = expression.hasColumn() ? Collections.binarySearch(columns, expression.getColumn()) : 0;
+    int found =
+        expression.hasColumn() ? Collections.binarySearch(columns, expression.getColumn()) : 0;
     if (found < 0) {
       columns.add(~found, expression.getColumn());
     }

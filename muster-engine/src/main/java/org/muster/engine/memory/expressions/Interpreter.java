@@ -1,6 +1,5 @@
 package org.muster.engine.memory.expressions;
 
-import org.muster.engine.rows.QueryException;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.HeapPeak;
+import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.operators.KeyTable;
@@ -60,16 +60,16 @@ public final class Interpreter {
   private enum Input {
     ALL_ROWS,
     PERHAPS_COMBINATIONS,
- /** Only what reads no column would be computed twice. */
- DISTINCT_CODES,
- DISTINCT_ROWS
+    /** Only what reads no column would be computed twice. */
+    DISTINCT_CODES,
+    DISTINCT_ROWS
   }
 
   private final List<Type> columns;
   private final Heap heap;
 
- /** Empty until a column is read. */
- private int[] firstFields = {};
+  /** Empty until a column is read. */
+  private int[] firstFields = {};
 
   public Interpreter(List<Type> columns, Heap heap) {
     this.columns = columns;
@@ -208,7 +208,9 @@ public final class Interpreter {
       List<Type> types = argumentTypes(expression, columns);
       Optional<Supplier<Kernel>> quick = Kernels.find(expression, types);
       Optional<Scalar> remembered =
-          quick.isPresent() || input == Input.DISTINCT_ROWS || (input == Input.DISTINCT_CODES && !readsOnly(Set.of(), expression))
+          quick.isPresent()
+                  || input == Input.DISTINCT_ROWS
+                  || (input == Input.DISTINCT_CODES && !readsOnly(Set.of(), expression))
               ? Optional.empty()
               : forEachDistinctValue(expression);
       if (remembered.isPresent()) {
@@ -320,7 +322,7 @@ public final class Interpreter {
     List<Expression> read = Lists.transform(Expressions.columnsOf(expression), Expressions::column);
     List<Expression> keys = read.isEmpty() ? List.of(Expressions.truth()) : read;
     List<Type> types = Expressions.typesOf(keys, columns);
-    if (!KeyTable.suits(types) ) {
+    if (!KeyTable.suits(types)) {
       return Optional.empty();
     }
     Scalar ofDistinct = new Program(List.of(expression), Input.DISTINCT_ROWS);

@@ -16,7 +16,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -231,13 +230,18 @@ final class Kernels {
   private boolean areComparable() {
     Type.Kind first = kinds.getFirst();
     return kind == BOOLEAN
-        && (argumentsAre(first) ? ORDERED.contains(first) || first == TEXT : WHOLE.containsAll(kinds));
+        && (argumentsAre(first)
+            ? ORDERED.contains(first) || first == TEXT
+            : WHOLE.containsAll(kinds));
   }
 
   private boolean isWellTypedCase() {
     boolean all = true;
     for (int i = 0; i < types.size(); i++) {
-      all &= (i % 2 == 0 && i + 1 < types.size()) ? kinds.get(i) == BOOLEAN : isResultType(types.get(i));
+      all &=
+          (i % 2 == 0 && i + 1 < types.size())
+              ? kinds.get(i) == BOOLEAN
+              : isResultType(types.get(i));
     }
     return all;
   }

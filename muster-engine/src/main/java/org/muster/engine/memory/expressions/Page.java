@@ -7,7 +7,6 @@ import org.muster.core.plan.Type;
 import org.muster.core.runtime.Interruption;
 import org.muster.engine.kernels.Matching;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
 /**
@@ -36,8 +35,8 @@ public final class Page {
   }
 
   private final List<Type> types;
- private List<Field> fields = List.of();
- private @Nullable Vector[] copied = {};
+  private List<Field> fields = List.of();
+  private @Nullable Vector[] copied = {};
   private final List<Vector> filled = new ArrayList<>();
   private Block block = (_, _, _, _) -> {};
   private int[] rows = {};
