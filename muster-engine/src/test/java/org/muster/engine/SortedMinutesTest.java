@@ -124,10 +124,17 @@ class SortedMinutesTest {
 
   @Test
   void aMinuteWhoseSumsWouldOverflowIsNotRolledUp() throws IOException {
-    String huge = "%s,45.0.0.3,45.0.0.4,1,22,1,%d,2,6,inbound,false\n".formatted(Instant.ofEpochMilli(now - 5 * MINUTE + 1), 1L << 62);
-    append(Table.FLOWS, "ts,src_ip,dst_ip,src_port,dst_port,packets,bytes,tcp_flags,proto,direction,reply\n" + huge.repeat(3));
+    String huge =
+        "%s,45.0.0.3,45.0.0.4,1,22,1,%d,2,6,inbound,false\n"
+            .formatted(Instant.ofEpochMilli(now - 5 * MINUTE + 1), 1L << 62);
+    append(
+        Table.FLOWS,
+        "ts,src_ip,dst_ip,src_port,dst_port,packets,bytes,tcp_flags,proto,direction,reply\n"
+            + huge.repeat(3));
 
-    assertAgreed("SELECT src_ip, sum(bytes) FROM flows WHERE ts > now() - INTERVAL '14 minutes' GROUP BY 1", 0);
+    assertAgreed(
+        "SELECT src_ip, sum(bytes) FROM flows WHERE ts > now() - INTERVAL '14 minutes' GROUP BY 1",
+        0);
   }
 
   @Test

@@ -100,12 +100,14 @@ public final class Workspace implements AutoCloseable {
 
   /**
    * Reserves for what neither engine can do without. That may pass the operators' limit, but not
-   * the heap's. A failure is this peer's fault, since another may have room. A negative number gives bytes back.
+   * the heap's. A failure is this peer's fault, since another may have room. A negative number
+   * gives bytes back.
    */
   public void insistOnHeap(long bytes) {
     if (bytes > Math.max(0, heap.roomOnHeap())) {
       throw new UncheckedSqlException(
-          new SQLException("A question needs more of the heap than MUSTER_MEMORY leaves just now."));
+          new SQLException(
+              "A question needs more of the heap than MUSTER_MEMORY leaves just now."));
     }
     long taken = Math.max(bytes, -reservedBytes);
     heap.add(taken);

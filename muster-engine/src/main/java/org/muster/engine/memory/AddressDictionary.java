@@ -1,8 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.core.plan.Expression;
-import org.muster.core.plan.Call;
-import org.jspecify.annotations.Nullable;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,6 +8,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
 import org.muster.engine.kernels.Bucketing;
 import org.muster.engine.kernels.Decoding;
 import org.muster.engine.kernels.Dictionaries;

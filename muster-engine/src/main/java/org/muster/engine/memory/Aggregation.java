@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Measure;
@@ -196,10 +196,12 @@ final class Aggregation {
 
   /**
    * The groups whose first part is from one code to just before another. Each run can be sorted by
-   * that part, and is a room that is given, filled anew. A sieve, of a part, spares it other groups.
+   * that part, and is a room that is given, filled anew. A sieve, of a part, spares it other
+   * groups.
    */
-  Iterator<Rows> read(int fromCode, int toCode, boolean sorted, Optional<CodeSieve> sieve, Supplier<Rows> rooms) {
- Optional<Scalar> sifted = sieve.flatMap(wanted -> keys.codesOfPart(wanted.column()));
+  Iterator<Rows> read(
+      int fromCode, int toCode, boolean sorted, Optional<CodeSieve> sieve, Supplier<Rows> rooms) {
+    Optional<Scalar> sifted = sieve.flatMap(wanted -> keys.codesOfPart(wanted.column()));
     return new AbstractIterator<>() {
       private final Deque<Partition> partitions = new ArrayDeque<>();
       private final int end = roundUp(toCode);
@@ -217,7 +219,8 @@ final class Aggregation {
           Partition next = partitions.pop();
           Rows room = rooms.get();
           Iterator<Page> all = next.rows.iterator();
-          Iterator<Page> input = sifted.map(codes -> sieve.orElseThrow().sift(all, codes)).orElse(all);
+          Iterator<Page> input =
+              sifted.map(codes -> sieve.orElseThrow().sift(all, codes)).orElse(all);
           if (!group(input, from, to, next, sorted, room)) {
             partitions.addAll(next.splitsBySource ? bySource() : next.split(BITS_OF_A_SPLIT));
           } else if (room.size() > 0) {
@@ -283,7 +286,8 @@ final class Aggregation {
 
   /** Each partition reads all the input again, so the input's own partitions multiply them. */
   private int partitionBitsBelow() {
-    return (source instanceof Pipeline.Encoded encoded ? encoded.codes() : source) instanceof Grouped below
+    return (source instanceof Pipeline.Encoded encoded ? encoded.codes() : source)
+            instanceof Grouped below
         ? below.aggregation().partitionBits + below.aggregation().partitionBitsBelow()
         : 0;
   }
@@ -294,7 +298,8 @@ final class Aggregation {
   }
 
   /** Says whether the groups were few enough. However it ends, nothing is left of its rows. */
-  private boolean group(Iterator<Page> input, int from, int to, Partition partition, boolean sorted, Rows result) {
+  private boolean group(
+      Iterator<Page> input, int from, int to, Partition partition, boolean sorted, Rows result) {
     boolean isReusable = false;
     try {
       keys.turnTo(from, to);
@@ -410,7 +415,7 @@ final class Aggregation {
     boolean maySplit =
         numbers instanceof GroupNumbers.Hashed
             && numbers.count() > Page.MOST_ROWS
-&& partition.bits + (hasRanges() ? 0 : partitionBitsBelow()) < MOST_PARTITION_BITS;
+            && partition.bits + (hasRanges() ? 0 : partitionBitsBelow()) < MOST_PARTITION_BITS;
     // A hash table grows with every page, and reserving takes a lock.
     long ahead = bytes + Math.min(bytes / 4, MOST_BYTES_AHEAD);
     if ((bytes <= MOST_BYTES || !maySplit) && resources.reserveHeap(ahead - reservedBytes, 1)) {

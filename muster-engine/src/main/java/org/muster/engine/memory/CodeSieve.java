@@ -1,10 +1,11 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.memory.expressions.Page;
+import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import org.muster.engine.kernels.Matching;
+import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
-import com.google.common.collect.Iterators;
+
 /** Wants only the rows that have, in one column, a code from one to just before another. */
 record CodeSieve(int column, int fromCode, int toCode) {
   /** The scalar gives that column's codes. */

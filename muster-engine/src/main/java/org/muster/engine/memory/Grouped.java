@@ -1,18 +1,16 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.memory.RunPages.Run;
 import com.google.common.collect.AbstractIterator;
-import org.muster.engine.rows.HeapPeak;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
-import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
@@ -70,7 +68,12 @@ final class Grouped implements Pipeline.Computed {
       List<Rows> made = new ArrayList<>();
       long bytes = 0;
       for (Iterator<Rows> runs =
-              aggregation.read(keptUntil, to, aggregation.hasRanges(), Optional.empty(), () -> Rows.empty(fields));
+              aggregation.read(
+                  keptUntil,
+                  to,
+                  aggregation.hasRanges(),
+                  Optional.empty(),
+                  () -> Rows.empty(fields));
           runs.hasNext(); ) {
         Rows run = runs.next();
         if (keptBytes + bytes > MOST_KEPT_BYTES
@@ -130,7 +133,9 @@ final class Grouped implements Pipeline.Computed {
 
   @Override
   public Optional<RunPages.Ranges> ranges() {
-    return aggregation.hasRanges() ? Optional.of(new Reader(true, Optional.empty())) : Optional.empty();
+    return aggregation.hasRanges()
+        ? Optional.of(new Reader(true, Optional.empty()))
+        : Optional.empty();
   }
 
   private final class Reader implements RunPages.Ranges {

@@ -39,7 +39,9 @@ public final class Memory {
     TableCopy known = tables.getIfPresent(key);
     return known != null
         ? known
-        : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
+        : tables
+            .asMap()
+            .computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
   }
 
   /** The key must name all that the value depends on. */
@@ -73,7 +75,8 @@ public final class Memory {
   }
 
   private long room() {
-    // Rows that are given up take seconds to read again. So a passing need of others only stops a copy from growing.
+    // Rows that are given up take seconds to read again. So a passing need of others only stops a
+    // copy from growing.
     return copies.limit() - copiedBytes();
   }
 }

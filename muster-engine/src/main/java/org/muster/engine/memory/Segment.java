@@ -66,7 +66,9 @@ final class Segment implements Page.Block {
   /** The source of every so-manyth row, so that a search misses the cache only near its end. */
   private final int[] fences;
 
-  /** Where searches have ended. Codes change and threads race, so each is tested before it is used. */
+  /**
+   * Where searches have ended. Codes change and threads race, so each is tested before it is used.
+   */
   private final int[] landmarks;
 
   private final long bytes;

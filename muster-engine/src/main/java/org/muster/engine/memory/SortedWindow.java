@@ -150,7 +150,9 @@ final class SortedWindow {
     }
     boolean isLarge = rows.size() > MOST_ROWS_IN_REUSED_ROOM;
     if (isLarge) {
-      rows.vectors().stream().filter(each -> !each.repeats()).forEach(each -> each.reserve(each.size()));
+      rows.vectors().stream()
+          .filter(each -> !each.repeats())
+          .forEach(each -> each.reserve(each.size()));
     }
     room.reach(rows.bytes() + bytesPerRow * rows.size());
     WindowOrder sorted = new WindowOrder(rows, types, partitionBy, orderBy, ties, sorter);

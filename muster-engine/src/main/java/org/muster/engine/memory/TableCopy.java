@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.muster.core.plan.Table;
 import org.muster.core.runtime.Interruption;

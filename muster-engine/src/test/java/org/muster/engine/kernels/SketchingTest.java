@@ -1,7 +1,8 @@
 package org.muster.engine.kernels;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class SketchingTest {
   @Test
@@ -11,7 +12,8 @@ class SketchingTest {
 
   @Test
   void aBucketNeverWrapsRound() {
-    assertThat(weightOfOneBucket(1, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE)).isEqualTo(Sketching.UNBOUNDED);
+    assertThat(weightOfOneBucket(1, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE))
+        .isEqualTo(Sketching.UNBOUNDED);
   }
 
   private static long weightOfOneBucket(long... values) {

@@ -1,21 +1,22 @@
 package org.muster.engine.memory;
 
-import java.util.Iterator;
-import java.util.List;
-import org.muster.core.plan.Measure;
-import org.muster.engine.rows.Field;
-import org.muster.core.plan.Type;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import org.muster.engine.rows.Rows;
-import com.google.common.collect.Streams;
-import org.muster.engine.rows.HeldRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Aggregate;
+import org.muster.core.plan.Measure;
+import org.muster.core.plan.Type;
+import org.muster.engine.rows.Field;
+import org.muster.engine.rows.HeldRows;
+import org.muster.engine.rows.Rows;
 
 class GroupedTest implements Resources {
-  private static final List<Type> TYPES = List.of(Type.newBuilder().setKind(Type.Kind.BIGINT).build());
+  private static final List<Type> TYPES =
+      List.of(Type.newBuilder().setKind(Type.Kind.BIGINT).build());
 
   private final List<Runnable> freeings = new ArrayList<>();
   private long reserved;
@@ -45,8 +46,20 @@ class GroupedTest implements Resources {
   private Grouped groupsOf(int count) {
     Rows rows = Rows.empty(Field.of(TYPES));
     rows.vector(0).append(Rows.numbers(0, count), count);
-    Grouping grouping = Grouping.of(Aggregate.newBuilder().addKeys(0).addMeasures(Measure.newBuilder().setFunction(Measure.Function.COUNT).setType(TYPES.getFirst())).build(), TYPES).orElseThrow();
-    return new Grouped(new Aggregation(Pipeline.of(new Pipeline.Held(TYPES, HeldRows.of(rows))), grouping, this), this);
+    Grouping grouping =
+        Grouping.of(
+                Aggregate.newBuilder()
+                    .addKeys(0)
+                    .addMeasures(
+                        Measure.newBuilder()
+                            .setFunction(Measure.Function.COUNT)
+                            .setType(TYPES.getFirst()))
+                    .build(),
+                TYPES)
+            .orElseThrow();
+    return new Grouped(
+        new Aggregation(Pipeline.of(new Pipeline.Held(TYPES, HeldRows.of(rows))), grouping, this),
+        this);
   }
 
   @Override

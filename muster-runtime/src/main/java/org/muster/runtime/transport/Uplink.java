@@ -48,7 +48,10 @@ final class Uplink {
   private final MemoryAccount weight;
   private boolean writeIsDue;
 
-  /** While the heap has room, the frames of all links may take a quarter, and those of one an eighth. */
+  /**
+   * While the heap has room, the frames of all links may take a quarter, and those of one an
+   * eighth.
+   */
   Uplink(NettyLoop loop, int megabits, HeapAccounts heap) {
     this.weight = heap.open(HeapUse.LINKS);
     this.maxLinkWeight = Math.max(heap.fitted(LEAST_LINK_WEIGHT), weight.limit() / 2);

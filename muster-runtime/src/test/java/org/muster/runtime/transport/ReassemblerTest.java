@@ -1,15 +1,15 @@
 package org.muster.runtime.transport;
 
-import org.muster.core.memory.HeapUse;
-import org.junit.jupiter.api.Test;
-import org.muster.core.memory.HeapAccounts;
-import java.io.IOException;
-import org.muster.core.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.net.ProtocolException;
+import org.junit.jupiter.api.Test;
+import org.muster.core.memory.HeapAccounts;
+import org.muster.core.memory.HeapUse;
+import org.muster.core.memory.MemoryAccount;
 
 class ReassemblerTest {
   private final HeapAccounts heap = new HeapAccounts(400 << 20);
@@ -34,7 +34,10 @@ class ReassemblerTest {
 
   private void beginFrames(int connections) throws IOException {
     for (int connection = 0; connection < connections; connection++) {
-      assertThat(new Reassembler(frames).add(Chunks.BEGIN, Unpooled.buffer().writeInt(1 << 20).writeByte(0))).isNull();
+      assertThat(
+              new Reassembler(frames)
+                  .add(Chunks.BEGIN, Unpooled.buffer().writeInt(1 << 20).writeByte(0)))
+          .isNull();
     }
   }
 }

@@ -1,13 +1,13 @@
 package org.muster.runtime.transport;
 
-import org.muster.core.memory.HeapUse;
-import org.muster.core.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.muster.core.memory.HeapAccounts;
+import org.muster.core.memory.HeapUse;
+import org.muster.core.memory.MemoryAccount;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 import org.muster.runtime.loop.EventLoops;

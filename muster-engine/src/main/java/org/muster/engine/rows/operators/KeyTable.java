@@ -120,7 +120,7 @@ public final class KeyTable {
         makeRoom(count + to - from + 1);
         if (codeCount > 0) {
           long[] codes = lanes.getFirst().values();
-addByCode(from == 0 ? codes : Arrays.copyOfRange(codes, from, to), to - from);
+          addByCode(from == 0 ? codes : Arrays.copyOfRange(codes, from, to), to - from);
         } else {
           addWords(to - from, found);
         }
@@ -134,8 +134,8 @@ addByCode(from == 0 ? codes : Arrays.copyOfRange(codes, from, to), to - from);
 
   /**
    * Promises an empty table that, until it is cleared, the first field will be a code within a
-   * range, and no key will be sought. The first key of each
-   * code is then kept in an array. In a flood, hardly any has a second.
+   * range, and no key will be sought. The first key of each code is then kept in an array. In a
+   * flood, hardly any has a second.
    */
   public void expectCodes(int from, int to) {
     firstCode = from;
@@ -150,7 +150,8 @@ addByCode(from == 0 ? codes : Arrays.copyOfRange(codes, from, to), to - from);
     if (codeCount > 0 && to - firstCode > codeCount) {
       int known = codeCount;
       codeCount = to - firstCode;
-      firstOfCode = firstOfCode.length < codeCount ? Arrays.copyOf(firstOfCode, 2 * codeCount) : firstOfCode;
+      firstOfCode =
+          firstOfCode.length < codeCount ? Arrays.copyOf(firstOfCode, 2 * codeCount) : firstOfCode;
       ValueCopies.fill(firstOfCode, known, codeCount, 0);
     }
   }

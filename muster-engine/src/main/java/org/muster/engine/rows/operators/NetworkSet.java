@@ -1,11 +1,11 @@
 package org.muster.engine.rows.operators;
 
-import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.engine.kernels.SortedNetworks;
@@ -27,7 +27,8 @@ public final class NetworkSet implements RowSink {
   private static final List<Field> FIELDS =
       List.of(Field.UTINYINT, Field.UBIGINT, Field.UBIGINT, Field.UTINYINT);
 
-  private static final SortedNetworks NONE = new SortedNetworks(new long[0], new long[0], new long[0], new long[0]);
+  private static final SortedNetworks NONE =
+      new SortedNetworks(new long[0], new long[0], new long[0], new long[0]);
   private static final int LEAST_PENDING = 100_000;
 
   /** For each known network, while it is sorted again with a quarter as many new ones. */
@@ -50,7 +51,9 @@ public final class NetworkSet implements RowSink {
     this(_ -> {});
   }
 
-  /** The consumer hears of the bytes that a large set is about to take, or gives back. It may throw. */
+  /**
+   * The consumer hears of the bytes that a large set is about to take, or gives back. It may throw.
+   */
   public NetworkSet(LongConsumer heap) {
     this.heap = heap;
   }
