@@ -27,7 +27,7 @@ An `EXPLAIN ANALYZE` was sent every 4 s of the hunt's steady phase and surge, wh
 - **Sites that have just started set the waits.** The slowest of a pass took 2 to 10 s, and many of those were newcomers. The corner meets a few starts in a run, and this pact two or three a second.
 - **For long stretches the median site replied to scans after 2 s**, and otherwise after 0.4. We take that for [pacing](pacing.md), whose horizon was set in the corner. No run without it was made.
 - **Some plans do not fit.** 7,706 fell back to DuckDB for a full heap, and four of the seven refusals were of one anti-join. A reducer here takes a 64th of 3,000 sites' rows, which the corner never shows.
-- **One peer ended with an `OutOfMemoryError`**, early in the surge. Its log does not say which memory.
+- **One peer ended with an `OutOfMemoryError`**, after the surge and so probably on a held-out shape. Its log does not say which memory.
 
 The held-out shapes missed 33 of 840. Of those, 28 were all the questions of one shape, which joins flows with every member's blocklist and keeps the networks.
 
@@ -37,3 +37,8 @@ No checked answer was wrong: 30 of the hunt, and 24 of the held-out shapes. On s
 
 - **We tuned admission on the corner alone.** There the slow machine is full, so holding the others back pays. Here nothing is full, and a question's idle wait is three times as long.
 - A last run without churn was to tell starts from capacity. It never began, because some site was not ready for two minutes. That may be the full disk, and we did not find out.
+
+## The second question
+
+We blamed that run's waits on [pacing](pacing-a-crowd.md), on [trips that do no work](an-idle-pass.md) and on [two plans](full-size-reducers.md), and changed all three from its logs alone.
+The corner shows none of them, and the simulator only those that we put into it. **Were those the causes, and what is behind now?** It takes the same 126 machines, for one load.
