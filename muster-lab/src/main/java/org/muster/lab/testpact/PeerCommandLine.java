@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
@@ -44,7 +45,8 @@ public final class PeerCommandLine {
       if (!runsAnotherBuild()) {
         StartupCache.ensure(jar(), contents);
       } else if (!StartupCache.isCurrent(jar())) {
-        prepareOtherBuild();
+        // Only that build knows how to found the pact from which its cache is recorded.
+        var _ = outputOf(new ProcessBuilder(java(), "-jar", jar().toString(), "prepare"));
       }
     } catch (IOException trouble) {
       LoggerFactory.getLogger(PeerCommandLine.class)
@@ -62,23 +64,34 @@ public final class PeerCommandLine {
             : StartupCache.Contents.CLASSES);
   }
 
-  /** Only that build knows how to found the pact from which its cache is recorded. */
-  private static void prepareOtherBuild() throws IOException, InterruptedException {
-    Process preparing =
-        new ProcessBuilder(java(), "-jar", jar().toString(), "prepare")
-            .redirectErrorStream(true)
-            .start();
-    String output = preparing.inputReader().readAllAsString();
-    if (preparing.waitFor() != 0) {
+  /** Another build chooses its own, so that each is measured as it ships. */
+  private static List<String> optionsFor(PeerJvm given) throws IOException {
+    if (!runsAnotherBuild()) {
+      return given.options(jar());
+    }
+    String jar = jar().toString();
+    ProcessBuilder choosing = new ProcessBuilder(java(), "-cp", jar, PeerJvm.class.getName(), jar);
+    Map<String, String> environment = choosing.environment();
+    environment.put("MUSTER_CPUS", Double.toString(given.cpus().orElseThrow()));
+    environment.remove("MUSTER_MEMORY");
+    given.megabytes().ifPresent(megabytes -> environment.put("MUSTER_MEMORY", megabytes + "m"));
+    return outputOf(choosing).lines().toList();
+  }
+
+  private static String outputOf(ProcessBuilder program) throws IOException {
+    Process process = program.redirectErrorStream(true).start();
+    String output = process.inputReader().readAllAsString();
+    if (process.onExit().join().exitValue() != 0) {
       throw new IOException(output);
     }
+    return output;
   }
 
   private static String java() {
     return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
 
-  static List<String> of(Path configurations, int sites, PactDesign design) {
+  static List<String> of(Path configurations, int sites, PactDesign design) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(java());
 
@@ -86,10 +99,10 @@ public final class PeerCommandLine {
       long megabytes = MEGABYTES_OF_A_SITE + (sites - 1) * MEGABYTES_OF_A_FURTHER_SITE;
       PeerJvm given =
           new PeerJvm(OptionalDouble.of(sites * CPUS_OF_A_SITE), OptionalLong.of(megabytes));
-      command.addAll(given.options(jar()));
+      command.addAll(optionsFor(given));
     } else {
       PeerJvm given = new PeerJvm(OptionalDouble.of(CPUS_OF_A_SITE), OptionalLong.empty());
-      command.addAll(given.options(jar()));
+      command.addAll(optionsFor(given));
       command.addAll(sharedHeap(sites));
     }
     command.addAll(design.javaOptions());
