@@ -10,7 +10,7 @@ A site needs a third of a core and 1,365 MB, so the smallest cluster is 125 mach
 
 ## The answer: it predicts the cost and the coverage, but not the waits
 
-This is one run of a759bf5a, with seed 2027. The corner's figures are from one run of 061854ec, which lacks pacing, admission by credit and giants.
+This is [one run](../bench/results/hunt-3000-a759bf5a.txt) of a759bf5a, with seed 2027. The corner's figures are from one run of 061854ec, which lacks pacing, admission by credit and giants.
 
 | | the corner | 3,000 sites | 3,000 sites at 1c7d7674 |
 | --- | --- | --- | --- |
@@ -42,3 +42,28 @@ No checked answer was wrong: 30 of the hunt, and 24 of the held-out shapes. On s
 
 We blamed that run's waits on [pacing](pacing-a-crowd.md), on [trips that do no work](an-idle-pass.md) and on [two plans](full-size-reducers.md), and changed all three from its logs alone.
 The corner shows none of them, and the simulator only those that we put into it. **Were those the causes, and what is behind now?** It takes the same 126 machines, for one load.
+
+## The answer: for the steady phase's tail they were, and for the surge they were not
+
+This is one run of 71595edc, with the same seed and the same extra `EXPLAIN ANALYZE`, on other machines. The three changes were made together, so we cannot tell their gains apart.
+
+| | a759bf5a | 71595edc |
+| --- | --- | --- |
+| first 40 s: p50 and p99, s | 3.4, 8.4 | 3.4, 7.4 |
+| steady: p50 and p99, s | 5.0, 19.3 | 3.7, 9.6 |
+| steady: look-ups' p50, s | 3.7 | 2.6 |
+| steady: missed, of 840 | 7 | 2 |
+| steady: plans that fell back to DuckDB | 7,706 | 5 |
+| steady: CPU s for an answer | 78 | 64 |
+| surge: answers a second | 5.5 | 5.2 |
+| surge: healthy rows covered | 99.74% | 99.59% |
+
+None of 30 answers was wrong, 500 IDs gave the same bytes, and no peer's last 500 lines of log speak of a full heap.
+
+- **The steady wait is trips, and not work or churn.** The median machine was 39% idle, and the 40 s without faults were hardly quicker. A look-up's slowest site replied in 0.6 s, and its answer took 2.1.
+- **Both refusals were large shuffles** that had run for 17 s: a median for each source, and distinct pairs of port and source. One lost its root then, and the other met the loss of 150 sites.
+- **A burst upsets the roles.** In the surge's first 6 s, 1,093 sites stepped down, and roots made 1,549 failovers and 321 backups. The first answer came after 8 s.
+- **Admission then swings.** Of the questions that were answered, 69 had been sent in 4 s, then 1 in the next 6 s, and so on. The median machine went between 4% and 36% idle.
+- **The surge cannot pass at this cost.** 1,000 cores at 64 to 82 s for an answer give 12 to 15 a second, and 200 analysts need about 18.
+
+Our wrong guess was that pacing had throttled the surge. It had slowed the steady phase.
