@@ -1,7 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Heap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +18,7 @@ import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -56,7 +55,12 @@ final class GroupKeys {
   private int fromCode;
   private int toCode;
 
-  GroupKeys(Pipeline.Source source, List<Expression> keys, Pages pages, Interpreter interpreter, Heap heap) {
+  GroupKeys(
+      Pipeline.Source source,
+      List<Expression> keys,
+      Pages pages,
+      Interpreter interpreter,
+      Heap heap) {
     sharedCodes = new SharedCodes.Maker(pages.mostRows(), heap);
     this.source = source;
     this.pages = pages;
@@ -78,7 +82,7 @@ final class GroupKeys {
       }
     }
     leader = found;
-    for (Expression key : Iterables.concat(columnsFirst, keys)) {
+    for (Expression key : HashJoin.concat(columnsFirst, keys)) {
       add(key);
     }
   }
@@ -139,15 +143,21 @@ final class GroupKeys {
     if (!restored.containsKey(key)) {
       restored.put(
           key,
-          derived(key).or(() -> coded(key)).or(() -> eitherAddress(key)).or(() -> codedText(key)).orElseGet(() -> plain(key)));
+          derived(key)
+              .or(() -> coded(key))
+              .or(() -> eitherAddress(key))
+              .or(() -> codedText(key))
+              .orElseGet(() -> plain(key)));
     }
   }
 
   /** Without any part there would be a group even if the input had no rows. */
   private Optional<Expression> derived(Expression key) {
-    if (parts.isEmpty()
-        || !Expressions.columnsOf(key).stream()
-            .allMatch(column -> restored.containsKey(Expressions.column(column)))) {
+    boolean follows = !parts.isEmpty();
+    for (int column : Expressions.columnsOf(key)) {
+      follows &= restored.containsKey(Expressions.column(column));
+    }
+    if (!follows) {
       return Optional.empty();
     }
     Pipeline groups = Pipeline.outline(Lists.transform(parts, Part::type));

@@ -15,12 +15,14 @@ public final class Picks {
 
     void narrow(Picks picks);
 
+    @SuppressWarnings("ReferenceEquality") // A record's equals is slow under the quick compiler.
     default boolean passesAll() {
-      return equals(ALL);
+      return this == ALL;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     default boolean passesNone() {
-      return equals(NONE);
+      return this == NONE;
     }
   }
 
