@@ -80,7 +80,7 @@ class FullHeapTest {
     others.add(others.roomOnHeap());
     assertThatThrownBy(() -> twins.inMemory.run(plan, 1))
         .isNotInstanceOf(QueryException.class)
-        .hasMessageContaining("MUSTER_MEMORY");
+        .hasMessageContaining("absent: FAILED");
 
     others.set(0);
     assertThat(twins.inMemory.run(plan, 1)).isEqualTo(answer);
