@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Expression;
 import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Field;
@@ -40,9 +41,7 @@ final class AscendingRuns extends AbstractIterator<Rows> {
     this.leader = leader;
     this.heap = heap;
     pagesAscend =
-        pages instanceof RunPages runs
-            && runs.hasDistinctCodes()
-            && leader.equals(Subnets.ofOneAddress(leader.column()));
+        pages instanceof RunPages runs && runs.hasDistinctCodes() && leader.areAddresses();
     CodedRows coded = pages.coded().orElseThrow();
     dictionary = coded.dictionaryOf(leader.column());
     outputs = coded.interpreter().compile(pipeline.outputs());
@@ -61,14 +60,17 @@ final class AscendingRuns extends AbstractIterator<Rows> {
           : Optional.empty();
     }
     Pages pages = Pages.of(pipeline, resources);
-    return order.stream()
-        .map(pipeline.outputs()::get)
-        .filter(output -> !output.hasLiteral())
-        .findFirst()
-        .flatMap(first -> Subnets.of(first, source))
-        .filter(leader -> pages.sortedBy().equals(Optional.of(leader.column())))
-        .<Iterator<Rows>>map(leader -> new AscendingRuns(pipeline, pages, leader, resources))
-        .or(() -> Optional.of(new SortedCodes(pipeline, pages, order, resources)));
+    for (int column : order) {
+      Expression first = pipeline.outputs().get(column);
+      Optional<Subnets> leader = Subnets.of(first, source);
+      if (leader.isPresent() && pages.sortedBy().equals(Optional.of(leader.get().column()))) {
+        return Optional.of(new AscendingRuns(pipeline, pages, leader.get(), resources));
+      }
+      if (!first.hasLiteral()) {
+        break;
+      }
+    }
+    return Optional.of(new SortedCodes(pipeline, pages, order, resources));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.rows.Heap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +18,7 @@ import org.muster.engine.memory.expressions.Page;
 import org.muster.engine.memory.expressions.Scalar;
 import org.muster.engine.rows.Bounds;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
 
@@ -53,10 +52,16 @@ final class GroupKeys {
   private final Map<Expression, Expression> restored = new HashMap<>();
   private final Map<Integer, List<String>> texts = new HashMap<>();
   private final Optional<Subnets> leader;
+  private Optional<Scalar> sourceIsNull = Optional.empty();
   private int fromCode;
   private int toCode;
 
-  GroupKeys(Pipeline.Source source, List<Expression> keys, Pages pages, Interpreter interpreter, Heap heap) {
+  GroupKeys(
+      Pipeline.Source source,
+      List<Expression> keys,
+      Pages pages,
+      Interpreter interpreter,
+      Heap heap) {
     sharedCodes = new SharedCodes.Maker(pages.mostRows(), heap);
     this.source = source;
     this.pages = pages;
@@ -78,7 +83,7 @@ final class GroupKeys {
       }
     }
     leader = found;
-    for (Expression key : Iterables.concat(columnsFirst, keys)) {
+    for (Expression key : HashJoin.concat(columnsFirst, keys)) {
       add(key);
     }
   }
@@ -90,6 +95,14 @@ final class GroupKeys {
   /** What the first part is, if the groups can be made one range of codes at a time. */
   Optional<Subnets> leader() {
     return leader;
+  }
+
+  /**
+   * Present if a key is either NULL or the address by which the input can be read. It gives one for
+   * each row where that key is NULL, and otherwise zero.
+   */
+  Optional<Scalar> sourceIsNull() {
+    return sourceIsNull;
   }
 
   /** A key, from columns that are the parts. */
@@ -139,15 +152,21 @@ final class GroupKeys {
     if (!restored.containsKey(key)) {
       restored.put(
           key,
-          derived(key).or(() -> coded(key)).or(() -> eitherAddress(key)).or(() -> codedText(key)).orElseGet(() -> plain(key)));
+          derived(key)
+              .or(() -> coded(key))
+              .or(() -> eitherAddress(key))
+              .or(() -> codedText(key))
+              .orElseGet(() -> plain(key)));
     }
   }
 
   /** Without any part there would be a group even if the input had no rows. */
   private Optional<Expression> derived(Expression key) {
-    if (parts.isEmpty()
-        || !Expressions.columnsOf(key).stream()
-            .allMatch(column -> restored.containsKey(Expressions.column(column)))) {
+    boolean follows = !parts.isEmpty();
+    for (int column : Expressions.columnsOf(key)) {
+      follows &= restored.containsKey(Expressions.column(column));
+    }
+    if (!follows) {
       return Optional.empty();
     }
     Pipeline groups = Pipeline.outline(Lists.transform(parts, Part::type));
@@ -211,6 +230,9 @@ final class GroupKeys {
               both.vector(1).values());
           return List.of(both.vector(0));
         };
+    if (pages.sortedBy().equals(Optional.of(column))) {
+      sourceIsNull = Optional.of(marks);
+    }
     Expression isNull =
         addPart(
             new Part(Expressions.truth().getType(), marks, Optional.empty(), Optional.of(TRUTHS)));

@@ -77,10 +77,13 @@ public final class KeyTable {
 
   /** Whether equal values of these types have equal bits. */
   public static boolean suits(List<Type> types) {
-    return Field.of(types).size() <= MOST_FIELDS
-        && types.stream()
-            .noneMatch(
-                type -> type.getKind() == Type.Kind.DOUBLE || type.getKind() == Type.Kind.DECIMAL);
+    for (int column = 0, count = types.size(); column < count; column++) {
+      Type.Kind kind = types.get(column).getKind();
+      if (kind == Type.Kind.DOUBLE || kind == Type.Kind.DECIMAL) {
+        return false;
+      }
+    }
+    return Field.of(types).size() <= MOST_FIELDS;
   }
 
   public int count() {
@@ -93,7 +96,7 @@ public final class KeyTable {
   }
 
   public long bytes() {
-    return (long) Integer.BYTES * slots.length
+    return (long) Integer.BYTES * (slots.length + firstOfCode.length)
         + Long.BYTES * ((long) keys.length * capacity() + (3L + keys.length) * hashes.length)
         + dictionaries.bytes();
   }
@@ -116,7 +119,8 @@ public final class KeyTable {
       if (keys.length == 1) {
         makeRoom(count + to - from + 1);
         if (codeCount > 0) {
-          addByCode(lanes.getFirst().values(), to);
+          long[] codes = lanes.getFirst().values();
+          addByCode(from == 0 ? codes : Arrays.copyOfRange(codes, from, to), to - from);
         } else {
           addWords(to - from, found);
         }
@@ -130,8 +134,8 @@ public final class KeyTable {
 
   /**
    * Promises an empty table that, until it is cleared, the first field will be a code within a
-   * range, the rows will come a page at a time, and no key will be sought. The first key of each
-   * code is then kept in an array. In a flood, hardly any has a second.
+   * range, and no key will be sought. The first key of each code is then kept in an array. In a
+   * flood, hardly any has a second.
    */
   public void expectCodes(int from, int to) {
     firstCode = from;
@@ -139,6 +143,17 @@ public final class KeyTable {
     firstCount = 0;
     firstOfCode = firstOfCode.length < codeCount ? new int[codeCount] : firstOfCode;
     clear(firstOfCode, codeCount);
+  }
+
+  /** Widens the range of {@link #expectCodes}, unless the table has stopped using it. */
+  void expectCodesUpTo(int to) {
+    if (codeCount > 0 && to - firstCode > codeCount) {
+      int known = codeCount;
+      codeCount = to - firstCode;
+      firstOfCode =
+          firstOfCode.length < codeCount ? Arrays.copyOf(firstOfCode, 2 * codeCount) : firstOfCode;
+      ValueCopies.fill(firstOfCode, known, codeCount, 0);
+    }
   }
 
   private void addByCode(long[] codes, int rows) {
