@@ -134,7 +134,7 @@ public final class NoteTrace {
 
   void replied(Frame.Reply reply) throws InvalidProtocolBufferException {
     if (inquiries.remove(reply.getCall())) {
-      returned = Comparators.max(NoteReply.parseFrom(reply.getBody()).getEarlier(), returned, AGE);
+      Note note = NoteReply.parseFrom(reply.getBody()).getEarlier(); if (AGE.compare(note, returned) > 0) { returned = note; }
     }
   }
 
