@@ -1,6 +1,5 @@
 package org.muster.lab.simulation.pact;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -134,7 +133,10 @@ public final class NoteTrace {
 
   void replied(Frame.Reply reply) throws InvalidProtocolBufferException {
     if (inquiries.remove(reply.getCall())) {
-      Note note = NoteReply.parseFrom(reply.getBody()).getEarlier(); if (AGE.compare(note, returned) > 0) { returned = note; }
+      Note note = NoteReply.parseFrom(reply.getBody()).getEarlier();
+      if (AGE.compare(note, returned) > 0) {
+        returned = note;
+      }
     }
   }
 
