@@ -3,6 +3,7 @@ package org.muster.engine.memory;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -62,7 +63,7 @@ final class RunPages implements Pages {
 
   private final List<Type> types;
   private final Iterable<Run> runs;
-  private final List<Scalar> conditions;
+  private final List<Scalar> conditions = new ArrayList<>();
   private final Optional<CodedRows> coded;
   private final Optional<Ranges> ranges;
   private final Optional<Function<CodeSieve, Iterator<Run>>> sifter;
@@ -87,11 +88,13 @@ final class RunPages implements Pages {
       Resources resources) {
     this.mostRows = mostRows;
     ranges = Optional.empty();
- sifter = Optional.empty();
+    sifter = Optional.empty();
     this.types = types;
     this.runs = runs;
     Interpreter interpreter = new Interpreter(types, resources);
-    this.conditions = conditions.stream().map(interpreter::compile).toList();
+    for (Expression condition : conditions) {
+      this.conditions.add(interpreter.compile(condition));
+    }
     coded = Optional.empty();
   }
 
@@ -104,12 +107,14 @@ final class RunPages implements Pages {
 
     coded = Optional.of(rows);
     ranges = source.codes().ranges();
- sifter = source.codes().sifter();
+    sifter = source.codes().sifter();
     // An address that comes only once is not worth remembering.
-    this.conditions =
-        conditions.stream()
-            .map(hasDistinctCodes() ? rows.interpreter()::compile : rows::compileCondition)
-            .toList();
+    for (Expression condition : conditions) {
+      this.conditions.add(
+          hasDistinctCodes()
+              ? rows.interpreter().compile(condition)
+              : rows.compileCondition(condition));
+    }
     mostRows = source.codes()::count;
   }
 
@@ -156,7 +161,8 @@ final class RunPages implements Pages {
 
   @Override
   public Iterator<Page> readAtLeast(CodeSieve wanted) {
-    return Iterators.concat(Iterators.transform(sifter.orElseThrow().apply(wanted), pager()::apply));
+    return Iterators.concat(
+        Iterators.transform(sifter.orElseThrow().apply(wanted), pager()::apply));
   }
 
   private Function<Run, Iterator<Page>> pager() {

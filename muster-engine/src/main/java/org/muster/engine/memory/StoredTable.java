@@ -2,9 +2,10 @@ package org.muster.engine.memory;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.muster.core.plan.Column;
@@ -23,8 +24,8 @@ import org.muster.core.schema.TableDefinition;
  */
 record StoredTable(
     Optional<Integer> time, Optional<Integer> source, CodedLayout records, CodedLayout weighted) {
-  private static final ImmutableMap<Table, StoredTable> ALL =
-      Maps.toMap(Schema.TABLES, StoredTable::workOut);
+  private static final Map<Table, StoredTable> ALL =
+      new EnumMap<>(Maps.toMap(Schema.TABLES, StoredTable::workOut));
 
   static StoredTable of(Table table) {
     return requireNonNull(ALL.get(table));
