@@ -2,9 +2,9 @@ package org.muster.peer.process;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
-import java.lang.management.ManagementFactory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.nio.file.Files;
 import java.nio.file.Path;

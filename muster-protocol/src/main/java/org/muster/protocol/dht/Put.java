@@ -231,7 +231,8 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
                     key.cell(),
                     site,
                     appointed,
-                    sessions.keySet().stream().map(Holder::site).toList(), lastLoss);
+                    sessions.keySet().stream().map(Holder::site).toList(),
+                    lastLoss);
           }
           Holder holder = new Holder(site, loop.random().nextLong(), loop.now());
           sessions.put(

@@ -1,11 +1,11 @@
 package org.muster.protocol.membership;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.GroupCommit;
 import org.muster.protocol.membership.RollCallRequests.Candidates;

@@ -1,12 +1,12 @@
 package org.muster.protocol.membership;
 
-import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
@@ -49,7 +49,9 @@ final class RollCallRequests {
   }
 
   ScatterGather gathering(
-      Procedure<RollCallRequest, Attendance> procedure, Predicate<AttendanceOrBuilder> isAmple, Consumer<Attendance> report) {
+      Procedure<RollCallRequest, Attendance> procedure,
+      Predicate<AttendanceOrBuilder> isAmple,
+      Consumer<Attendance> report) {
     return new ScatterGather(overlay, gossip, procedure, this::noteOverdue, isAmple, report);
   }
 

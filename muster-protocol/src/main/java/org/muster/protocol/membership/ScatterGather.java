@@ -1,18 +1,18 @@
 package org.muster.protocol.membership;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 
 /**
  * One level of a roll call. It asks several parties, learns what each knows, and adds up who
- * attended. It ends when all have replied or fallen silent, when the attendance is ample without the
- * last fifth, or when the time allowed for stragglers is over.
+ * attended. It ends when all have replied or fallen silent, when the attendance is ample without
+ * the last fifth, or when the time allowed for stragglers is over.
  */
 final class ScatterGather {
   /** Gives the next site to try for one party. */
@@ -125,7 +125,9 @@ final class ScatterGather {
    */
   private void endIfDue() {
     int awaited = parties - replied - lost;
-    if (!ended && (replied >= repliesPerStraggler * awaited || (replied >= AMPLE_SHARE * parties && isAmple.test(attendance)))) {
+    if (!ended
+        && (replied >= repliesPerStraggler * awaited
+            || (replied >= AMPLE_SHARE * parties && isAmple.test(attendance)))) {
       ended = true;
       underWay.forEach(Cancellable::cancel);
       done.accept(attendance.setDigest(gossip.digest()).build());

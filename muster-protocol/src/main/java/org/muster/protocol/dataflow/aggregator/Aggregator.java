@@ -361,7 +361,8 @@ public final class Aggregator implements BlockStore.Listener {
             .addAllSeals(Lists.transform(published, SealedRows::seal))
             .addAllFailures(sites.failures())
             .setComplete(complete)
-            .setNewlySilent(newlySilent).setWarmingUp(warmingUp)
+            .setNewlySilent(newlySilent)
+            .setWarmingUp(warmingUp)
             .setDelivered(delivered ? assignment.getNumber() : 0);
     List<MissingSite> missing = sites.missingBeside(sealed);
     // While sites are awaited, a change in who is missing is not worth a message by itself.

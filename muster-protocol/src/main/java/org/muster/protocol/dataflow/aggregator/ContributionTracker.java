@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
 import com.google.protobuf.ByteString;
-import org.muster.protocol.dataflow.wire.FewSites;
-import java.util.HashSet;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -41,6 +40,7 @@ import org.muster.protocol.dataflow.wire.AggregateRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.FailureReport;
+import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Group;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
@@ -160,7 +160,9 @@ final class ContributionTracker implements Cancellable {
   List<String> liveBeside(Set<String> sealed) {
     List<String> live = new ArrayList<>();
     for (Site site : sites.values()) {
-      if (site.state != State.UNREACHABLE && site.state != State.ABSENT && !sealed.contains(site.name)) {
+      if (site.state != State.UNREACHABLE
+          && site.state != State.ABSENT
+          && !sealed.contains(site.name)) {
         live.add(site.name);
       }
     }

@@ -1,7 +1,6 @@
 package org.muster.protocol.dataflow.contributor;
 
 import com.google.protobuf.ByteString;
-import org.muster.protocol.dataflow.wire.FewSites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +22,7 @@ import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.SessionResponder;
@@ -95,10 +95,7 @@ public final class Contributor {
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.queue = new DeltaQueue(context);
     this.trains =
-        new Trains(
-            context.loop(),
-            this::addedWaitMillis,
-            context.engine()::processorWaitMillis);
+        new Trains(context.loop(), this::addedWaitMillis, context.engine()::processorWaitMillis);
     this.pacing = new Pacing(context.loop(), context.admission()::isTurnNear, this::earlyInAGap);
     context.admission().watch(queue::backlogMillis);
     context.admission().watch(pacing::backlogMillis);

@@ -3,7 +3,6 @@ package org.muster.protocol.dataflow.reducer;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import org.muster.protocol.dataflow.reducer.SharedStages.Input;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.MemoryBudget;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.protocol.dataflow.engine.Engine;
+import org.muster.protocol.dataflow.reducer.SharedStages.Input;
 import org.muster.protocol.dataflow.role.Counters;
 import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Efforts;
@@ -129,7 +129,8 @@ final class PartitionRun implements Cancellable {
                 result -> computed(result.read(), result.made(), null, startedAt));
   }
 
-  private Cancellable reduce(int number, List<Bundle> blocks, Consumer<SharedStages.Result> result) {
+  private Cancellable reduce(
+      int number, List<Bundle> blocks, Consumer<SharedStages.Result> result) {
     Engine engine = job.context().engine();
     return job.<List<Bundle>>compute(
         done -> withLists(query -> engine.reduce(query, number, blocks, layout, done), done),

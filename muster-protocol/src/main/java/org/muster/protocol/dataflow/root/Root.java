@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import org.muster.protocol.dataflow.wire.FewSites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +26,7 @@ import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Ending;
+import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Seal;

@@ -1,7 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -16,8 +16,8 @@ import org.muster.protocol.dht.Holder;
  * The root's reducers for one layout, and the rounds that they run.
  *
  * <p>When a reducer is lost, {@link #review} makes a new {@link Assignment} with its successor. The
- * aggregators then push their blocks to that one, and a new round starts. It has the same seals if it can, so that the other reducers need not
- * compute their first stage again.
+ * aggregators then push their blocks to that one, and a new round starts. It has the same seals if
+ * it can, so that the other reducers need not compute their first stage again.
  */
 final class Shuffle {
   private final Job job;
