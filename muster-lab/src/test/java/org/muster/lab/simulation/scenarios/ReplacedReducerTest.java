@@ -18,7 +18,7 @@ class ReplacedReducerTest {
     trial.world.runFor(20_000);
     List<Reply> replies = new ArrayList<>();
     trial.clients.ask(trial.anyServing(), Shape.FLAGSHIP, Trial.TERMS, replies::add);
-    trial.world.runUntil(10_000, () -> trial.pact.counters().get("rounds") > 0);
+    trial.world.runUntil(10_000, () -> trial.pact.counters().getOrDefault("rounds", 0L) > 0);
     List<Site> reducers =
         trial.pact.sites().stream()
             .filter(site -> count(site, "partitions_held") > 0 && count(site, "roots_held") == 0)
@@ -35,6 +35,6 @@ class ReplacedReducerTest {
   }
 
   private static long count(Site site, String counter) {
-    return site.counters().get(counter);
+    return site.counters().getOrDefault(counter, 0L);
   }
 }
