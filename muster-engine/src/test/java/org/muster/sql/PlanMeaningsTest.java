@@ -132,12 +132,12 @@ class PlanMeaningsTest {
 
   @Test
   void everyOperatorAndFunctionIsPinned() throws IOException {
-    Set<String> pinned = new HashSet<>();
+    List<PlanParts> pinned = new ArrayList<>();
     for (int version = 1; version <= PlanVersion.CURRENT.number(); version++) {
       for (Pin pin : read(version).pins()) {
         PlanParts parts = PlanParts.of(pin.parsed().toByteString());
         if (PlanVersion.CURRENT.canCompute(pin.parsed(), parts)) {
-          pinned.addAll(parts.names());
+          pinned.add(parts);
         }
       }
     }
@@ -148,7 +148,7 @@ class PlanMeaningsTest {
                     WindowCall.Function.getDescriptor())
                 .flatMap(kind -> kind.getValues().stream())
                 .map(part -> part.getFullName())
-                .filter(part -> !pinned.contains(part)))
+                .filter(part -> pinned.stream().noneMatch(parts -> parts.includes(part))))
         .as("Use each in one of the SQL files, and record again")
         .isEmpty();
   }

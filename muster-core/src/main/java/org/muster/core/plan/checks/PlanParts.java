@@ -2,17 +2,17 @@ package org.muster.core.plan.checks;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,14 +39,21 @@ import org.muster.core.schema.Schema;
  *   <li>a cast, such as {@code cast TEXT to TIMESTAMP}. Casts are told apart because nearly every
  *       plan has one.
  * </ul>
- *
- * @param allKnown false if the query holds a field, enum value or column that this build lacks
  */
-public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
+public final class PlanParts {
+  /** Fields and enum values are numbered, since every site notes thousands for a long plan. */
+  private static final Map<String, Integer> NUMBERS = new HashMap<>();
+
   private static final Layout QUERY = Layout.of(Query.getDescriptor(), new HashMap<>());
 
-  /** Stands for no kind of type. */
+  /** Stands for no kind of type, and for no part. */
   private static final int NONE = -1;
+
+  private final boolean[] used = new boolean[NUMBERS.size()];
+  private final Set<String> columnsAndCasts = new HashSet<>();
+  private boolean allKnown = true;
+
+  private PlanParts() {}
 
   /**
    * Finds the parts by following the messages' descriptors, so that a field added later cannot be
@@ -56,31 +63,61 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
    * @param encodedQuery must be known to parse
    */
   public static PlanParts of(ByteString encodedQuery) {
-    Collector collector = new Collector();
+    PlanParts parts = new PlanParts();
     try {
-      var _ = collector.visit(QUERY, encodedQuery.newCodedInput());
+      var _ = parts.visit(QUERY, encodedQuery.newCodedInput());
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
-    return new PlanParts(ImmutableSet.copyOf(collector.names), collector.allKnown);
+    return parts;
+  }
+
+  public boolean includes(String part) {
+    Integer number = NUMBERS.get(part);
+    return number == null ? columnsAndCasts.contains(part) : used[number];
+  }
+
+  /** False if the query holds a field, enum value or column that this build lacks. */
+  public boolean allKnown() {
+    return allKnown;
+  }
+
+  private static int number(String part) {
+    return NUMBERS.computeIfAbsent(part, _ -> NUMBERS.size());
   }
 
   /** A field of a message, with the layout of its value if that is a message too. */
   private record Slot(
-      FieldDescriptor field,
-      String name,
+      int part,
       int wireType,
       boolean isPackable,
-      boolean isEnum,
+      @Nullable Choices choices,
       @Nullable Layout layout) {}
+
+  /** The values of a field that is an enum. */
+  private static final class Choices {
+    final int[] partsByValue;
+
+    /** Marks the field among those of its message that have defaults. Zero if it has none. */
+    final long bit;
+
+    Choices(EnumDescriptor type, long bit) {
+      this.bit = bit;
+      List<EnumValueDescriptor> values = type.getValues();
+      partsByValue =
+          new int[1 + values.stream().mapToInt(EnumValueDescriptor::getNumber).max().orElseThrow()];
+      Arrays.fill(partsByValue, NONE);
+      values.forEach(value -> partsByValue[value.getNumber()] = number(value.getFullName()));
+    }
+  }
 
   /** What the descriptor of one type of message says, in a form that is quick to look up. */
   private static final class Layout {
     final Descriptor type;
-    final List<@Nullable Slot> byNumber = new ArrayList<>();
+    @Nullable Slot[] byNumber = {};
 
     /** An enum's first value is not written, but has a meaning like any other. */
-    final List<Slot> enumsWithDefaults = new ArrayList<>();
+    Choices[] enumsWithDefaults = {};
 
     Layout(Descriptor type) {
       this.type = type;
@@ -104,26 +141,30 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
       checkState(!isEnum || !field.isRepeated(), "Repeated enums are not read: %s", field);
       Slot slot =
           new Slot(
-              field,
-              field.getFullName(),
+              number(field.getFullName()),
               field.getLiteType().getWireType(),
               field.isPackable(),
-              isEnum,
+              isEnum ? choicesOf(field) : null,
               isMessage ? of(field.getMessageType(), known) : null);
-      while (byNumber.size() <= field.getNumber()) {
-        byNumber.add(null);
+      byNumber = Arrays.copyOf(byNumber, Math.max(byNumber.length, field.getNumber() + 1));
+      byNumber[field.getNumber()] = slot;
+    }
+
+    Choices choicesOf(FieldDescriptor field) {
+      if (field.hasPresence()) {
+        return new Choices(field.getEnumType(), 0);
       }
-      byNumber.set(field.getNumber(), slot);
-      if (isEnum && !field.hasPresence()) {
-        enumsWithDefaults.add(slot);
-      }
+      checkState(enumsWithDefaults.length < Long.SIZE, "Too many enums in %s", type);
+      Choices choices = new Choices(field.getEnumType(), 1L << enumsWithDefaults.length);
+      enumsWithDefaults = ObjectArrays.concat(enumsWithDefaults, choices);
+      return choices;
     }
 
     /** Null if this build has no such field, or has it with another type. */
     @Nullable Slot find(int tag) {
       int number = WireFormat.getTagFieldNumber(tag);
       int wireType = WireFormat.getTagWireType(tag);
-      Slot slot = number < byNumber.size() ? byNumber.get(number) : null;
+      Slot slot = number < byNumber.length ? byNumber[number] : null;
       return slot != null
               && (wireType == slot.wireType()
                   || (slot.isPackable() && wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED))
@@ -131,10 +172,6 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
           : null;
     }
   }
-
-  private static final class Collector {
-    private final Set<String> names = new HashSet<>();
-    private boolean allKnown = true;
 
     /**
      * Reads one message. For a type or an expression, the result is the number of its kind. For a
@@ -144,7 +181,7 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
       int choice = 0;
       int firstKind = NONE;
       int castFrom = NONE;
-      BitSet written = new BitSet(0);
+      long written = 0;
       for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
         Slot slot = layout.find(tag);
         if (slot == null) {
@@ -152,12 +189,13 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
           input.skipField(tag);
           continue;
         }
-        names.add(slot.name());
+        used[slot.part()] = true;
+Choices choices = slot.choices();
         Layout inner = slot.layout();
-        if (slot.isEnum()) {
+        if (choices != null) {
           choice = input.readEnum();
-          addValue(slot, choice);
-          written.set(WireFormat.getTagFieldNumber(tag));
+          addValue(choices, choice);
+          written |= choices.bit;
         } else if (inner == null) {
           input.skipField(tag);
         } else if (inner.type.equals(Call.getDescriptor())) {
@@ -167,9 +205,9 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
           firstKind = firstKind == NONE ? kind : firstKind;
         }
       }
-      for (Slot slot : layout.enumsWithDefaults) {
-        if (!written.get(slot.field().getNumber())) {
-          addValue(slot, 0);
+      for (Choices choices : layout.enumsWithDefaults) {
+        if ((written & choices.bit) == 0) {
+          addValue(choices, 0);
         }
       }
       return kindOf(layout.type, choice, firstKind, castFrom);
@@ -191,7 +229,7 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
       if (type.equals(Expression.getDescriptor())) {
         int kind = Math.max(0, firstKind);
         if (castFrom != NONE) {
-          names.add("cast " + Type.Kind.forNumber(castFrom) + " to " + Type.Kind.forNumber(kind));
+          columnsAndCasts.add("cast " + Type.Kind.forNumber(castFrom) + " to " + Type.Kind.forNumber(kind));
         }
         return kind;
       }
@@ -201,12 +239,12 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
       return type.equals(Type.getDescriptor()) ? choice : NONE;
     }
 
-    private void addValue(Slot slot, int number) {
-      EnumValueDescriptor value = slot.field().getEnumType().findValueByNumber(number);
-      if (value == null) {
+    private void addValue(Choices choices, int value) {
+      int[] parts = choices.partsByValue;
+      if (value < 0 || value >= parts.length || parts[value] == NONE) {
         allKnown = false;
       } else {
-        names.add(value.getFullName());
+        used[parts[value]] = true;
       }
     }
 
@@ -219,9 +257,8 @@ public record PlanParts(ImmutableSet<String> names, boolean allKnown) {
         if (position >= columns.size()) {
           allKnown = false;
         } else if (position >= 0) {
-          names.add(Schema.name(scan.getTable()) + "." + columns.get(position).getName());
+          columnsAndCasts.add(Schema.name(scan.getTable()) + "." + columns.get(position).getName());
         }
       }
     }
-  }
 }

@@ -54,7 +54,7 @@ public record PlanVersion(int number) {
   int leastFor(PlanParts parts) {
     int least = 0;
     for (Change change : HISTORY) {
-      if (change.version() <= number && parts.names().contains(change.part())) {
+      if (change.version() <= number && parts.includes(change.part())) {
         least = change.version();
       }
     }
