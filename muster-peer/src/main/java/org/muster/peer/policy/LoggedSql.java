@@ -2,6 +2,9 @@ package org.muster.peer.policy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.hash.Hashing;
 import java.util.Iterator;
 import java.util.Optional;
@@ -22,6 +25,10 @@ final class LoggedSql {
 
   private static final String CUT = " /* ... cut ... */";
 
+  /** By the text's identity. Each of a question's entries needs the same, and on the loop. */
+  private static final LoadingCache<String, String> SHORTENED =
+      CacheBuilder.newBuilder().weakKeys().maximumSize(32).build(CacheLoader.from(LoggedSql::shorten));
+
   private LoggedSql() {}
 
   /** The most bytes that {@link #of} gives. It is quick, however long the SQL. */
@@ -30,9 +37,10 @@ final class LoggedSql {
   }
 
   static String of(String sql) {
-    if (fits(sql)) {
-      return sql;
-    }
+    return fits(sql) ? sql : SHORTENED.getUnchecked(sql);
+  }
+
+  private static String shorten(String sql) {
     String note =
         "/* shortened from %d characters with SHA-256 %s */ "
             .formatted(sql.length(), Hashing.sha256().hashString(sql, UTF_8));
