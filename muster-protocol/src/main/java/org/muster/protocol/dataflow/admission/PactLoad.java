@@ -37,6 +37,9 @@ final class PactLoad {
   private final Supplier<LoadReport> own;
   private final Map<String, Heard> bySite = new LinkedHashMap<>();
 
+  /** No report is older, so none can have expired until a period after this. */
+  private long allHeardSince;
+
   PactLoad(Loop loop, Supplier<LoadReport> own) {
     this.loop = loop;
     this.own = own;
@@ -141,7 +144,11 @@ final class PactLoad {
   }
 
   private Collection<Heard> others() {
-    bySite.values().removeIf(heard -> ageOf(heard) > PERIOD_MILLIS);
+    long now = loop.now();
+    if (now - allHeardSince > PERIOD_MILLIS) {
+      bySite.values().removeIf(heard -> now - heard.at() > PERIOD_MILLIS);
+      allHeardSince = bySite.values().stream().mapToLong(Heard::at).min().orElse(now);
+    }
     return bySite.values();
   }
 
