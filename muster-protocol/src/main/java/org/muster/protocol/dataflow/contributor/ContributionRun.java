@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.muster.core.query.Contribution;
-import org.muster.core.query.LookUps;
 import org.muster.core.query.MissingSite.Reason;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
@@ -27,6 +26,7 @@ final class ContributionRun implements Cancellable {
   private final Witnesses witnesses;
   private final Trains trains;
   private final Query query;
+  private final boolean isUrgent;
   private final Supplier<List<String>> aggregators;
   private final Consumer<Result> done;
   private final SitePolicy.Check check;
@@ -38,6 +38,7 @@ final class ContributionRun implements Cancellable {
   private Cancellable expected = Cancellable.NOTHING;
 
   /**
+   * @param isUrgent whether the result must not wait for a train
    * @param aggregators gives those that wait for the contribution just then
    * @param done is not called before {@link #start} returns
    */
@@ -46,12 +47,14 @@ final class ContributionRun implements Cancellable {
       Witnesses witnesses,
       Trains trains,
       Query query,
+      boolean isUrgent,
       Supplier<List<String>> aggregators,
       Consumer<Result> done) {
     this.context = context;
     this.witnesses = witnesses;
     this.trains = trains;
     this.query = query;
+    this.isUrgent = isUrgent;
     this.aggregators = aggregators;
     this.done = done;
     withLists = query;
@@ -110,7 +113,6 @@ final class ContributionRun implements Cancellable {
   }
 
   private void awaitTrain(Contribution.Rows rows) {
-    boolean isUrgent = !trains.wouldHoldAResult() || LookUps.isLookUp(query.getPlan());
     scope.add(trains.release(() -> hash(rows), isUrgent));
   }
 

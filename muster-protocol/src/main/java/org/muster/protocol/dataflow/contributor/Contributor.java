@@ -105,7 +105,7 @@ public final class Contributor {
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
-    trains.coalesceEventsFor(RELAXED_MILLIS);
+    trains.coalesceEventsFor(RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
     if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
       // Other sites' replies wait for trains too, and probing for each would cost what trains save.
       context.overlay().calls().relaxFor(RELAXED_MILLIS);
@@ -114,12 +114,16 @@ public final class Contributor {
       Scope seat = new Scope();
       responder.onAbandoned(seat::cancel);
       seat.add(trains.takeUp(() -> pace(request, responder)));
-      if (request.getMayWaitMillis() == 0) {
+      if (isUrgent(request)) {
         trains.departEarly();
       }
     } else {
       pace(request, responder);
     }
+  }
+
+  private static boolean isUrgent(ContributeRequest request) {
+    return request.getMayWaitMillis() == 0;
   }
 
   private void pace(
@@ -190,7 +194,7 @@ public final class Contributor {
       return;
     }
     Cancellable lease = context.lists().hold(query, responder.caller());
-    Entry entry = known == null ? start(key, query) : known;
+    Entry entry = known == null ? start(key, query, isUrgent(request)) : known;
     entry.work.add(lease);
     Consumer<ContributionRun.Result> deliver =
         result -> new Delivery(context, entry.query, result, request, responder).start(queue);
@@ -213,7 +217,7 @@ public final class Contributor {
         entry -> entry.result == null && entry.query.getAskingSite().equals(asker));
   }
 
-  private Entry start(ByteString key, Query query) {
+  private Entry start(ByteString key, Query query, boolean isUrgent) {
     Entry entry = new Entry(query);
     entries.put(key, entry, Timetable.longestWork(query));
     ContributionRun run =
@@ -222,6 +226,7 @@ public final class Contributor {
             witnesses,
             trains,
             query,
+            isUrgent,
             () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
             result -> computed(key, entry, result));
     entry.work.add(run);

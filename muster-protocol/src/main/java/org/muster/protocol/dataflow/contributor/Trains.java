@@ -25,6 +25,7 @@ final class Trains {
   private static final long SATURATED_MILLIS = 25;
   private static final int POLLS_IN_A_WAIT = 50;
   private static final long LONGEST_POLL_MILLIS = 30;
+  private static final long LONGEST_POLL_WITHOUT_ROLES_MILLIS = 60;
 
   /** Quicker polling would wake the loop more often than its events do. */
   private static final long SHORTEST_POLL_MILLIS = 15;
@@ -50,12 +51,16 @@ final class Trains {
     return usualWaitMillis.getAsLong() >= SLOW_PACT_MILLIS || isSaturated();
   }
 
-  /** Has the loop gather its events, for a period that is small beside a query's wait. */
-  void coalesceEventsFor(long millis) {
+  /**
+   * Has the loop gather its events, for a period that is small beside a query's wait.
+   *
+   * @param takesRoles a query passes such sites many times, and any other only once
+   */
+  void coalesceEventsFor(long millis, boolean takesRoles) {
     long period =
-        isSaturated() ? LONGEST_POLL_MILLIS : usualWaitMillis.getAsLong() / POLLS_IN_A_WAIT;
+        Math.max(isSaturated() ? LONGEST_POLL_MILLIS : 0, usualWaitMillis.getAsLong() / POLLS_IN_A_WAIT);
     if (period >= SHORTEST_POLL_MILLIS) {
-      loop.coalesceFor(millis, Math.min(period, LONGEST_POLL_MILLIS));
+      loop.coalesceFor(millis, Math.min(period, takesRoles ? LONGEST_POLL_MILLIS : LONGEST_POLL_WITHOUT_ROLES_MILLIS));
     }
   }
 
@@ -79,10 +84,6 @@ final class Trains {
     Scope once = new Scope();
     once.add(() -> scans--);
     return once;
-  }
-
-  boolean wouldHoldAResult() {
-    return scans > 0 && areRunning();
   }
 
   /** Runs the step that releases a result, which may be before this returns. */
