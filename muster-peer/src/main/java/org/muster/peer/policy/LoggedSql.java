@@ -27,7 +27,10 @@ final class LoggedSql {
 
   /** By the text's identity. Each of a question's entries needs the same, and on the loop. */
   private static final LoadingCache<String, String> SHORTENED =
-      CacheBuilder.newBuilder().weakKeys().maximumSize(32).build(CacheLoader.from(LoggedSql::shorten));
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .maximumSize(32)
+          .build(CacheLoader.from(LoggedSql::shorten));
 
   private LoggedSql() {}
 

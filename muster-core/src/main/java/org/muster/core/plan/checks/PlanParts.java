@@ -173,92 +173,93 @@ public final class PlanParts {
     }
   }
 
-    /**
-     * Reads one message. For a type or an expression, the result is the number of its kind. For a
-     * cast it is the kind of the argument, and for anything else it is {@link #NONE}.
-     */
-    int visit(Layout layout, CodedInputStream input) throws IOException {
-      int choice = 0;
-      int firstKind = NONE;
-      int castFrom = NONE;
-      long written = 0;
-      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-        Slot slot = layout.find(tag);
-        if (slot == null) {
-          allKnown = false;
-          input.skipField(tag);
-          continue;
-        }
-        used[slot.part()] = true;
-Choices choices = slot.choices();
-        Layout inner = slot.layout();
-        if (choices != null) {
-          choice = input.readEnum();
-          addValue(choices, choice);
-          written |= choices.bit;
-        } else if (inner == null) {
-          input.skipField(tag);
-        } else if (inner.type.equals(Call.getDescriptor())) {
-          castFrom = visitNested(inner, input);
-        } else {
-          int kind = visitNested(inner, input);
-          firstKind = firstKind == NONE ? kind : firstKind;
-        }
+  /**
+   * Reads one message. For a type or an expression, the result is the number of its kind. For a
+   * cast it is the kind of the argument, and for anything else it is {@link #NONE}.
+   */
+  int visit(Layout layout, CodedInputStream input) throws IOException {
+    int choice = 0;
+    int firstKind = NONE;
+    int castFrom = NONE;
+    long written = 0;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      Slot slot = layout.find(tag);
+      if (slot == null) {
+        allKnown = false;
+        input.skipField(tag);
+        continue;
       }
-      for (Choices choices : layout.enumsWithDefaults) {
-        if ((written & choices.bit) == 0) {
-          addValue(choices, 0);
-        }
+      used[slot.part()] = true;
+      Choices choices = slot.choices();
+      Layout inner = slot.layout();
+      if (choices != null) {
+        choice = input.readEnum();
+        addValue(choices, choice);
+        written |= choices.bit;
+      } else if (inner == null) {
+        input.skipField(tag);
+      } else if (inner.type.equals(Call.getDescriptor())) {
+        castFrom = visitNested(inner, input);
+      } else {
+        int kind = visitNested(inner, input);
+        firstKind = firstKind == NONE ? kind : firstKind;
       }
-      return kindOf(layout.type, choice, firstKind, castFrom);
     }
-
-    private int visitNested(Layout layout, CodedInputStream input) throws IOException {
-      if (layout.type.equals(Scan.getDescriptor())) {
-        ByteString scan = input.readBytes();
-        addColumns(Scan.parseFrom(scan));
-        return visit(layout, scan.newCodedInput());
+    for (Choices choices : layout.enumsWithDefaults) {
+      if ((written & choices.bit) == 0) {
+        addValue(choices, 0);
       }
-      int outer = input.pushLimit(input.readRawVarint32());
-      int kind = visit(layout, input);
-      input.popLimit(outer);
+    }
+    return kindOf(layout.type, choice, firstKind, castFrom);
+  }
+
+  private int visitNested(Layout layout, CodedInputStream input) throws IOException {
+    if (layout.type.equals(Scan.getDescriptor())) {
+      ByteString scan = input.readBytes();
+      addColumns(Scan.parseFrom(scan));
+      return visit(layout, scan.newCodedInput());
+    }
+    int outer = input.pushLimit(input.readRawVarint32());
+    int kind = visit(layout, input);
+    input.popLimit(outer);
+    return kind;
+  }
+
+  private int kindOf(Descriptor type, int choice, int firstKind, int castFrom) {
+    if (type.equals(Expression.getDescriptor())) {
+      int kind = Math.max(0, firstKind);
+      if (castFrom != NONE) {
+        columnsAndCasts.add(
+            "cast " + Type.Kind.forNumber(castFrom) + " to " + Type.Kind.forNumber(kind));
+      }
       return kind;
     }
-
-    private int kindOf(Descriptor type, int choice, int firstKind, int castFrom) {
-      if (type.equals(Expression.getDescriptor())) {
-        int kind = Math.max(0, firstKind);
-        if (castFrom != NONE) {
-          columnsAndCasts.add("cast " + Type.Kind.forNumber(castFrom) + " to " + Type.Kind.forNumber(kind));
-        }
-        return kind;
-      }
-      if (type.equals(Call.getDescriptor())) {
-        return choice == Call.Operator.CAST_VALUE ? firstKind : NONE;
-      }
-      return type.equals(Type.getDescriptor()) ? choice : NONE;
+    if (type.equals(Call.getDescriptor())) {
+      return choice == Call.Operator.CAST_VALUE ? firstKind : NONE;
     }
+    return type.equals(Type.getDescriptor()) ? choice : NONE;
+  }
 
-    private void addValue(Choices choices, int value) {
-      int[] parts = choices.partsByValue;
-      if (value < 0 || value >= parts.length || parts[value] == NONE) {
+  private void addValue(Choices choices, int value) {
+    int[] parts = choices.partsByValue;
+    if (value < 0 || value >= parts.length || parts[value] == NONE) {
+      allKnown = false;
+    } else {
+      used[parts[value]] = true;
+    }
+  }
+
+  private void addColumns(Scan scan) {
+    if (scan.getTable() == Table.UNRECOGNIZED) {
+      return;
+    }
+    List<Column> columns = Schema.columns(scan.getTable());
+    for (int position : scan.getColumnsList()) {
+      if (position >= columns.size()) {
         allKnown = false;
-      } else {
-        used[parts[value]] = true;
+      } else if (position >= 0) {
+        columnsAndCasts.add(Schema.name(scan.getTable()) + "." + columns.get(position).getName());
       }
     }
-
-    private void addColumns(Scan scan) {
-      if (scan.getTable() == Table.UNRECOGNIZED) {
-        return;
-      }
-      List<Column> columns = Schema.columns(scan.getTable());
-      for (int position : scan.getColumnsList()) {
-        if (position >= columns.size()) {
-          allKnown = false;
-        } else if (position >= 0) {
-          columnsAndCasts.add(Schema.name(scan.getTable()) + "." + columns.get(position).getName());
-        }
-      }
-    }
+  }
 }

@@ -105,7 +105,8 @@ public final class Contributor {
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
-    trains.coalesceEventsFor(RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
+    trains.coalesceEventsFor(
+        RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
     if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
       // Other sites' replies wait for trains too, and probing for each would cost what trains save.
       context.overlay().calls().relaxFor(RELAXED_MILLIS);

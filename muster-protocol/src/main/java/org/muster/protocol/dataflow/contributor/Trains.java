@@ -58,9 +58,12 @@ final class Trains {
    */
   void coalesceEventsFor(long millis, boolean takesRoles) {
     long period =
-        Math.max(isSaturated() ? LONGEST_POLL_MILLIS : 0, usualWaitMillis.getAsLong() / POLLS_IN_A_WAIT);
+        Math.max(
+            isSaturated() ? LONGEST_POLL_MILLIS : 0, usualWaitMillis.getAsLong() / POLLS_IN_A_WAIT);
     if (period >= SHORTEST_POLL_MILLIS) {
-      loop.coalesceFor(millis, Math.min(period, takesRoles ? LONGEST_POLL_MILLIS : LONGEST_POLL_WITHOUT_ROLES_MILLIS));
+      loop.coalesceFor(
+          millis,
+          Math.min(period, takesRoles ? LONGEST_POLL_MILLIS : LONGEST_POLL_WITHOUT_ROLES_MILLIS));
     }
   }
 
