@@ -119,18 +119,17 @@ public final class Contributor {
     if (request.getTellIfWarmingUp() && context.loop().now() < warmAt) {
       responder.report(ContributeReply.newBuilder().setWarmingUp(true).build());
     }
-    trains.coalesceEventsFor(RELAXED_MILLIS);
+    trains.coalesceEventsFor(RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
     if (trains.areRunning() || context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {
       // Other sites' replies are slow too, and probing for each would cost what trains save.
       context.overlay().calls().relaxFor(RELAXED_MILLIS);
     }
     if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
-
       // A full train leaves at once, and the handler that the step then sets must be the last.
       Scope seat = new Scope();
       responder.onAbandoned(seat::cancel);
       seat.add(trains.takeUp(() -> pace(request, responder)));
-      if (request.getMayWaitMillis() == 0) {
+      if (isUrgent(request)) {
         trains.departEarly();
       }
     } else {
@@ -142,6 +141,10 @@ public final class Contributor {
   private long addedWaitMillis() {
     long idle = FewSites.isLarge(context.overlay().roster()) ? LARGE_PACT_MILLIS : 0;
     return Math.max(0, context.admission().usualWaitMillis() - idle);
+  }
+
+  private static boolean isUrgent(ContributeRequest request) {
+    return request.getMayWaitMillis() == 0;
   }
 
   private void pace(
@@ -212,7 +215,7 @@ public final class Contributor {
       return;
     }
     Cancellable lease = context.lists().hold(query, responder.caller());
-    Entry entry = known == null ? start(key, query) : known;
+    Entry entry = known == null ? start(key, query, isUrgent(request)) : known;
     entry.work.add(lease);
     Consumer<ContributionRun.Result> deliver =
         result -> new Delivery(context, entry.query, result, request, responder).start(queue);
@@ -235,7 +238,7 @@ public final class Contributor {
         entry -> entry.result == null && entry.query.getAskingSite().equals(asker));
   }
 
-  private Entry start(ByteString key, Query query) {
+  private Entry start(ByteString key, Query query, boolean isUrgent) {
     Entry entry = new Entry(query);
     entries.put(key, entry, Timetable.longestWork(query));
     ContributionRun run =
@@ -244,6 +247,7 @@ public final class Contributor {
             witnesses,
             trains,
             query,
+            isUrgent,
             () -> entry.waiting.stream().map(Waiter::aggregator).toList(),
             result -> computed(key, entry, result));
     entry.work.add(run);
