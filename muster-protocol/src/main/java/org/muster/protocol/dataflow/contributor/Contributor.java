@@ -119,7 +119,8 @@ public final class Contributor {
     if (request.getTellIfWarmingUp() && context.loop().now() < warmAt) {
       responder.report(ContributeReply.newBuilder().setWarmingUp(true).build());
     }
-    trains.coalesceEventsFor(RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
+    trains.coalesceEventsFor(
+        RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
     if (trains.areRunning() || context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {
       // Other sites' replies are slow too, and probing for each would cost what trains save.
       context.overlay().calls().relaxFor(RELAXED_MILLIS);
