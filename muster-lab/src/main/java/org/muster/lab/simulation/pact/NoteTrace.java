@@ -28,6 +28,8 @@ public final class NoteTrace {
   /** The calls in which the present run has asked what is remembered of it. */
   private final Set<Long> inquiries = new HashSet<>();
 
+  private final Set<Long> provisionalCalls = new HashSet<>();
+
   /** The runs that have had a note delivered. */
   private final Set<Long> runs = new HashSet<>();
 
@@ -45,6 +47,9 @@ public final class NoteTrace {
 
   /** Whether the site has lost its disk since a run last began to send notes. */
   private boolean hasLostItsDisk;
+
+  /** Whether the present run was given back a provisional note of an earlier one. */
+  private boolean wasReminded;
 
   private boolean hasNotedInThisRun;
   private boolean wasNotedAsIntact;
@@ -91,7 +96,7 @@ public final class NoteTrace {
   private boolean lacksEvidence() {
     if (runs.isEmpty()) {
       // Nobody has heard what the lost disk held, so nobody can say that it held nothing.
-      return hasLostItsDisk
+      return hasLostItsDisk && !wasReminded
           && provisional.values().stream().allMatch(batch -> batch > sequenceAtStart);
     }
     // After a restart, a whole disk looks like an image that lacks what a quorum had noted.
@@ -126,16 +131,19 @@ public final class NoteTrace {
       noted(witness, request.getNote());
     } else if (request.hasProvisional()) {
       provisional.merge(witness, request.getProvisional().getSequence(), Math::max);
+ provisionalCalls.add(call.getCall());
     } else {
       inquiries.add(call.getCall());
     }
   }
 
   void replied(Frame.Reply reply) throws InvalidProtocolBufferException {
-    if (inquiries.remove(reply.getCall())) {
-      Note note = NoteReply.parseFrom(reply.getBody()).getEarlier();
-      if (AGE.compare(note, returned) > 0) {
-        returned = note;
+    boolean wasInquiry = inquiries.remove(reply.getCall());
+    if (wasInquiry || provisionalCalls.remove(reply.getCall())) {
+      NoteReply held = NoteReply.parseFrom(reply.getBody());
+      wasReminded |= held.hasProvisional() && held.getProvisional().getSequence() <= sequenceAtStart;
+      if (wasInquiry && AGE.compare(held.getEarlier(), returned) > 0) {
+        returned = held.getEarlier();
       }
     }
   }
@@ -162,6 +170,8 @@ public final class NoteTrace {
     sequenceAtStart = sequence;
     hasNotedInThisRun = false;
     returned = Note.getDefaultInstance();
+    wasReminded = false;
     inquiries.clear();
+ provisionalCalls.clear();
   }
 }

@@ -73,10 +73,7 @@ class LostNotesTest {
     deliver("a", NoteRequest.newBuilder().setStarting(true));
     assertThat(trace.isUntraceable()).isFalse();
 
-    NoteReply reply = NoteReply.newBuilder().setEarlier(naming(List.of("a", "b"))).build();
-    Frame.Builder frame = Frame.newBuilder();
-    frame.getReplyBuilder().setCall(CALL).setBody(reply.toByteString());
-    notes.delivering("a", SITE, frame.build());
+    reply("a", NoteReply.newBuilder().setEarlier(naming(List.of("a", "b")).setRevision(1)));
     assertThat(trace.isUntraceable()).isTrue();
   }
 
@@ -106,6 +103,18 @@ class LostNotesTest {
   }
 
   @Test
+  void norIfItWasGivenThatNoteBackAsItReplacedIt() {
+    Note.Builder earlier = Note.newBuilder().setSequence(1);
+    deliver("a", NoteRequest.newBuilder().setProvisional(earlier));
+    notes.diskWasLost(SITE);
+    notes.starts(SITE, 1, true);
+    deliver("a", NoteRequest.newBuilder().setProvisional(Note.newBuilder().setSequence(2)));
+    reply("a", NoteReply.newBuilder().setProvisional(earlier));
+
+    assertThat(trace.isUntraceable()).isFalse();
+  }
+
+  @Test
   void aWholeNewcomerIsExcusedOnlyIfMostSeniorsWereWipedBeforeItsFirstNote() {
     List.of("a", "b").forEach(notes::diskWasLost);
     announce(1, true);
@@ -124,6 +133,12 @@ class LostNotesTest {
 
   private static Note.Builder naming(List<String> witnesses) {
     return Note.newBuilder().addAllWitnesses(witnesses.stream().map(Member::idOf).toList());
+  }
+
+  private void reply(String witness, NoteReply.Builder reply) {
+    Frame.Builder frame = Frame.newBuilder();
+    frame.getReplyBuilder().setCall(CALL).setBody(reply.build().toByteString());
+    notes.delivering(witness, SITE, frame.build());
   }
 
   private void deliver(String witness, NoteRequest.Builder request) {
