@@ -210,3 +210,9 @@ class HeavyFaults(Faults):
         self.pause_for(3, [paused])
         with self.stopped([killed]):
             pass
+
+    def note_releases(self, sites):
+        for site in sites:
+            released = [entry for entry in self.pact.audit_entries(site) if entry["outcome"].lower() == "released"]
+            self.recorder.note("releases", of=site, passes=[
+                [*(entry["asked"][key] for key in ("site", "as_of_millis", "query")), entry["release"]["rows"]] for entry in released])

@@ -79,3 +79,16 @@ All 1,167 answers matched the tester's own record, and held every acknowledged b
 
 **Those runs did not show a probe.** The two sites marked themselves as giants, but `EXPLAIN` spared them in none of twelve rankings, just before the faults. The asker had up to 200,000 sources.
 The likely cause is that an asker prices a giant's rows as ten times the rows that it estimates from its own logs, so a pact of small sites finds a second pass too dear. That was not confirmed.
+
+## Probes under real faults
+
+A second independent tester wrote [`checks/giants`](../checks/README.md#probed-giants). Its askers have 30,000 flows each, and no site masks its hosts. Both flooded sites marked themselves within
+two seconds of 21 questions that need every source, and `EXPLAIN` then spared them in eight of nine rankings. So a pact of small sites can probe, and why the earlier one did not is still unknown.
+
+`EXPLAIN` shows only what would be tried. So the check counts an answer as probed only if the audit logs show an earlier pass, and each covered giant released under a tenth of its sources in the last.
+
+| commit, seed | answers, all exact | from probed giants | of those, lacking a site | lost a giant between the passes | lost another site |
+| --- | --- | --- | --- | --- | --- |
+| 71595edc, 1 | 295 | 157 | 57 | 13 | 7 |
+
+The first attempt gave up waiting for the probes, which had begun. It looked for the giants' names in alphabetical order, and `EXPLAIN` has them in the roster's.
