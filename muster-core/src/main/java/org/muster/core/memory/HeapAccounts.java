@@ -27,7 +27,7 @@ public final class HeapAccounts {
   private final long bytes;
   private final long uncountedBytes;
   private final long poolBytes;
-  private final List<Branch> branches;
+  private final Branch[] branches;
   private final Branch operators;
 
   private record Branch(HeapUse use, long share, AtomicLong held) {
@@ -40,12 +40,11 @@ public final class HeapAccounts {
     this.bytes = bytes;
     branches =
         Stream.of(HeapUse.values())
-            .map(use -> new Branch(use, bytes / 100 * use.sharePercent, new AtomicLong()))
-            .toList();
+            .map(use -> new Branch(use, bytes / 100 * use.sharePercent, new AtomicLong())).toArray(Branch[]::new);
     operators = branchOf(HeapUse.OPERATORS);
     uncountedBytes =
         Math.max(bytes / 100 * UNCOUNTED_PERCENT, Math.min(LEAST_UNCOUNTED_BYTES, bytes / 3));
-    poolBytes = bytes - uncountedBytes - branches.stream().mapToLong(Branch::share).sum();
+    poolBytes = bytes - uncountedBytes - Stream.of(branches).mapToLong(Branch::share).sum();
     checkArgument(poolBytes >= 0, "the shares come to more than the heap");
   }
 
@@ -64,7 +63,7 @@ public final class HeapAccounts {
   }
 
   private Branch branchOf(HeapUse use) {
-    return branches.stream().filter(each -> each.use == use).findFirst().orElseThrow();
+    return Stream.of(branches).filter(each -> each.use == use).findFirst().orElseThrow();
   }
 
   private long limitOf(HeapUse use) {
@@ -103,8 +102,7 @@ public final class HeapAccounts {
 
   private long borrowed() {
     long sum = 0;
-    for (Branch branch : branches) {
-      sum += branch.borrowed();
+    for (Branch branch : branches) { sum += branch.borrowed();
     }
     return sum;
   }

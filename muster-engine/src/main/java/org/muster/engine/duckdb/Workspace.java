@@ -1,5 +1,7 @@
 package org.muster.engine.duckdb;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.base.Ticker;
 import com.google.common.math.LongMath;
 import java.io.IOException;
@@ -67,7 +69,7 @@ public final class Workspace implements AutoCloseable {
   private record Prepared(PreparedStatement statement, long usedAtNanos) {}
 
   private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
-  private final Deque<Set<Runnable>> attempts = new ArrayDeque<>();
+  private final Deque<List<Runnable>> attempts = new ArrayDeque<>();
   private final Path spillDirectory;
   private final MemoryAccount heap;
   private final Ticker ticker;
@@ -132,7 +134,7 @@ public final class Workspace implements AutoCloseable {
    */
   public <T> Optional<T> attempt(Supplier<Optional<T>> work, Consumer<Fallback.Reason> fellBack) {
     long before = reservedBytes;
-    Set<Runnable> freeings = new LinkedHashSet<>();
+    List<Runnable> freeings = new ArrayList<>();
     Optional<T> made = Optional.empty();
     attempts.push(freeings);
     try {
@@ -147,14 +149,13 @@ public final class Workspace implements AutoCloseable {
     if (made.isEmpty() && freeings.isEmpty()) {
       releaseHeap(reservedBytes - before);
     }
-    freeings.forEach(this::onFallback);
+    for (int i = 0; i < freeings.size(); i++) { onFallback(freeings.get(i)); }
     return made;
   }
 
   /** Has the action run if the present {@link #attempt}, or one around it, falls back. */
   public void onFallback(Runnable freeing) {
-    if (!attempts.isEmpty()) {
-      attempts.element().add(freeing);
+    if (!attempts.isEmpty() && !attempts.element().contains(freeing)) { attempts.element().add(freeing);
     }
   }
 

@@ -6,18 +6,14 @@ import java.util.stream.IntStream;
 /**
  * Loops that test stored numbers, which are unsigned, and write the rows that pass. Each returns
  * how many did. Those named {@code select} read a run of rows, and those named {@code keep} read
- * the rows that an earlier loop passed. A branch on a value is the quickest while hardly any row
- * passes, so a {@code select} begins with one, and goes on without.
+ * the rows that an earlier loop passed. None branches on a value.
  */
 public final class Filters {
   private static final int[] FIRST_ROWS = IntStream.range(0, 4096).toArray();
 
   private Filters() {}
 
-  /** Whether mispredicted branches have come to cost more than doing without them would. */
-  private static boolean areMany(int kept, int tested) {
-    return kept > 4 + tested / 32;
-  }
+  
 
   public static void selectAll(int first, int count, int[] rows, int offset) {
     // The compiler adds arrays with vectors, but does not count with them.
@@ -40,17 +36,7 @@ public final class Filters {
   /** The table has a one for each number that passes, and otherwise a zero. */
   public static int selectListed(byte[] numbers, byte[] table, int from, int to, int[] rows) {
     int kept = 0;
-    int rest = to;
     for (int row = from; row < to; row++) {
-      if (table[numbers[row] & 0xff] != 0) {
-        rows[kept++] = row;
-        if (areMany(kept, row - from)) {
-          rest = row + 1;
-          break;
-        }
-      }
-    }
-    for (int row = rest; row < to; row++) {
       rows[kept] = row;
       kept += table[numbers[row] & 0xff];
     }
@@ -91,17 +77,7 @@ public final class Filters {
   public static int selectWithin(
       char[] numbers, int first, int length, int from, int to, int[] rows) {
     int kept = 0;
-    int rest = to;
     for (int row = from; row < to; row++) {
-      if (((numbers[row] - first) & 0xffff) < length) {
-        rows[kept++] = row;
-        if (areMany(kept, row - from)) {
-          rest = row + 1;
-          break;
-        }
-      }
-    }
-    for (int row = rest; row < to; row++) {
       rows[kept] = row;
       kept += (((numbers[row] - first) & 0xffff) - length) >>> 31;
     }
@@ -111,17 +87,7 @@ public final class Filters {
   public static int selectWithin(
       int[] numbers, int first, long length, int from, int to, int[] rows) {
     int kept = 0;
-    int rest = to;
     for (int row = from; row < to; row++) {
-      if (((numbers[row] - first) & 0xffff_ffffL) < length) {
-        rows[kept++] = row;
-        if (areMany(kept, row - from)) {
-          rest = row + 1;
-          break;
-        }
-      }
-    }
-    for (int row = rest; row < to; row++) {
       rows[kept] = row;
       kept += (int) ((((numbers[row] - first) & 0xffff_ffffL) - length) >>> 63);
     }

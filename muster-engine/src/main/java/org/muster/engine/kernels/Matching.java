@@ -13,9 +13,7 @@ public final class Matching {
   private int count;
   private int next;
 
-  // The searches that are not finished, and how many places each has left.
-  private int[] open = {};
-  private int[] lengths = {};
+  
 
   public Matching(int mostRows) {
     rows = new int[mostRows];
@@ -132,50 +130,31 @@ public final class Matching {
     return numbers;
   }
 
-  /** The searches take each step together, so none waits for its own last step or for a branch. */
+  /** Rows often come in order, so the place that was found last is tried first. */
   private void narrow(long[] subjects, long[] bounds, boolean pastEquals, int[] moved) {
-    if (open.length < count) {
-      open = new int[rows.length];
-      lengths = new int[rows.length];
-    }
-    int[] searches = open;
-    int[] left = lengths;
-    int unfinished = 0;
-    for (int i = 0, size = count; i < size; i++) {
-      left[i] = to[i] - from[i];
-      moved[i] = from[i];
-      searches[unfinished] = i;
-      unfinished += -left[i] >>> 31;
-    }
     // A subject is at most its bound unless, with all their bits inverted, it is less.
     long inversion = pastEquals ? -1 : 0;
-    while (unfinished > 0) {
-      unfinished = halve(subjects, bounds, inversion, searches, unfinished, moved, left);
+    for (int i = 0, place = 0, size = count; i < size; i++) {
+      long bound = bounds[i];
+      place = Math.min(Math.max(place, from[i]), to[i]);
+      int length = 0;
+      if (place < to[i] && passes(subjects[place], bound, inversion) != 0) {
+        length = to[i] - ++place;
+      } else if (place > from[i] && passes(subjects[place - 1], bound, inversion) == 0) {
+        length = place - 1 - from[i];
+        place = from[i];
+      }
+      for (; length > 0; length >>>= 1) {
+        int half = length >>> 1;
+        place += (length - half) & passes(subjects[place + half], bound, inversion);
+      }
+      moved[i] = place;
     }
   }
 
-  /** Takes one step of some searches, and keeps those that are not finished. */
-  private static int halve(
-      long[] subjects,
-      long[] bounds,
-      long inversion,
-      int[] searches,
-      int count,
-      int[] lows,
-      int[] lengths) {
-    int unfinished = 0;
-    for (int search = 0; search < count; search++) {
-      int i = searches[search];
-      int half = lengths[i] >>> 1;
-      long passes =
-          -Calculations.isLess(subjects[lows[i] + half] ^ inversion, bounds[i] ^ inversion)
-              ^ inversion;
-      lows[i] += (lengths[i] - half) & (int) passes;
-      lengths[i] = half;
-      searches[unfinished] = i;
-      unfinished += -half >>> 31;
-    }
-    return unfinished;
+  /** All ones if a search goes past this subject, and otherwise zero. */
+  private static int passes(long subject, long bound, long inversion) {
+    return (int) (-Calculations.isLess(subject ^ inversion, bound ^ inversion) ^ inversion);
   }
 
   /** Leaves the marked candidates no further matches. Says whether any other has some left. */

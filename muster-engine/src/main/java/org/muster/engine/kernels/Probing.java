@@ -20,10 +20,8 @@ public final class Probing {
    */
   public static int tryOwnSlots(
       long[] words, int rows, long seed, int[] slots, long[] keys, int[] numbers, int[] missed) {
-    int count = 0;
-    for (int row = 0; row < rows; row++) {
-      long key = words[row];
-      int number = slots[slotOf(mix(seed ^ key), slots)];
+    ownSlots(words, rows, seed, slots, numbers);
+    int count = 0; for (int row = 0; row < rows; row++) { long key = words[row]; int number = slots[numbers[row]];
       numbers[row] = number;
       missed[count] = row;
       count += isNonZero(keys[number] ^ key);
@@ -37,10 +35,11 @@ public final class Probing {
    */
   public static int add(
       long[] words, int rows, long seed, int[] slots, long[] keys, int count, int[] numbers) {
+    ownSlots(words, rows, seed, slots, numbers);
     int next = count;
     for (int row = 0; row < rows; row++) {
       long key = words[row];
-      int slot = slotOf(mix(seed ^ key), slots);
+      int slot = numbers[row] & (slots.length - 1);
       int number = slots[slot];
       int differs = isNonZero(keys[number] ^ key);
       // Whether a key is new cannot be predicted, so only a collision takes a branch.
@@ -61,10 +60,11 @@ public final class Probing {
   /** The same, in half the instructions, if new keys are so rare that a branch can expect none. */
   public static int addFew(
       long[] words, int rows, long seed, int[] slots, long[] keys, int count, int[] numbers) {
+    ownSlots(words, rows, seed, slots, numbers);
     int next = count;
     for (int row = 0; row < rows; row++) {
       long key = words[row];
-      int slot = slotOf(mix(seed ^ key), slots);
+      int slot = numbers[row] & (slots.length - 1);
       while (keys[slots[slot]] != key) {
         if (slots[slot] == 0) {
           keys[next] = key;
@@ -211,6 +211,13 @@ public final class Probing {
         slot = (slot + 1) & (slots.length - 1);
       }
       slots[slot] = number;
+    }
+  }
+
+  /** In a loop of its own, hashing is done with vector instructions. */
+  private static void ownSlots(long[] words, int rows, long seed, int[] slots, int[] own) {
+    for (int row = 0; row < rows; row++) {
+      own[row] = slotOf(mix(seed ^ words[row]), slots);
     }
   }
 

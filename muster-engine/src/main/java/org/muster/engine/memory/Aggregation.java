@@ -142,9 +142,11 @@ final class Aggregation {
         distinctSources.set(Field.positions(readTypes, measure.getArgumentsList())[0]);
       }
     }
-    growsWithRows =
-        keyFields.size() > 1
-            || grouping.aggregate().getMeasuresList().stream().anyMatch(Measure::getDistinct);
+    boolean anyIsDistinct = false;
+    for (Measure measure : grouping.aggregate().getMeasuresList()) {
+      anyIsDistinct |= measure.getDistinct();
+    }
+    growsWithRows = keyFields.size() > 1 || anyIsDistinct;
     startAfresh();
   }
 

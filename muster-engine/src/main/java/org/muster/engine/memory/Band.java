@@ -143,7 +143,7 @@ record Band(boolean isOnLeft, List<Edge> edges) {
         lasts[field][row] = last[field];
       }
     }
-    // Searches of one field run side by side, and leave the exact ones hardly a step to take.
+    // A search of one field needs no branches, and leaves the exact one hardly a step to take.
     matches.narrow(
         new long[][] {subjects[addresses.length]},
         new long[][] {Matching.abridged(firsts, networks.size())},

@@ -295,7 +295,7 @@ public final class InMemoryEngine {
           .forEachRemaining(
               page -> {
                 Rows values = new Rows(scalars.evaluate(page));
-                values.vectors().forEach(vector -> resources.requireHeap(vector.textBytes(), 1));
+                resources.requireHeap(values.textBytes(), 1);
                 added.append(values);
               });
       wider.accept(new Rows(HashJoin.concat(run.vectors(), added.vectors())));
@@ -313,9 +313,9 @@ public final class InMemoryEngine {
         Iterators.transform(
             pages,
             page -> {
-              long textBytes = page.vectors().stream().mapToLong(Vector::textBytes).sum();
+              
               long numberBytes = count > 0 ? 0 : (long) Long.BYTES * page.size() * fields.size();
-              resources.requireHeap(numberBytes + textBytes, 1);
+              resources.requireHeap(numberBytes + page.textBytes(), 1);
               return page;
             });
     HeldRows rows = new HeldRows();

@@ -20,6 +20,10 @@ record ListedCombinations(byte[] ofRows, byte[] table) implements Picks.Test {
   }
 
   Picks.Test simplified() {
-    return !Bytes.contains(table, (byte) 0) ? ALL : !Bytes.contains(table, (byte) 1) ? NONE : this;
+    int passing = 0;
+    for (byte truth : table) {
+      passing += truth;
+    }
+    return passing == table.length ? ALL : passing == 0 ? NONE : this;
   }
 }

@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -14,13 +16,20 @@ public final class Memory {
 
   private static final Duration MOST_IDLE = Duration.ofMinutes(10);
 
+  private static final long REUSE_NANOS = 1_000_000_000;
+
   private record TableKey(SiteStore store, Table table) {}
+
+  private record Found(SiteStore store, TableCopy copy, long atNanos) {}
 
   private final Ticker ticker;
   private final MemoryAccount copies;
   private final Cache<TableKey, TableCopy> tables =
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
+
+  /** By the table's number. Every scan asks, and the cache took a hundredth of a site's work. */
+  private final AtomicReferenceArray<@Nullable Found> latest = new AtomicReferenceArray<>(Table.values().length);
 
   /** The account's limit is divided between the copies and the cache. */
   public Memory(MemoryAccount account, Ticker ticker) {
@@ -35,13 +44,16 @@ public final class Memory {
    * a query on disk does, so sites that took turns would all be slower.
    */
   public TableCopy table(SiteStore store, Table table) {
+    long now = System.nanoTime();
+    Found found = latest.get(table.getNumber());
+    if (found != null && found.store.equals(store) && now - found.atNanos < REUSE_NANOS) {
+      return found.copy;
+    }
     TableKey key = new TableKey(store, table);
     TableCopy known = tables.getIfPresent(key);
-    return known != null
-        ? known
-        : tables
-            .asMap()
-            .computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
+    TableCopy copy = known != null ? known : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
+    latest.set(table.getNumber(), new Found(store, copy, now));
+    return copy;
   }
 
   /** The key must name all that the value depends on. */
@@ -60,7 +72,8 @@ public final class Memory {
 
   /** Frees what has expired, which otherwise happens only with use. */
   public void tidy() {
-    tables.cleanUp();
+    for (int table = 0; table < latest.length(); table++) { latest.set(table, null); }
+tables.cleanUp();
     derived.tidy();
 
     var _ = claim();

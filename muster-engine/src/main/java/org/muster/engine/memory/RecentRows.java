@@ -49,11 +49,13 @@ public final class RecentRows {
    * be roll-ups.
    */
   List<Segment> segments(TimeWindow window, Optional<Grain> grain) {
-    List<Segment> records = minutes.segments();
-    records.removeIf(segment -> !segment.overlaps(window));
-    return grain
-        .map(finest -> minutes.rollUps().inPlaceOf(records, finest, format))
-        .orElse(records);
+    List<Segment> records = new ArrayList<>();
+    for (Segment segment : minutes.segments()) {
+      if (segment.overlaps(window)) {
+        records.add(segment);
+      }
+    }
+    return grain.isPresent() ? minutes.rollUps().inPlaceOf(records, grain.get(), format) : records;
   }
 
   /** Together with those segments of some earlier copies that this one lacks. */

@@ -51,8 +51,11 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     if (!grain.includeAll(columns) || !grain.includeAll(conditions)) {
       return Optional.empty();
     }
-    Aggregate.Builder aggregate = grouping.aggregate().toBuilder();
-    for (Measure.Builder measure : aggregate.getMeasuresBuilderList()) {
+    Aggregate.Builder aggregate = Aggregate.newBuilder();
+    for (int key = 0; key < columns.size(); key++) {
+      aggregate.addKeys(key);
+    }
+    for (Measure measure : grouping.aggregate().getMeasuresList()) {
       Expression argument =
           measure.getArgumentsCount() == 0
               ? Expressions.truth()
@@ -64,10 +67,11 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
       if (weighed.isEmpty()) {
         return Optional.empty();
       }
-      if (isPlainCount(measure)) {
-        measure.setFunction(Measure.Function.SUM);
-      }
-      measure.clearArguments().addArguments(columns.size());
+      aggregate.addMeasures(
+          measure.toBuilder()
+              .setFunction(isPlainCount(measure) ? Measure.Function.SUM : measure.getFunction())
+              .clearArguments()
+              .addArguments(columns.size()));
       columns.add(weighed.get());
     }
     Pipeline rows = new Pipeline(weighted, conditions, columns);
@@ -94,7 +98,7 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     return result.project(outputs);
   }
 
-  private static boolean isPlainCount(MeasureOrBuilder measure) {
+  private static boolean isPlainCount(Measure measure) {
     return measure.getFunction() == Measure.Function.COUNT && !measure.getDistinct();
   }
 
@@ -103,7 +107,8 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     TimeWindow window = log.windowOf(rows.conditions());
     Optional<RecentRows> recent = resources.recentRows(log.table(), window.from());
     Fallback.unless(recent.isPresent(), Fallback.Reason.ROWS_ON_DISK);
-    for (RollUp each : recent.orElseThrow().minutes().rollUps().ofMinutes().reversed()) {
+    List<RollUp> rollUps = recent.orElseThrow().minutes().rollUps().ofMinutes();
+    for (int i = rollUps.size() - 1; i >= 0; i--) { RollUp each = rollUps.get(i);
       if (each.rows().isPresent() && each.of().getFirst().overlaps(window) && grain.allows(each)) {
         return true;
       }
@@ -113,7 +118,7 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
 
   private record Weighing(Pipeline.Stored log, Grain grain) {
     /** What the measure must read of weighted rows. That of a plain count is to be added up. */
-    Optional<Expression> argumentOf(MeasureOrBuilder measure, Expression argument) {
+    Optional<Expression> argumentOf(Measure measure, Expression argument) {
       boolean ofTime = argument.hasColumn() && log.time().equals(Optional.of(argument.getColumn()));
       Expression lastTime = Expressions.column(log.columns().size() - 1);
       if (measure.getDistinct()) {

@@ -106,14 +106,14 @@ public final class Trees {
 
   /** Whether the relation's values may depend on the order in which an engine meets its rows. */
   static boolean dependsOnOrder(Relation relation) {
-    return relation.hasWindow()
-        || relation.hasSort()
-        || relation.getAggregate().getMeasuresList().stream()
-            .anyMatch(
-                each ->
-                    each.getType().getKind() == Type.Kind.DOUBLE
-                        || each.getFunction() == Measure.Function.STRING_AGG)
-        || RelationTrees.inputs(relation).stream().anyMatch(Trees::dependsOnOrder);
+    boolean depends = relation.hasWindow() || relation.hasSort();
+    for (Measure each : relation.getAggregate().getMeasuresList()) {
+      depends |= each.getType().getKind() == Type.Kind.DOUBLE || each.getFunction() == Measure.Function.STRING_AGG;
+    }
+    for (Relation input : RelationTrees.inputs(relation)) {
+      depends = depends || dependsOnOrder(input);
+    }
+    return depends;
   }
 
   public static boolean allLeaves(Relation relation, Predicate<Relation> test) {

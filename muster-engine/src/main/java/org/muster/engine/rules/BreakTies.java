@@ -1,5 +1,8 @@
 package org.muster.engine.rules;
 
+import org.muster.core.plan.SortKey;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.muster.core.plan.Relation;
@@ -19,9 +22,15 @@ final class BreakTies {
       return Optional.empty();
     }
     Sort.Builder total = sort.toBuilder();
-    IntStream.range(0, step.types().size())
-        .filter(column -> sort.getKeysList().stream().noneMatch(key -> key.getColumn() == column))
-        .forEach(column -> total.addKeysBuilder().setColumn(column));
+    Set<Integer> keys = new HashSet<>();
+    for (SortKey key : sort.getKeysList()) {
+      keys.add(key.getColumn());
+    }
+    for (int column = 0; column < step.outline().outputs().size(); column++) {
+      if (!keys.contains(column)) {
+        total.addKeys(SortKey.newBuilder().setColumn(column));
+      }
+    }
     return Optional.of(Step.inDuckDb(Relation.newBuilder().setSort(total).build(), step.inputs()));
   }
 }

@@ -1,5 +1,7 @@
 package org.muster.engine.rules;
 
+import org.muster.core.plan.Literal;
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import java.util.Collections;
 import java.util.List;
@@ -49,15 +51,20 @@ record ConstantRows(Values values) implements Operator.InMemory {
 
   private static Optional<Step> of(Step step, Values values) {
     List<Type> types = values.getTypesList();
-    return types.isEmpty() || !values.getRowsList().stream().allMatch(row -> isPlain(row, types))
-        ? Optional.empty()
+    boolean arePlain = !types.isEmpty();
+    for (Values.Row row : values.getRowsList()) {
+      arePlain = arePlain && isPlain(row, types);
+    }
+    return !arePlain ? Optional.empty()
         : Optional.of(step.computedBy(new ConstantRows(values), Pipeline.outline(types)));
   }
 
   private static boolean isPlain(Values.Row row, List<Type> types) {
-    return row.getValuesCount() == types.size()
-        && IntStream.range(0, types.size())
-            .allMatch(column -> Constants.isPlain(row.getValues(column), types.get(column)));
+    boolean isPlain = row.getValuesCount() == types.size();
+    for (int column = 0; isPlain && column < types.size(); column++) {
+      isPlain = Constants.isPlain(row.getValues(column), types.get(column));
+    }
+    return isPlain;
   }
 
   @Override
@@ -77,15 +84,14 @@ record ConstantRows(Values values) implements Operator.InMemory {
       return Pipeline.of(new Pipeline.Held(List.of(truth.getType()), HeldRows.of(rows)))
           .project(List.of());
     }
-    List<Vector> fields =
-        IntStream.range(0, types.size())
-            .mapToObj(
-                column ->
-                    Constants.column(
-                        Lists.transform(values.getRowsList(), row -> row.getValues(column)),
-                        types.get(column)))
-            .flatMap(column -> column.vectors().stream())
-            .toList();
+    List<Vector> fields = new ArrayList<>();
+    for (int column = 0; column < types.size(); column++) {
+      List<Literal> literals = new ArrayList<>();
+      for (Values.Row row : values.getRowsList()) {
+        literals.add(row.getValues(column));
+      }
+      fields.addAll(Constants.column(literals, types.get(column)).vectors());
+    }
     return Pipeline.of(new Pipeline.Held(types, HeldRows.of(new Rows(fields))));
   }
 }

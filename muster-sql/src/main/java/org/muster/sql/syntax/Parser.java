@@ -1,5 +1,7 @@
 package org.muster.sql.syntax;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -35,6 +37,9 @@ public final class Parser {
 
   /** One empty database serves the whole process, and lasts as long. */
   private static final DuckDBConnection DATABASE = open();
+
+  /** Preparing the statement takes longer than parsing with it does, so one is kept. */
+  private static final AtomicReference<@Nullable PreparedStatement> SPARE = new AtomicReference<>();
 
   private Parser() {}
 
@@ -127,17 +132,32 @@ public final class Parser {
   private static JsonNode serialize(String sql) {
     Interruption.check();
 
-    try (Connection connection = DATABASE.duplicate();
-        PreparedStatement statement = connection.prepareStatement(SERIALIZE)) {
-      statement.setString(1, sql);
-      try (ResultSet result = statement.executeQuery()) {
-        result.next();
-        return JSON.readTree(result.getString(1));
-      }
-    } catch (JsonProcessingException e) {
+    try { return JSON.readTree(textOfTree(sql)); } catch (JsonProcessingException e) {
       throw new Rejection("the statement is nested too deeply, or a number in it is too large");
     } catch (SQLException e) {
       throw new Rejection("the statement cannot be read: " + e.getMessage());
+    }
+  }
+
+  private static String textOfTree(String sql) throws SQLException {
+    PreparedStatement spare = SPARE.getAndSet(null);
+    Connection connection = spare == null ? DATABASE.duplicate() : spare.getConnection();
+    boolean isKept = false;
+    try {
+      PreparedStatement statement = spare == null ? connection.prepareStatement(SERIALIZE) : spare;
+      statement.setString(1, sql);
+      String tree;
+      try (ResultSet result = statement.executeQuery()) {
+        result.next();
+        tree = result.getString(1);
+      }
+      // A statement may hold on to its last text and tree.
+      isKept = sql.length() + tree.length() <= MAX_CHARACTERS && SPARE.compareAndSet(null, statement);
+      return tree;
+    } finally {
+      if (!isKept) {
+        connection.close();
+      }
     }
   }
 
