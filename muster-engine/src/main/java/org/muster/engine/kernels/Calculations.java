@@ -52,17 +52,6 @@ public final class Calculations {
     return bits >>> SMALL_BITS == 0;
   }
 
-  /** False if a divisor is not positive, so that some results are missing. */
-  public static boolean divide(long[] left, long[] right, boolean remainder, long[] target, int size) {
-    for (int row = 0; row < size; row++) {
-      if (right[row] <= 0) {
-        return false;
-      }
-      target[row] = remainder ? left[row] % right[row] : left[row] / right[row];
-    }
-    return true;
-  }
-
   public static void roundDown(long[] values, long width, long[] target, int size) {
     for (int row = 0; row < size; row++) {
       target[row] = values[row] - Math.floorMod(values[row], width);

@@ -96,8 +96,8 @@ public final class Matching {
     for (int i = 0, size = count; i < size; i++) {
       int low = from[i];
       int high = to[i];
-      // Most networks hold no address, so each end is first sought at the lower.
-      for (int middle = low; low < high; middle = (low + high) >>> 1) {
+      // Most networks hold no address, so the upper end is first sought at the lower.
+ for (int middle = isLower ? (low + high) >>> 1 : low; low < high; middle = (low + high) >>> 1) {
         int field = 0;
         while (field < last && subjects[field][middle] == bounds[field][i]) {
           field++;
@@ -114,21 +114,7 @@ public final class Matching {
     }
   }
 
-  /**
-   * For each of the first so many addresses, which are a family and two signed halves, one number
-   * that never descends where they ascend. It tells all IPv4 addresses apart.
-   */
-  public static long[] abridged(long[][] addresses, int size) {
-    long[] numbers = new long[size];
-    for (int row = 0; row < size; row++) {
-      long high = addresses[1][row];
-      numbers[row] =
-          addresses[0][row] == 6
-              ? (high ^ Long.MIN_VALUE) >>> 1
-              : addresses[2][row] + Long.MIN_VALUE;
-    }
-    return numbers;
-  }
+  
 
   /** Rows often come in order, so the place that was found last is tried first. */
   private void narrow(long[] subjects, long[] bounds, boolean pastEquals, int[] moved) {

@@ -2,9 +2,7 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.ObjectArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -102,13 +100,6 @@ record Band(boolean isOnLeft, List<Edge> edges) {
     return others;
   }
 
-  /** The fields of so many sorted subjects, as {@link #narrow} searches them. */
-  long[][] searchable(long[][] subjects, int size) {
-    return edges.isEmpty() || edges.getFirst().operator != Call.Operator.IP_IN
-        ? subjects
-        : ObjectArrays.concat(subjects, Matching.abridged(subjects, size));
-  }
-
   /** Narrows each candidate's range of the sorted subjects to those within its bounds. */
   void narrow(Matching matches, long[][] subjects, Rows bounds) {
     for (int edge = 0; edge < edges.size(); edge++) {
@@ -130,8 +121,7 @@ record Band(boolean isOnLeft, List<Edge> edges) {
     }
   }
 
-  private static void narrowToNetworks(Matching matches, long[][] subjects, Rows networks) {
-    long[][] addresses = Arrays.copyOf(subjects, subjects.length - 1);
+  private static void narrowToNetworks(Matching matches, long[][] addresses, Rows networks) {
     long[][] firsts = new long[addresses.length][networks.size()];
     long[][] lasts = new long[addresses.length][networks.size()];
     long[] first = new long[addresses.length];
@@ -143,12 +133,6 @@ record Band(boolean isOnLeft, List<Edge> edges) {
         lasts[field][row] = last[field];
       }
     }
-    // A search of one field needs no branches, and leaves the exact one hardly a step to take.
-    matches.narrow(
-        new long[][] {subjects[addresses.length]},
-        new long[][] {Matching.abridged(firsts, networks.size())},
-        true,
-        false);
     matches.narrow(addresses, firsts, true, false);
     matches.narrow(addresses, lasts, false, true);
   }

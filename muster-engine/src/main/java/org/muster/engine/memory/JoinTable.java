@@ -194,12 +194,12 @@ final class JoinTable {
     sorter.sort(lanesOf(HashJoin.concat(List.of(numberOfRow), unsortedSubjects.vectors())), size());
     subjects.clear();
     subjects.append(unsortedSubjects, order(), 0, size());
-    sortedSubjects = band.searchable(lanesOf(subjects.vectors()), size());
+    sortedSubjects = lanesOf(subjects.vectors());
   }
 
-  /** Sorting takes three times what the numbers do, and searching may take as much as they. */
+  /** Sorting takes three times what the numbers do. */
   private long bytesOfRows() {
-    return rows.bytes() + 2 * unsortedSubjects.bytes() + 5 * numberOfRow.bytes();
+    return rows.bytes() + 2 * unsortedSubjects.bytes() + 4 * numberOfRow.bytes();
   }
 
   private static long[][] lanesOf(List<Vector> fields) {

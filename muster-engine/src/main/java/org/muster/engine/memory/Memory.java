@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.google.common.base.Ticker;
@@ -28,8 +30,8 @@ public final class Memory {
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
 
-  /** By the table's number. Every scan asks, and the cache took a hundredth of a site's work. */
-  private final AtomicReferenceArray<@Nullable Found> latest = new AtomicReferenceArray<>(Table.values().length);
+  /** Every scan asks, and the cache took a hundredth of a site's work. */
+  private final Map<Table, Found> latest = new ConcurrentHashMap<>();
 
   /** The account's limit is divided between the copies and the cache. */
   public Memory(MemoryAccount account, Ticker ticker) {
@@ -45,14 +47,14 @@ public final class Memory {
    */
   public TableCopy table(SiteStore store, Table table) {
     long now = System.nanoTime();
-    Found found = latest.get(table.getNumber());
+    Found found = latest.get(table);
     if (found != null && found.store.equals(store) && now - found.atNanos < REUSE_NANOS) {
       return found.copy;
     }
     TableKey key = new TableKey(store, table);
     TableCopy known = tables.getIfPresent(key);
     TableCopy copy = known != null ? known : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
-    latest.set(table.getNumber(), new Found(store, copy, now));
+    latest.put(table, new Found(store, copy, now));
     return copy;
   }
 
@@ -72,7 +74,7 @@ public final class Memory {
 
   /** Frees what has expired, which otherwise happens only with use. */
   public void tidy() {
-    for (int table = 0; table < latest.length(); table++) { latest.set(table, null); }
+    latest.clear();
 tables.cleanUp();
     derived.tidy();
 

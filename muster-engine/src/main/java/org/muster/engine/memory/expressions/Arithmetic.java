@@ -118,8 +118,11 @@ final class Arithmetic {
       }
       return;
     }
-    if (Calculations.divide(left, right, remainder, target, size)) { return; }
- for (int row = 0; row < size; row++) { if (right[row] == 0 || right[row] == -1) {
+    for (int row = 0; row < size; row++) {
+      if (left[row] >= 0 && left[row] < right[row]) {
+        // A division of longs is a call into the JVM for the quick compiler.
+        target[row] = remainder ? left[row] : 0;
+      } else if (right[row] == 0 || right[row] == -1) {
         // A NULL holds zero. With -1, the least number of a type overflows.
         Fallback.unless(arguments.getLast().getFirst().isNull(row), Fallback.Reason.UNUSUAL_VALUE);
         target[row] = 0;
