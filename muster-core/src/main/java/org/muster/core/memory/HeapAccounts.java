@@ -40,7 +40,8 @@ public final class HeapAccounts {
     this.bytes = bytes;
     branches =
         Stream.of(HeapUse.values())
-            .map(use -> new Branch(use, bytes / 100 * use.sharePercent, new AtomicLong())).toArray(Branch[]::new);
+            .map(use -> new Branch(use, bytes / 100 * use.sharePercent, new AtomicLong()))
+            .toArray(Branch[]::new);
     operators = branchOf(HeapUse.OPERATORS);
     uncountedBytes =
         Math.max(bytes / 100 * UNCOUNTED_PERCENT, Math.min(LEAST_UNCOUNTED_BYTES, bytes / 3));
@@ -102,7 +103,8 @@ public final class HeapAccounts {
 
   private long borrowed() {
     long sum = 0;
-    for (Branch branch : branches) { sum += branch.borrowed();
+    for (Branch branch : branches) {
+      sum += branch.borrowed();
     }
     return sum;
   }

@@ -1,7 +1,5 @@
 package org.muster.engine.duckdb;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.base.Ticker;
 import com.google.common.math.LongMath;
 import java.io.IOException;
@@ -12,13 +10,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
@@ -149,13 +147,16 @@ public final class Workspace implements AutoCloseable {
     if (made.isEmpty() && freeings.isEmpty()) {
       releaseHeap(reservedBytes - before);
     }
-    for (int i = 0; i < freeings.size(); i++) { onFallback(freeings.get(i)); }
+    for (int i = 0; i < freeings.size(); i++) {
+      onFallback(freeings.get(i));
+    }
     return made;
   }
 
   /** Has the action run if the present {@link #attempt}, or one around it, falls back. */
   public void onFallback(Runnable freeing) {
-    if (!attempts.isEmpty() && !attempts.element().contains(freeing)) { attempts.element().add(freeing);
+    if (!attempts.isEmpty() && !attempts.element().contains(freeing)) {
+      attempts.element().add(freeing);
     }
   }
 

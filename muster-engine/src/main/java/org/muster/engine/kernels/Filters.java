@@ -13,8 +13,6 @@ public final class Filters {
 
   private Filters() {}
 
-  
-
   public static void selectAll(int first, int count, int[] rows, int offset) {
     // The compiler adds arrays with vectors, but does not count with them.
     int copied = offset == 0 ? Math.min(count, FIRST_ROWS.length) : 0;

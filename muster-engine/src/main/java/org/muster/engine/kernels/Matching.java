@@ -13,8 +13,6 @@ public final class Matching {
   private int count;
   private int next;
 
-  
-
   public Matching(int mostRows) {
     rows = new int[mostRows];
     from = new int[mostRows];
@@ -97,7 +95,9 @@ public final class Matching {
       int low = from[i];
       int high = to[i];
       // Most networks hold no address, so the upper end is first sought at the lower.
- for (int middle = isLower ? (low + high) >>> 1 : low; low < high; middle = (low + high) >>> 1) {
+      for (int middle = isLower ? (low + high) >>> 1 : low;
+          low < high;
+          middle = (low + high) >>> 1) {
         int field = 0;
         while (field < last && subjects[field][middle] == bounds[field][i]) {
           field++;
@@ -113,8 +113,6 @@ public final class Matching {
       moved[i] = low;
     }
   }
-
-  
 
   /** Rows often come in order, so the place that was found last is tried first. */
   private void narrow(long[] subjects, long[] bounds, boolean pastEquals, int[] moved) {

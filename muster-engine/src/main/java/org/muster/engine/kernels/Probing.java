@@ -21,7 +21,10 @@ public final class Probing {
   public static int tryOwnSlots(
       long[] words, int rows, long seed, int[] slots, long[] keys, int[] numbers, int[] missed) {
     ownSlots(words, rows, seed, slots, numbers);
-    int count = 0; for (int row = 0; row < rows; row++) { long key = words[row]; int number = slots[numbers[row]];
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      long key = words[row];
+      int number = slots[numbers[row]];
       numbers[row] = number;
       missed[count] = row;
       count += isNonZero(keys[number] ^ key);
@@ -110,7 +113,14 @@ public final class Probing {
    * must have their hashes.
    */
   public static int addSome(
-      long[][] words, long[] hashes, int[] rows, int size, int[] slots, long[][] keys, int count, int[] numbers) {
+      long[][] words,
+      long[] hashes,
+      int[] rows,
+      int size,
+      int[] slots,
+      long[][] keys,
+      int count,
+      int[] numbers) {
     int next = count;
     for (int i = 0; i < size; i++) {
       int row = rows[i];
@@ -126,7 +136,9 @@ public final class Probing {
     return next;
   }
 
-  /** Corrects the numbers of the rows whose own slots hold other keys. A key that is absent gets -1. */
+  /**
+   * Corrects the numbers of the rows whose own slots hold other keys. A key that is absent gets -1.
+   */
   public static void findSome(
       long[][] words, long seed, int[] rows, int size, int[] slots, long[][] keys, int[] numbers) {
     for (int i = 0; i < size; i++) {

@@ -14,8 +14,6 @@ public final class ValueCopies {
     Arrays.fill(values, from, to, value);
   }
 
-  
-
   public static void fill(int[] values, int from, int to, int value) {
     Arrays.fill(values, from, to, value);
   }

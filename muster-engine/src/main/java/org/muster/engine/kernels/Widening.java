@@ -17,12 +17,18 @@ public final class Widening {
   public static void scale(
       char[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
     if (unit == 1) {
-      for (int i = 0; i < count; i++) { to[first + i] = base + numbers[rows[i]]; }
+      for (int i = 0; i < count; i++) {
+        to[first + i] = base + numbers[rows[i]];
+      }
       return;
     }
-    for (int i = 0; i < count; i++) { to[first + i] = base + unit * numbers[rows[i]]; } }
+    for (int i = 0; i < count; i++) {
+      to[first + i] = base + unit * numbers[rows[i]];
+    }
+  }
 
-    public static void scale( int[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
+  public static void scale(
+      int[] numbers, long base, long unit, int[] rows, int count, long[] to, int first) {
     for (int i = 0; i < count; i++) {
       to[first + i] = base + unit * (numbers[rows[i]] & 0xffff_ffffL);
     }

@@ -69,7 +69,8 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
     List<Type> columnTypes = Expressions.typesOf(columns, types);
     Aggregate rewritten = simple.build();
     Optional<Combiner> combiner = Combiner.forTotals(rewritten, columnTypes);
-    return combiner.isPresent() && Field.firsts(columnTypes)[aggregate.getKeysCount()] <= KeyTable.MOST_FIELDS
+    return combiner.isPresent()
+            && Field.firsts(columnTypes)[aggregate.getKeysCount()] <= KeyTable.MOST_FIELDS
         ? Optional.of(new Grouping(columns, rewritten, combiner.get().resultTypes()))
         : Optional.empty();
   }
@@ -81,8 +82,10 @@ public record Grouping(List<Expression> columns, Aggregate aggregate, List<Type>
   /** The groups with the types that the original aggregate gives. */
   public static Pipeline asTyped(Pipeline groups, List<Type> wanted) {
     List<Type> types = groups.types();
-    if (Field.areAlike(types, wanted)) { return groups; }
-List<Expression> outputs = new ArrayList<>(Expressions.columns(types.size()));
+    if (Field.areAlike(types, wanted)) {
+      return groups;
+    }
+    List<Expression> outputs = new ArrayList<>(Expressions.columns(types.size()));
     for (int column = 0; column < types.size(); column++) {
       Type type = wanted.get(column);
       Expression value = outputs.get(column);

@@ -313,7 +313,6 @@ public final class InMemoryEngine {
         Iterators.transform(
             pages,
             page -> {
-              
               long numberBytes = count > 0 ? 0 : (long) Long.BYTES * page.size() * fields.size();
               resources.requireHeap(numberBytes + page.textBytes(), 1);
               return page;

@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import com.google.common.primitives.Bytes;
 import org.muster.engine.rows.Picks;
 
 /** A test by the row's combination. The table has a one for each that passes. */

@@ -1,14 +1,12 @@
 package org.muster.engine.memory;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.plan.Table;
 import org.muster.store.SiteStore;
@@ -53,7 +51,12 @@ public final class Memory {
     }
     TableKey key = new TableKey(store, table);
     TableCopy known = tables.getIfPresent(key);
-    TableCopy copy = known != null ? known : tables.asMap().computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
+    TableCopy copy =
+        known != null
+            ? known
+            : tables
+                .asMap()
+                .computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
     latest.put(table, new Found(store, copy, now));
     return copy;
   }
@@ -75,7 +78,7 @@ public final class Memory {
   /** Frees what has expired, which otherwise happens only with use. */
   public void tidy() {
     latest.clear();
-tables.cleanUp();
+    tables.cleanUp();
     derived.tidy();
 
     var _ = claim();

@@ -12,7 +12,6 @@ import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Measure;
-import org.muster.core.plan.MeasureOrBuilder;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Fallback;
@@ -108,7 +107,8 @@ record WeightedGrouping(Pipeline input, Grouping grouping) {
     Optional<RecentRows> recent = resources.recentRows(log.table(), window.from());
     Fallback.unless(recent.isPresent(), Fallback.Reason.ROWS_ON_DISK);
     List<RollUp> rollUps = recent.orElseThrow().minutes().rollUps().ofMinutes();
-    for (int i = rollUps.size() - 1; i >= 0; i--) { RollUp each = rollUps.get(i);
+    for (int i = rollUps.size() - 1; i >= 0; i--) {
+      RollUp each = rollUps.get(i);
       if (each.rows().isPresent() && each.of().getFirst().overlaps(window) && grain.allows(each)) {
         return true;
       }

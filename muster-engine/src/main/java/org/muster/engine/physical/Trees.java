@@ -108,7 +108,9 @@ public final class Trees {
   static boolean dependsOnOrder(Relation relation) {
     boolean depends = relation.hasWindow() || relation.hasSort();
     for (Measure each : relation.getAggregate().getMeasuresList()) {
-      depends |= each.getType().getKind() == Type.Kind.DOUBLE || each.getFunction() == Measure.Function.STRING_AGG;
+      depends |=
+          each.getType().getKind() == Type.Kind.DOUBLE
+              || each.getFunction() == Measure.Function.STRING_AGG;
     }
     for (Relation input : RelationTrees.inputs(relation)) {
       depends = depends || dependsOnOrder(input);

@@ -70,9 +70,11 @@ public final class Rows {
 
   /** What the rows would take with no spare room, if each had its own copy of every number. */
   public long usedBytes() {
-    return (long) size() * byPosition.length * Long.BYTES + textBytes(); }
+    return (long) size() * byPosition.length * Long.BYTES + textBytes();
+  }
 
- public long textBytes() { long bytes = 0;
+  public long textBytes() {
+    long bytes = 0;
     for (int i = 0; i < byPosition.length; i++) {
       bytes += vector(i).textBytes();
     }

@@ -1,12 +1,11 @@
 package org.muster.engine.rules;
 
-import org.muster.core.plan.SortKey;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.Sort;
+import org.muster.core.plan.SortKey;
 import org.muster.engine.physical.Step;
 
 /**

@@ -1,13 +1,11 @@
 package org.muster.engine.rules;
 
-import org.muster.core.plan.Literal;
 import java.util.ArrayList;
-import com.google.common.collect.Lists;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
 import org.muster.core.plan.Scan;
 import org.muster.core.plan.Type;
 import org.muster.core.plan.Values;
@@ -55,7 +53,8 @@ record ConstantRows(Values values) implements Operator.InMemory {
     for (Values.Row row : values.getRowsList()) {
       arePlain = arePlain && isPlain(row, types);
     }
-    return !arePlain ? Optional.empty()
+    return !arePlain
+        ? Optional.empty()
         : Optional.of(step.computedBy(new ConstantRows(values), Pipeline.outline(types)));
   }
 

@@ -1,7 +1,5 @@
 package org.muster.sql.syntax;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,8 +12,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Interruption;
 
 /** Parses one SELECT. Safe to share between threads. */
@@ -132,7 +132,9 @@ public final class Parser {
   private static JsonNode serialize(String sql) {
     Interruption.check();
 
-    try { return JSON.readTree(textOfTree(sql)); } catch (JsonProcessingException e) {
+    try {
+      return JSON.readTree(textOfTree(sql));
+    } catch (JsonProcessingException e) {
       throw new Rejection("the statement is nested too deeply, or a number in it is too large");
     } catch (SQLException e) {
       throw new Rejection("the statement cannot be read: " + e.getMessage());
@@ -152,7 +154,8 @@ public final class Parser {
         tree = result.getString(1);
       }
       // A statement may hold on to its last text and tree.
-      isKept = sql.length() + tree.length() <= MAX_CHARACTERS && SPARE.compareAndSet(null, statement);
+      isKept =
+          sql.length() + tree.length() <= MAX_CHARACTERS && SPARE.compareAndSet(null, statement);
       return tree;
     } finally {
       if (!isKept) {

@@ -73,7 +73,8 @@ public final class Combiner {
     // Equal values of 128 bits would need their carries compared too.
     if (measure.hasFilter()
         || measure.getArgumentsCount() > 1
-        || (measure.getDistinct() && (!KeyTable.suits(distinct) || Field.of(distinct).contains(Field.HUGEINT)))) {
+        || (measure.getDistinct()
+            && (!KeyTable.suits(distinct) || Field.of(distinct).contains(Field.HUGEINT)))) {
       return false;
     }
     int[] argument = Field.positions(inputTypes, measure.getArgumentsList());

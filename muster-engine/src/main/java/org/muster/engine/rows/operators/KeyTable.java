@@ -273,7 +273,10 @@ public final class KeyTable {
   private void layOutAnew(List<Lane> lanes, int from, int to) {
     List<Vector> fields = Rows.empty(dictionaries.fields()).vectors();
     unpack(Rows.numbers(0, count), count, fields);
-    List<Lane> known = new ArrayList<>(); for (Vector field : fields) { known.add(new Lane(field.values(), field.nulls())); }
+    List<Lane> known = new ArrayList<>();
+    for (Vector field : fields) {
+      known.add(new Lane(field.values(), field.nulls()));
+    }
     layout = new KeyLayout(layout, known, count, lanes, from, to);
     keys = new long[layout.words()][Math.max(1, capacity())];
     layout.pack(known, 0, count, keys);
@@ -308,7 +311,9 @@ public final class KeyTable {
   private void makeRoom(int needed) {
     if (needed > capacity()) {
       int length = Math.max(needed, 2 * capacity());
-      for (int word = 0; word < keys.length; word++) { keys[word] = Arrays.copyOf(keys[word], length); }
+      for (int word = 0; word < keys.length; word++) {
+        keys[word] = Arrays.copyOf(keys[word], length);
+      }
     }
     if (needed > slots.length / (slots.length < FEW_SLOTS ? 4 : 2)) {
       int power = Integer.highestOneBit(needed);
