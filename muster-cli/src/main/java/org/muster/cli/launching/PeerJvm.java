@@ -117,7 +117,7 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
 
   /**
    * With less than a core, optimising all busy code takes the CPU that questions need. So the
-   * directives allow the optimising compiler only the engine's kernels, the store's loop over new
+   * directives allow the optimising compiler only the engine's and the estimator's kernels, the store's loop over new
    * rows, and the making of lambdas, for which the quick one calls into the JVM. See
    * journal/optimising-the-kernels.md.
    */
