@@ -177,7 +177,7 @@ public final class PlanParts {
    * Reads one message. For a type or an expression, the result is the number of its kind. For a
    * cast it is the kind of the argument, and for anything else it is {@link #NONE}.
    */
-  int visit(Layout layout, CodedInputStream input) throws IOException {
+  private int visit(Layout layout, CodedInputStream input) throws IOException {
     int choice = 0;
     int firstKind = NONE;
     int castFrom = NONE;
