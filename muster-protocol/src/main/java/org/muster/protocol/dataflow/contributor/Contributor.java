@@ -22,6 +22,7 @@ import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.wire.Appointment;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
+import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.overlay.FairShare;
 import org.muster.protocol.overlay.SessionResponder;
@@ -46,6 +47,12 @@ public final class Contributor {
 
   /** Jobs that wait this long for a processor show that others want it. */
   private static final long CONTENDED_MILLIS = 5;
+
+  /** For so long after its start, a large pact need not wait for this site. */
+  private static final long WARMING_UP_MILLIS = 15_000;
+
+  /** A large pact's queries take this long with no queue, and batching would only add to that. */
+  private static final long LARGE_PACT_MILLIS = 2_000;
 
   private record Waiter(String aggregator, Consumer<ContributionRun.Result> deliver) {}
 
@@ -76,20 +83,19 @@ public final class Contributor {
   private final Pacing pacing;
 
   private final MemoryAccount kept;
+  private long warmAt;
   private IntConsumer counter = _ -> {};
 
   public Contributor(Context context, Witnesses witnesses) {
     this.witnesses = witnesses;
     this.context = context;
+    this.warmAt = context.loop().now() + WARMING_UP_MILLIS;
     this.entries = new SoftTable<>(context.loop(), this::drop);
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
     this.queue = new DeltaQueue(context);
     this.trains =
-        new Trains(
-            context.loop(),
-            context.admission()::usualWaitMillis,
-            context.engine()::processorWaitMillis);
+        new Trains(context.loop(), this::addedWaitMillis, context.engine()::processorWaitMillis);
     this.pacing = new Pacing(context.loop(), context.admission()::isTurnNear, this::earlyInAGap);
     context.admission().watch(queue::backlogMillis);
     context.admission().watch(pacing::backlogMillis);
@@ -99,18 +105,27 @@ public final class Contributor {
     counter = bytes;
   }
 
+  /** Says for how long the process has run already, which counts towards its warming up. */
+  public void noteUptime(long millis) {
+    warmAt = context.loop().now() - millis + WARMING_UP_MILLIS;
+  }
+
   public int size() {
     return entries.size();
   }
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
+    if (request.getTellIfWarmingUp() && context.loop().now() < warmAt) {
+      responder.report(ContributeReply.newBuilder().setWarmingUp(true).build());
+    }
     trains.coalesceEventsFor(
         RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
-    if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
-      // Other sites' replies wait for trains too, and probing for each would cost what trains save.
+    if (trains.areRunning() || context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {
+      // Other sites' replies are slow too, and probing for each would cost what trains save.
       context.overlay().calls().relaxFor(RELAXED_MILLIS);
-
+    }
+    if (trains.areRunning() && request.getSerializedSize() <= LARGEST_WAITING_REQUEST_BYTES) {
       // A full train leaves at once, and the handler that the step then sets must be the last.
       Scope seat = new Scope();
       responder.onAbandoned(seat::cancel);
@@ -121,6 +136,12 @@ public final class Contributor {
     } else {
       pace(request, responder);
     }
+  }
+
+  /** The part of the pact's usual wait that is a sign of load. */
+  private long addedWaitMillis() {
+    long idle = FewSites.isLarge(context.overlay().roster()) ? LARGE_PACT_MILLIS : 0;
+    return Math.max(0, context.admission().usualWaitMillis() - idle);
   }
 
   private static boolean isUrgent(ContributeRequest request) {
