@@ -4,7 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.protocol.answers.ReplicaPact.THIN;
 
 import com.google.protobuf.ByteString;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import org.muster.protocol.overlay.Overlay;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -90,6 +97,37 @@ class RivalsTest {
     pact.host(pact.sites().getFirst()).crash();
 
     assertThat(pact.fetch(pact.sites().getLast(), id)).isPresent();
+  }
+
+  @Test
+  void theCopiesOfAGatheringAreAnnouncedToTwoReplicasThatAreDrawnAnewEachTime() {
+    ReplicaPact pact = new ReplicaPact(8);
+    Multiset<String> told = HashMultiset.create();
+    List<String> others = pact.sites().stream().filter(site -> !site.equals(THIN)).toList();
+    List<HostileReplica> senders = new ArrayList<>();
+    for (String site : others) {
+      Overlay overlay = pact.newOverlay(site);
+      senders.add(new HostileReplica(overlay, pact.notary(site)));
+      overlay.calls().serve(AnswerProcedures.COMPARE, (request, responder) -> {
+        told.add(site, request.getArrivalsCount());
+        responder.reply(Empty.getDefaultInstance());
+      });
+      overlay.start();
+    }
+    pact.world.runFor(REPAIR_MILLIS);
+
+    Set<String> everTold = new HashSet<>();
+    for (int gathering = 0; gathering < 30; gathering++) {
+      told.clear();
+      for (int copy = 0; copy < 10; copy++) {
+        var _ = senders.getFirst().keep(THIN, HostileReplica.madeUp(10 * gathering + copy), others.getFirst());
+      }
+      pact.world.runFor(10_000);
+
+      assertThat(told.entrySet()).extracting(Multiset.Entry::getCount).containsExactly(10, 10);
+      everTold.addAll(told);
+    }
+    assertThat(everTold).containsExactlyInAnyOrderElementsOf(others);
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
+import org.muster.protocol.ForwardingLoop;
 import org.muster.core.transport.Frame;
 import org.muster.protocol.dht.Dht;
 import org.muster.protocol.dht.Key;
@@ -158,41 +159,11 @@ class OverlayTest {
   }
 
   /** Tells of each timer that is set. */
-  private record WatchedLoop(Loop loop, Consumer<Long> onTimer) implements Loop {
-    @Override
-    public long now() {
-      return loop.now();
-    }
-
-    @Override
-    public long wallClock() {
-      return loop.wallClock();
-    }
-
-    @Override
-    public RandomGenerator random() {
-      return loop.random();
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      loop.execute(task);
-    }
-
+  private record WatchedLoop(Loop loop, Consumer<Long> onTimer) implements ForwardingLoop {
     @Override
     public Cancellable schedule(long delayMillis, Runnable task) {
       onTimer.accept(delayMillis);
       return loop.schedule(delayMillis, task);
-    }
-
-    @Override
-    public <T> void offload(Supplier<T> work, Consumer<T> done) {
-      loop.offload(work, done);
-    }
-
-    @Override
-    public <T> void compute(Supplier<T> work, Consumer<T> done) {
-      loop.compute(work, done);
     }
   }
 }

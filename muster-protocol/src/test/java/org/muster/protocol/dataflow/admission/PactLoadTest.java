@@ -2,6 +2,7 @@ package org.muster.protocol.dataflow.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.runtime.Loop;
@@ -13,6 +14,22 @@ class PactLoadTest {
   private final Loop loop = world.addHost("site").loop();
   private final PactLoad pact = new PactLoad(loop, LoadReport::getDefaultInstance);
   private final Window window = new Window(loop, pact);
+
+  @Test
+  void eachReportIsForgottenAPeriodAfterItCame() {
+    LoadReport one = LoadReport.newBuilder().setServed(1).build();
+    pact.heard("renewed", one, true);
+    pact.heard("silent", one, true);
+    world.runFor(OwnLoad.PERIOD_MILLIS - 100);
+    pact.heard("renewed", one, true);
+    assertThat(pact.count(LoadReport::getServed)).isEqualTo(2);
+
+    world.runFor(200);
+    assertThat(pact.count(LoadReport::getServed)).isEqualTo(1);
+
+    world.runFor(OwnLoad.PERIOD_MILLIS - 100);
+    assertThat(pact.count(LoadReport::getServed)).isZero();
+  }
 
   /** The honest mates report 192 open questions, and 15 answers a second. */
   @ParameterizedTest

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.runtime.Loop;
+import org.muster.protocol.ForwardingLoop;
 import org.muster.core.runtime.Cancellable;
 import org.muster.testkit.world.World;
 
@@ -89,6 +94,34 @@ class TrainsTest {
 
     world.runFor(Trains.LONGEST_GAP_MILLIS + 10);
     assertThat(done).containsExactly("look-up", "ranking");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "500, 0, true,",
+    "500, 0, false,",
+    "1000, 0, true, 20",
+    "500, 50, true, 30",
+    "500, 50, false, 30",
+    "60000, 0, true, 30",
+    "60000, 50, true, 30",
+    "2000, 50, false, 40",
+    "60000, 0, false, 60"
+  })
+  void theLoopRestsForASmallPartOfAWaitAndLongestWithoutRoles(
+      long wait, long processorWait, boolean takesRoles, @Nullable Long period) {
+    RestingLoop loop = new RestingLoop(world.addHost("other").loop(), new ArrayList<>());
+
+    new Trains(loop, () -> wait, () -> processorWait).coalesceEventsFor(1_000, takesRoles);
+
+    assertThat(loop.periods()).isEqualTo(period == null ? List.of() : List.of(period));
+  }
+
+  private record RestingLoop(Loop loop, List<Long> periods) implements ForwardingLoop {
+    @Override
+    public void coalesceFor(long millis, long periodMillis) {
+      periods.add(periodMillis);
+    }
   }
 
   private Runnable step(String name) {

@@ -1,0 +1,62 @@
+package org.muster.peer.statistics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.ByteSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.masking.Pseudonyms;
+import org.muster.sql.cost.SiteStatistics;
+import org.muster.core.plan.Table;
+import org.muster.peer.warming.RehearsalLogs;
+import org.muster.store.LogBatch;
+import org.muster.store.SiteStore;
+
+class StatisticsCacheTest {
+  private final RehearsalLogs logs = new RehearsalLogs(1, 2_000);
+  private Runnable check = () -> {};
+
+  @Test
+  void aDoublingOfTheBatchesDrawsANewSampleOnlyIfTheVolumeHasChanged(@TempDir Path folder) throws IOException {
+    try (SiteStore store = SiteStore.open(folder, "a");
+        var background = new HandCranked();
+        var cache = new StatisticsCache(store, Pseudonyms.NONE, background)) {
+      appendAndCheck(store, 1_000);
+      SiteStatistics first = cache.get();
+      assertThat(first).isNotSameAs(SiteStatistics.NONE);
+
+      appendAndCheck(store, 10);
+      assertThat(cache.get()).as("twice the batches, but few more rows").isSameAs(first);
+
+      appendAndCheck(store, 900);
+      assertThat(cache.get()).as("more rows, but only one more batch").isSameAs(first);
+
+      appendAndCheck(store, 20);
+      assertThat(cache.get()).isNotSameAs(first);
+    }
+  }
+
+  private void appendAndCheck(SiteStore store, int rows) throws IOException {
+    store.append(LogBatch.ofCsv(Table.FLOWS, ByteSource.wrap(logs.flows(rows, Duration.ofMinutes(5)))));
+    check.run();
+  }
+
+  /** Leaves it to the test when the periodic task runs. */
+  private final class HandCranked extends ScheduledThreadPoolExecutor {
+    HandCranked() {
+      super(1);
+    }
+
+    @Override
+    public ScheduledFuture<?> scheduleWithFixedDelay(Runnable task, long first, long delay, TimeUnit unit) {
+      check = task;
+      return super.scheduleWithFixedDelay(task, 1, 1, TimeUnit.DAYS);
+    }
+  }
+}
