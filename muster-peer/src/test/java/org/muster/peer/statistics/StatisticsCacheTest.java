@@ -12,9 +12,9 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.masking.Pseudonyms;
-import org.muster.sql.cost.SiteStatistics;
 import org.muster.core.plan.Table;
 import org.muster.peer.warming.RehearsalLogs;
+import org.muster.sql.cost.SiteStatistics;
 import org.muster.store.LogBatch;
 import org.muster.store.SiteStore;
 
@@ -23,7 +23,8 @@ class StatisticsCacheTest {
   private Runnable check = () -> {};
 
   @Test
-  void aDoublingOfTheBatchesDrawsANewSampleOnlyIfTheVolumeHasChanged(@TempDir Path folder) throws IOException {
+  void aDoublingOfTheBatchesDrawsANewSampleOnlyIfTheVolumeHasChanged(@TempDir Path folder)
+      throws IOException {
     try (SiteStore store = SiteStore.open(folder, "a");
         var background = new HandCranked();
         var cache = new StatisticsCache(store, Pseudonyms.NONE, background)) {
@@ -43,7 +44,8 @@ class StatisticsCacheTest {
   }
 
   private void appendAndCheck(SiteStore store, int rows) throws IOException {
-    store.append(LogBatch.ofCsv(Table.FLOWS, ByteSource.wrap(logs.flows(rows, Duration.ofMinutes(5)))));
+    store.append(
+        LogBatch.ofCsv(Table.FLOWS, ByteSource.wrap(logs.flows(rows, Duration.ofMinutes(5)))));
     check.run();
   }
 
@@ -54,7 +56,8 @@ class StatisticsCacheTest {
     }
 
     @Override
-    public ScheduledFuture<?> scheduleWithFixedDelay(Runnable task, long first, long delay, TimeUnit unit) {
+    public ScheduledFuture<?> scheduleWithFixedDelay(
+        Runnable task, long first, long delay, TimeUnit unit) {
       check = task;
       return super.scheduleWithFixedDelay(task, 1, 1, TimeUnit.DAYS);
     }

@@ -3,23 +3,23 @@ package org.muster.protocol.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.protocol.answers.ReplicaPact.THIN;
 
-import com.google.protobuf.ByteString;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Set;
-import org.muster.protocol.overlay.Overlay;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.PackedAnswer;
 import org.muster.protocol.answers.wire.Copy;
+import org.muster.protocol.overlay.Overlay;
 
 /** A member that knows an answer's ID signs other bytes for its locator. */
 class RivalsTest {
@@ -108,10 +108,14 @@ class RivalsTest {
     for (String site : others) {
       Overlay overlay = pact.newOverlay(site);
       senders.add(new HostileReplica(overlay, pact.notary(site)));
-      overlay.calls().serve(AnswerProcedures.COMPARE, (request, responder) -> {
-        told.add(site, request.getArrivalsCount());
-        responder.reply(Empty.getDefaultInstance());
-      });
+      overlay
+          .calls()
+          .serve(
+              AnswerProcedures.COMPARE,
+              (request, responder) -> {
+                told.add(site, request.getArrivalsCount());
+                responder.reply(Empty.getDefaultInstance());
+              });
       overlay.start();
     }
     pact.world.runFor(REPAIR_MILLIS);
@@ -120,7 +124,10 @@ class RivalsTest {
     for (int gathering = 0; gathering < 30; gathering++) {
       told.clear();
       for (int copy = 0; copy < 10; copy++) {
-        var _ = senders.getFirst().keep(THIN, HostileReplica.madeUp(10 * gathering + copy), others.getFirst());
+        var _ =
+            senders
+                .getFirst()
+                .keep(THIN, HostileReplica.madeUp(10 * gathering + copy), others.getFirst());
       }
       pact.world.runFor(10_000);
 

@@ -24,7 +24,13 @@ class OwnIncarnationTest {
 
   OwnIncarnationTest() throws IOException {
     Host host = new World(1).addHost(SITE);
-    Overlay overlay = new Overlay(SITE, host.loop(), host.transport(), () -> roster, counting(ModelNotary.of(roster, SITE)));
+    Overlay overlay =
+        new Overlay(
+            SITE,
+            host.loop(),
+            host.transport(),
+            () -> roster,
+            counting(ModelNotary.of(roster, SITE)));
     incarnation = new OwnIncarnation(overlay, host.disk(), Optional.empty(), Note::newBuilder);
     note = Notes.sign(overlay, Note.newBuilder().setSequence(7).build());
   }
@@ -68,7 +74,8 @@ class OwnIncarnationTest {
       }
 
       @Override
-      public boolean verify(ByteString key, String purpose, ByteString content, ByteString signature) {
+      public boolean verify(
+          ByteString key, String purpose, ByteString content, ByteString signature) {
         verifications++;
         return notary.verify(key, purpose, content, signature);
       }

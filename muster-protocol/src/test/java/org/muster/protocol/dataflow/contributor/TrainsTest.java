@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.ForwardingLoop;
-import org.muster.core.runtime.Cancellable;
 import org.muster.testkit.world.World;
 
 class TrainsTest {
