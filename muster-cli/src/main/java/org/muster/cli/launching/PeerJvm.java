@@ -117,9 +117,9 @@ public record PeerJvm(OptionalDouble cpus, OptionalLong megabytes) {
 
   /**
    * With less than a core, optimising all busy code takes the CPU that questions need. So the
-   * directives allow the optimising compiler only the engine's and the estimator's kernels, the store's loop over new
-   * rows, and the making of lambdas, for which the quick one calls into the JVM. See
-   * journal/optimising-the-kernels.md.
+   * directives allow the optimising compiler only the engine's and the estimator's kernels, the
+   * store's loop over new rows, and the making of lambdas, for which the quick one calls into the
+   * JVM. See journal/optimising-the-kernels.md.
    */
   private List<String> compilers(Path jar) {
     if (hasAWholeCore()) {

@@ -24,7 +24,8 @@ class BucketSetTest {
       })
   void holdsOnlyItsMembersThoughOthersShareTheirLowBits(String text, String members) {
     BucketSet set = BucketSet.parse(text);
-    assertThat(BucketSet.text(IntStream.range(-70_000, 300_000).filter(set::contains))).isEqualTo(members);
+    assertThat(BucketSet.text(IntStream.range(-70_000, 300_000).filter(set::contains)))
+        .isEqualTo(members);
   }
 
   @ParameterizedTest

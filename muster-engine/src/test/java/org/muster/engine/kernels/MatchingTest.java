@@ -44,7 +44,8 @@ class MatchingTest {
       int least = isOpen ? 1 : 0;
       for (int row = 0; row < CANDIDATES; row++) {
         for (int place = starts[keys[row]]; place < starts[keys[row] + 1]; place++) {
-          if (Long.compare(subjects[place], lower[row]) >= least && Long.compare(upper[row], subjects[place]) >= least) {
+          if (Long.compare(subjects[place], lower[row]) >= least
+              && Long.compare(upper[row], subjects[place]) >= least) {
             expected.add(row * size + place);
           }
         }
@@ -74,7 +75,11 @@ class MatchingTest {
   }
 
   private int[] ranks() {
-    return random.ints(random.nextInt(30), 0, VALUES.length * VALUES.length).sorted().distinct().toArray();
+    return random
+        .ints(random.nextInt(30), 0, VALUES.length * VALUES.length)
+        .sorted()
+        .distinct()
+        .toArray();
   }
 
   private static int[] ipv4(int[] ranks) {
