@@ -12,8 +12,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.runtime.Interruption;
 
 /** Parses one SELECT. Safe to share between threads. */
@@ -35,6 +37,9 @@ public final class Parser {
 
   /** One empty database serves the whole process, and lasts as long. */
   private static final DuckDBConnection DATABASE = open();
+
+  /** Preparing the statement takes longer than parsing with it does, so one is kept. */
+  private static final AtomicReference<@Nullable PreparedStatement> SPARE = new AtomicReference<>();
 
   private Parser() {}
 
@@ -127,17 +132,35 @@ public final class Parser {
   private static JsonNode serialize(String sql) {
     Interruption.check();
 
-    try (Connection connection = DATABASE.duplicate();
-        PreparedStatement statement = connection.prepareStatement(SERIALIZE)) {
-      statement.setString(1, sql);
-      try (ResultSet result = statement.executeQuery()) {
-        result.next();
-        return JSON.readTree(result.getString(1));
-      }
+    try {
+      return JSON.readTree(textOfTree(sql));
     } catch (JsonProcessingException e) {
       throw new Rejection("the statement is nested too deeply, or a number in it is too large");
     } catch (SQLException e) {
       throw new Rejection("the statement cannot be read: " + e.getMessage());
+    }
+  }
+
+  private static String textOfTree(String sql) throws SQLException {
+    PreparedStatement spare = SPARE.getAndSet(null);
+    Connection connection = spare == null ? DATABASE.duplicate() : spare.getConnection();
+    boolean isKept = false;
+    try {
+      PreparedStatement statement = spare == null ? connection.prepareStatement(SERIALIZE) : spare;
+      statement.setString(1, sql);
+      String tree;
+      try (ResultSet result = statement.executeQuery()) {
+        result.next();
+        tree = result.getString(1);
+      }
+      // A statement may hold on to its last text and tree.
+      isKept =
+          sql.length() + tree.length() <= MAX_CHARACTERS && SPARE.compareAndSet(null, statement);
+      return tree;
+    } finally {
+      if (!isKept) {
+        connection.close();
+      }
     }
   }
 
