@@ -96,7 +96,8 @@ public final class NoteTrace {
   private boolean lacksEvidence() {
     if (runs.isEmpty()) {
       // Nobody has heard what the lost disk held, so nobody can say that it held nothing.
-      return hasLostItsDisk && !wasReminded
+      return hasLostItsDisk
+          && !wasReminded
           && provisional.values().stream().allMatch(batch -> batch > sequenceAtStart);
     }
     // After a restart, a whole disk looks like an image that lacks what a quorum had noted.
@@ -131,7 +132,7 @@ public final class NoteTrace {
       noted(witness, request.getNote());
     } else if (request.hasProvisional()) {
       provisional.merge(witness, request.getProvisional().getSequence(), Math::max);
- provisionalCalls.add(call.getCall());
+      provisionalCalls.add(call.getCall());
     } else {
       inquiries.add(call.getCall());
     }
@@ -141,7 +142,8 @@ public final class NoteTrace {
     boolean wasInquiry = inquiries.remove(reply.getCall());
     if (wasInquiry || provisionalCalls.remove(reply.getCall())) {
       NoteReply held = NoteReply.parseFrom(reply.getBody());
-      wasReminded |= held.hasProvisional() && held.getProvisional().getSequence() <= sequenceAtStart;
+      wasReminded |=
+          held.hasProvisional() && held.getProvisional().getSequence() <= sequenceAtStart;
       if (wasInquiry && AGE.compare(held.getEarlier(), returned) > 0) {
         returned = held.getEarlier();
       }
@@ -172,6 +174,6 @@ public final class NoteTrace {
     returned = Note.getDefaultInstance();
     wasReminded = false;
     inquiries.clear();
- provisionalCalls.clear();
+    provisionalCalls.clear();
   }
 }
