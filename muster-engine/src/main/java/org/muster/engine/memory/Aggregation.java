@@ -151,7 +151,7 @@ final class Aggregation {
   /** Only the first groups are made now, and the rest as they are read. */
   Pipeline result() {
     Grouped grouped = new Grouped(this, resources);
-    grouped.keep(Page.MOST_ROWS);
+    grouped.keepFirst();
     Pipeline.Source made =
         dictionaries.isEmpty()
             ? grouped.heldIfWhole()

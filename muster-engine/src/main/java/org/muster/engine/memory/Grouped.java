@@ -1,5 +1,7 @@
 package org.muster.engine.memory;
 
+import org.muster.engine.memory.expressions.Page;
+import java.util.function.Supplier;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -29,7 +31,8 @@ final class Grouped implements Pipeline.Computed {
   private final Aggregation aggregation;
   private final Resources heap;
   private final List<Type> types;
-  private HeldRows kept = new HeldRows();
+  private final List<KeptRun> kept = new ArrayList<>();
+  private long keptGroups;
   private int keptUntil;
   private long keptBytes;
   private boolean isFull;
@@ -40,42 +43,39 @@ final class Grouped implements Pipeline.Computed {
     types = aggregation.heldTypes();
   }
 
+  /** Keeps ranges as they are made, until it has more than a page of groups. */
+  void keepFirst() {
+    List<Field> fields = Field.of(types);
+    keep(Page.MOST_ROWS, () -> Rows.empty(fields), KeptRun.Wide::new);
+  }
+
   /** Keeps all that there is room for, but lets go of them if their reservation is taken back. */
   void keepMore() {
     if (isCounted() || isFull) {
       return;
     }
-    HeldRows first = kept;
+    int runs = kept.size();
     int until = keptUntil;
-    long bytes = keptBytes;
     heap.onFallback(
         () -> {
-          kept = first;
+          kept.subList(runs, kept.size()).clear();
           keptUntil = until;
-          keptBytes = bytes;
           isFull = true;
         });
-    kept = new HeldRows();
-    first.read().forEachRemaining(kept::accept);
-    keep(Long.MAX_VALUE);
+    Rows room = Rows.empty(Field.of(types));
+    keep(Long.MAX_VALUE, () -> room, KeptRun.Narrow::new);
   }
 
   /** Keeps further ranges while there is room, until it has more than so many groups. */
-  void keep(long groups) {
-    List<Field> fields = Field.of(types);
-    while (!isCounted() && !isFull && kept.count() <= groups) {
+  private void keep(long groups, Supplier<Rows> rooms, Function<Rows, KeptRun> form) {
+    while (!isCounted() && !isFull && keptGroups <= groups) {
       int to = aggregation.endOfRange(keptUntil);
-      List<Rows> made = new ArrayList<>();
+      List<KeptRun> made = new ArrayList<>();
       long bytes = 0;
-      for (Iterator<Rows> runs =
-              aggregation.read(
-                  keptUntil,
-                  to,
-                  aggregation.hasRanges(),
-                  Optional.empty(),
-                  () -> Rows.empty(fields));
+      long count = 0;
+      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, aggregation.hasRanges(), Optional.empty(), rooms);
           runs.hasNext(); ) {
-        Rows run = runs.next();
+        KeptRun run = form.apply(runs.next());
         if (keptBytes + bytes > MOST_KEPT_BYTES
             || !heap.reserveSpareHeap(run.bytes(), keptBytes + bytes)) {
           heap.releaseHeap(bytes);
@@ -83,10 +83,12 @@ final class Grouped implements Pipeline.Computed {
           return;
         }
         bytes += run.bytes();
+        count += run.all().end();
         made.add(run);
       }
-      made.forEach(kept::accept);
+      kept.addAll(made);
       keptBytes += bytes;
+      keptGroups += count;
       keptUntil = to;
     }
   }
@@ -101,7 +103,13 @@ final class Grouped implements Pipeline.Computed {
   }
 
   Pipeline.Computed heldIfWhole() {
-    return isCounted() ? new Pipeline.Held(types, kept) : this;
+    HeldRows held = new HeldRows();
+    for (KeptRun run : kept) {
+      if (run instanceof KeptRun.Wide(Rows rows)) {
+        held.accept(rows);
+      }
+    }
+    return isCounted() && held.count() == keptGroups ? new Pipeline.Held(types, held) : this;
   }
 
   @Override
@@ -116,7 +124,7 @@ final class Grouped implements Pipeline.Computed {
 
   @Override
   public long count() {
-    return isCounted() ? kept.count() : aggregation.mostGroups();
+    return isCounted() ? keptGroups : aggregation.mostGroups();
   }
 
   @Override
@@ -169,12 +177,12 @@ final class Grouped implements Pipeline.Computed {
     @Override
     public Iterator<RunPages.Run> runs(int from, int to) {
       List<RunPages.Run> ready = new ArrayList<>();
-      for (Iterator<Rows> runs = kept.read(); from < keptUntil && runs.hasNext(); ) {
-        Rows run = runs.next();
+      for (int i = 0; from < keptUntil && i < kept.size(); i++) {
+        KeptRun run = kept.get(i);
         int first = countBefore(run, from);
         int end = countBefore(run, to);
         if (first < end) {
-          ready.add(RunPages.Run.of(run).between(first, end));
+          ready.add(run.all().between(first, end));
         }
       }
       return Iterators.concat(
@@ -202,16 +210,16 @@ final class Grouped implements Pipeline.Computed {
       };
     }
 
-    private int countBefore(Rows run, int code) {
-      Vector codes = run.vector(0);
-      if (!aggregation.hasRanges() || codes.value(run.size() - 1) < code) {
-        return code == 0 ? 0 : run.size();
+    private int countBefore(KeptRun run, int code) {
+      int size = run.all().end();
+      if (!aggregation.hasRanges() || run.code(size - 1) < code) {
+        return code == 0 ? 0 : size;
       }
       int low = 0;
-      int high = codes.value(0) >= code ? 0 : run.size();
+      int high = run.code(0) >= code ? 0 : size;
       while (low < high) {
         int middle = (low + high) >>> 1;
-        if (codes.value(middle) < code) {
+        if (run.code(middle) < code) {
           low = middle + 1;
         } else {
           high = middle;
