@@ -151,7 +151,7 @@ final class Aggregation {
   /** Only the first groups are made now, and the rest as they are read. */
   Pipeline result() {
     Grouped grouped = new Grouped(this, resources);
-    grouped.keepFirst();
+    grouped.keep(Page.MOST_ROWS);
     Pipeline.Source made =
         dictionaries.isEmpty()
             ? grouped.heldIfWhole()

@@ -1,7 +1,5 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.memory.expressions.Page;
-import java.util.function.Supplier;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -31,8 +29,7 @@ final class Grouped implements Pipeline.Computed {
   private final Aggregation aggregation;
   private final Resources heap;
   private final List<Type> types;
-  private final List<KeptRun> kept = new ArrayList<>();
-  private long keptGroups;
+  private HeldRows kept = new HeldRows();
   private int keptUntil;
   private long keptBytes;
   private boolean isFull;
@@ -43,39 +40,42 @@ final class Grouped implements Pipeline.Computed {
     types = aggregation.heldTypes();
   }
 
-  /** Keeps ranges as they are made, until it has more than a page of groups. */
-  void keepFirst() {
-    List<Field> fields = Field.of(types);
-    keep(Page.MOST_ROWS, () -> Rows.empty(fields), KeptRun.Wide::new);
-  }
-
   /** Keeps all that there is room for, but lets go of them if their reservation is taken back. */
   void keepMore() {
     if (isCounted() || isFull) {
       return;
     }
-    int runs = kept.size();
+    HeldRows first = kept;
     int until = keptUntil;
+    long bytes = keptBytes;
     heap.onFallback(
         () -> {
-          kept.subList(runs, kept.size()).clear();
+          kept = first;
           keptUntil = until;
+          keptBytes = bytes;
           isFull = true;
         });
-    Rows room = Rows.empty(Field.of(types));
-    keep(Long.MAX_VALUE, () -> room, KeptRun.Narrow::new);
+    kept = new HeldRows();
+    first.read().forEachRemaining(kept::accept);
+    keep(Long.MAX_VALUE);
   }
 
   /** Keeps further ranges while there is room, until it has more than so many groups. */
-  private void keep(long groups, Supplier<Rows> rooms, Function<Rows, KeptRun> form) {
-    while (!isCounted() && !isFull && keptGroups <= groups) {
+  void keep(long groups) {
+    List<Field> fields = Field.of(types);
+    while (!isCounted() && !isFull && kept.count() <= groups) {
       int to = aggregation.endOfRange(keptUntil);
-      List<KeptRun> made = new ArrayList<>();
+      List<Rows> made = new ArrayList<>();
       long bytes = 0;
-      long count = 0;
-      for (Iterator<Rows> runs = aggregation.read(keptUntil, to, aggregation.hasRanges(), Optional.empty(), rooms);
+      for (Iterator<Rows> runs =
+              aggregation.read(
+                  keptUntil,
+                  to,
+                  aggregation.hasRanges(),
+                  Optional.empty(),
+                  () -> Rows.empty(fields));
           runs.hasNext(); ) {
-        KeptRun run = form.apply(runs.next());
+        Rows run = runs.next();
         if (keptBytes + bytes > MOST_KEPT_BYTES
             || !heap.reserveSpareHeap(run.bytes(), keptBytes + bytes)) {
           heap.releaseHeap(bytes);
@@ -83,12 +83,10 @@ final class Grouped implements Pipeline.Computed {
           return;
         }
         bytes += run.bytes();
-        count += run.all().end();
         made.add(run);
       }
-      kept.addAll(made);
+      made.forEach(kept::accept);
       keptBytes += bytes;
-      keptGroups += count;
       keptUntil = to;
     }
   }
@@ -103,13 +101,7 @@ final class Grouped implements Pipeline.Computed {
   }
 
   Pipeline.Computed heldIfWhole() {
-    HeldRows held = new HeldRows();
-    for (KeptRun run : kept) {
-      if (run instanceof KeptRun.Wide(Rows rows)) {
-        held.accept(rows);
-      }
-    }
-    return isCounted() && held.count() == keptGroups ? new Pipeline.Held(types, held) : this;
+    return isCounted() ? new Pipeline.Held(types, kept) : this;
   }
 
   @Override
@@ -124,7 +116,7 @@ final class Grouped implements Pipeline.Computed {
 
   @Override
   public long count() {
-    return isCounted() ? keptGroups : aggregation.mostGroups();
+    return isCounted() ? kept.count() : aggregation.mostGroups();
   }
 
   @Override
@@ -177,12 +169,12 @@ final class Grouped implements Pipeline.Computed {
     @Override
     public Iterator<RunPages.Run> runs(int from, int to) {
       List<RunPages.Run> ready = new ArrayList<>();
-      for (int i = 0; from < keptUntil && i < kept.size(); i++) {
-        KeptRun run = kept.get(i);
+      for (Iterator<Rows> runs = kept.read(); from < keptUntil && runs.hasNext(); ) {
+        Rows run = runs.next();
         int first = countBefore(run, from);
         int end = countBefore(run, to);
         if (first < end) {
-          ready.add(run.all().between(first, end));
+          ready.add(RunPages.Run.of(run).between(first, end));
         }
       }
       return Iterators.concat(
@@ -210,16 +202,16 @@ final class Grouped implements Pipeline.Computed {
       };
     }
 
-    private int countBefore(KeptRun run, int code) {
-      int size = run.all().end();
-      if (!aggregation.hasRanges() || run.code(size - 1) < code) {
-        return code == 0 ? 0 : size;
+    private int countBefore(Rows run, int code) {
+      Vector codes = run.vector(0);
+      if (!aggregation.hasRanges() || codes.value(run.size() - 1) < code) {
+        return code == 0 ? 0 : run.size();
       }
       int low = 0;
-      int high = run.code(0) >= code ? 0 : size;
+      int high = codes.value(0) >= code ? 0 : run.size();
       while (low < high) {
         int middle = (low + high) >>> 1;
-        if (run.code(middle) < code) {
+        if (codes.value(middle) < code) {
           low = middle + 1;
         } else {
           high = middle;

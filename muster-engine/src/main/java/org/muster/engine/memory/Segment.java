@@ -139,7 +139,7 @@ final class Segment implements Page.Block {
       few.ifPresent(candidates::add);
       if (few.isEmpty()) {
         vectors[place] =
-            isAddress ? NarrowVector.unpatched(Field.INTEGER, values) : new NarrowVector(fields.get(place), values);
+            isAddress ? NarrowVector.ofPlaces(values) : new NarrowVector(fields.get(place), values);
       }
     }
     FewValues all = FewValues.combined(candidates, size);
@@ -319,7 +319,7 @@ final class Segment implements Page.Block {
     @Nullable Vector[] otherCombined = combined.clone();
     otherCombined[place] = ofEach == null ? null : copyOf(numbers);
     NarrowVector[] others = vectors.clone();
-    others[place] = NarrowVector.unpatched(Field.INTEGER, numbers);
+    others[place] = NarrowVector.ofPlaces(numbers);
     return new Segment(others, otherCombined, combinations.ofRows(), combinations.count(), format);
   }
 

@@ -88,9 +88,9 @@ public final class NarrowVector {
     bytes = 120 + (long) width * size + (long) Long.BYTES * outliers.length;
   }
 
-  /** The same without patching, which is made sooner, and which {@link #appendEntries} can read. */
-  public static NarrowVector unpatched(Field field, Vector vector) {
-    return new NarrowVector(field, vector, false);
+  /** The same, for places in a table, which {@link #appendEntries} reads. */
+  public static NarrowVector ofPlaces(Vector places) {
+    return new NarrowVector(Field.INTEGER, places, false);
   }
 
   /** Gives the values from the limit on their numbers and returns them, if they are few. */
