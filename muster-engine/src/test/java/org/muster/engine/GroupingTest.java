@@ -134,12 +134,13 @@ class GroupingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bytes % 9 > 0", "NOT src_ip <<= '64.0.0.0/4'", "true"})
+  @ValueSource(strings = {"bytes % 9 > 0", "NOT src_ip <<= '64.0.0.0/4'"})
   void manyGroupsOfASourceOrNullAreMadeByRanges(String condition) {
     check(
         """
-        SELECT CASE WHEN %s THEN src_ip END, n, count(*), sum(bytes), max(ts)
-        FROM (SELECT * FROM %s) f, (VALUES (1), (2), (3)) thrice(n) GROUP BY 1, 2"""
+        SELECT site, CASE WHEN %s THEN src_ip END, ts, count(*), sum(bytes)
+        FROM (SELECT * FROM %s) f JOIN (SELECT DISTINCT site, proto AS other FROM %2$s) p USING (site)
+        GROUP BY 1, 2, 3, dst_port + other"""
             .formatted(condition, FLOWS));
   }
 

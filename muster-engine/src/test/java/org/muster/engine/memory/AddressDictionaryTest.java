@@ -1,0 +1,45 @@
+package org.muster.engine.memory;
+
+import java.util.function.Function;
+import org.muster.core.plan.Type;
+import org.muster.core.plan.Literal;
+import org.muster.engine.memory.expressions.Expressions;
+import org.junit.jupiter.api.Test;
+import org.muster.core.plan.Call;
+import org.muster.engine.rows.Rows;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class AddressDictionaryTest {
+  @Test
+  void aHintIsNeverTakenForTheOneBeforeIt() {
+    AddressDictionary used = dictionary();
+    List<Function<AddressDictionary, CodeSet>> hints =
+        List.of(
+            all -> all.codesIn(inBuckets(4, "1"), 32, 128),
+            all -> all.codesIn(inBuckets(4, "2"), 32, 128),
+            all -> all.codesIn(inBuckets(3, "2"), 32, 128),
+            all -> all.codesIn(inBuckets(3, "2"), 30, 128),
+            all -> all.codesIn(inBuckets(3, "2"), 30, 126));
+    for (Function<AddressDictionary, CodeSet> hint : hints) {
+      assertThat(hint.apply(used).bits()).isEqualTo(hint.apply(dictionary()).bits());
+    }
+  }
+
+  private static AddressDictionary dictionary() {
+    int count = 500;
+    Rows addresses = Rows.empty(AddressDictionary.FIELDS);
+    addresses.vector(0).repeat(4, count / 2);
+    addresses.vector(0).repeat(6, count / 2);
+    addresses.vector(1).repeat(0, count);
+    addresses.vector(2).append(Rows.numbers(0, count), count);
+    return AddressDictionary.EMPTY.encode(addresses).dictionary();
+  }
+
+  private static Call inBuckets(int buckets, String listed) {
+    return Call.newBuilder()
+        .addArguments(Expressions.literal(Type.Kind.INTEGER, Literal.newBuilder().setInteger(buckets)))
+        .addArguments(Expressions.text(listed))
+        .build();
+  }
+}
