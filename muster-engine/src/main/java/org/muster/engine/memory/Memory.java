@@ -4,7 +4,9 @@ import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.plan.Table;
 import org.muster.store.SiteStore;
@@ -14,13 +16,20 @@ public final class Memory {
 
   private static final Duration MOST_IDLE = Duration.ofMinutes(10);
 
+  private static final long REUSE_NANOS = 1_000_000_000;
+
   private record TableKey(SiteStore store, Table table) {}
+
+  private record Found(SiteStore store, TableCopy copy, long atNanos) {}
 
   private final Ticker ticker;
   private final MemoryAccount copies;
   private final Cache<TableKey, TableCopy> tables =
       CacheBuilder.newBuilder().expireAfterAccess(MOST_IDLE).build();
   private final CountedCache derived;
+
+  /** Every scan asks, and the cache took a hundredth of a site's work. */
+  private final Map<Table, Found> latest = new ConcurrentHashMap<>();
 
   /** The account's limit is divided between the copies and the cache. */
   public Memory(MemoryAccount account, Ticker ticker) {
@@ -35,13 +44,21 @@ public final class Memory {
    * a query on disk does, so sites that took turns would all be slower.
    */
   public TableCopy table(SiteStore store, Table table) {
+    long now = System.nanoTime();
+    Found found = latest.get(table);
+    if (found != null && found.store.equals(store) && now - found.atNanos < REUSE_NANOS) {
+      return found.copy;
+    }
     TableKey key = new TableKey(store, table);
     TableCopy known = tables.getIfPresent(key);
-    return known != null
-        ? known
-        : tables
-            .asMap()
-            .computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
+    TableCopy copy =
+        known != null
+            ? known
+            : tables
+                .asMap()
+                .computeIfAbsent(key, _ -> new TableCopy(table, this::room, this::claim, ticker));
+    latest.put(table, new Found(store, copy, now));
+    return copy;
   }
 
   /** The key must name all that the value depends on. */
@@ -60,6 +77,7 @@ public final class Memory {
 
   /** Frees what has expired, which otherwise happens only with use. */
   public void tidy() {
+    latest.clear();
     tables.cleanUp();
     derived.tidy();
 
