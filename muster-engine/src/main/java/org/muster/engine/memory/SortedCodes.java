@@ -108,7 +108,8 @@ final class SortedCodes extends AbstractIterator<Rows> {
       hasRoom = heap.reserveSpareHeap(run.bytes(), reservedBytes);
       reservedBytes += hasRoom ? run.bytes() : 0;
     }
-    ranges = new KeyRanges(ROWS_IN_A_RUN, heap);
+    // The runs are counted already, and a range is small.
+    ranges = KeyRanges.partingEquals(ROWS_IN_A_RUN, Heap.UNCOUNTED);
     unsorted = ranges.add(runs, unsorted.fields(), key, false);
     return ranges.advance();
   }

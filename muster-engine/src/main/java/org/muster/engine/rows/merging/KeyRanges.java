@@ -39,7 +39,7 @@ public final class KeyRanges {
   }
 
   /** Ranges that only follow one another. Equal rows may part, so that no range is large. */
-  static KeyRanges partingEquals(int leastRows, Heap heap) {
+  public static KeyRanges partingEquals(int leastRows, Heap heap) {
     return new KeyRanges(leastRows, false, heap);
   }
 
