@@ -40,4 +40,16 @@ They could lose it once the copy of the logs is at its limit, as in a flood of o
 So what can as well be dropped or spilled (caches, kept contributions, rows in transit) now takes only the *spare* room, which leaves out what operators have yet to borrow.
 A share of 27% for operators would do the same, but it would be idle when a long statement or a large answer needs it.
 
-This also narrows the overdraft. Those holders together borrow at most 34% of the heap, and a copy that grows afterwards 32% at most, which can pass the pool only until they expire or are sent. Frames can still overdraw it.
+This also narrows the overdraft. Those holders together borrow at most 34% of the heap, and a copy that grows afterwards 32% at most, which can pass the pool only until they expire or are sent. Frames could still overdraw it.
+
+## Closing the overdraft
+
+After one peer of 3,000 ran out of heap, [the copy and the frames were made to ask too](bugs/heap-that-was-not-granted.md). Our reasons against that had confused growing with holding.
+
+| option | verdict |
+| --- | --- |
+| A copy drops rows when the pool is empty | No, as before: a need of one second would cost minutes on the disk |
+| **A copy stops growing, and keeps what it has** | Chosen. The question reads the store, and the next asks again |
+| Every frame waits for the pool | No. A peer whose probes are dropped looks dead |
+| **Only urgent frames and the first 8 MB that arrive do not wait** | Chosen. Links keep their share, which is 20 MB of a heap of 682 |
+| Stop reading a link in place of breaking it | Not built. Urgent frames on that link would wait too |

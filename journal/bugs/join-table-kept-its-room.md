@@ -21,4 +21,4 @@ a reducer had 410 MB live while 142 MB were counted. In a heap of 682 MB, with 2
 
 **Fix.** An operator that fills lasting room says how to free it (`Resources.onFallback`). `Workspace.attempt` does that before it takes a reservation back. The same reducer now finishes beside 280 MB.
 
-**Left.** A grouping's kept groups, up to about 32 MB, can still outlive their reservation until the stage ends.
+A grouping's kept groups are freed in the same way (`GroupedTest`). [Other ways past the pool](heap-that-was-not-granted.md) have their own file.
