@@ -1,14 +1,15 @@
 package org.muster.engine.memory;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
 import java.util.function.Function;
-import org.muster.core.plan.Type;
-import org.muster.core.plan.Literal;
-import org.muster.engine.memory.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Call;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Type;
+import org.muster.engine.memory.expressions.Expressions;
 import org.muster.engine.rows.Rows;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class AddressDictionaryTest {
   @Test
@@ -38,7 +39,8 @@ class AddressDictionaryTest {
 
   private static Call inBuckets(int buckets, String listed) {
     return Call.newBuilder()
-        .addArguments(Expressions.literal(Type.Kind.INTEGER, Literal.newBuilder().setInteger(buckets)))
+        .addArguments(
+            Expressions.literal(Type.Kind.INTEGER, Literal.newBuilder().setInteger(buckets)))
         .addArguments(Expressions.text(listed))
         .build();
   }
