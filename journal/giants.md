@@ -92,3 +92,8 @@ two seconds of 21 questions that need every source, and `EXPLAIN` then spared th
 | 71595edc, 1 | 295 | 157 | 57 | 13 | 7 |
 
 The first attempt gave up waiting for the probes, which had begun. It looked for the giants' names in alphabetical order, and `EXPLAIN` has them in the roster's.
+
+## Probes under real faults
+
+In the pact of `GiantIT`, three real peers, the giant and another site were each killed four times and paused four times, amid four rankings. All 64 answers had the rows that the same sites gave before there was a giant.
+The giant was in 36 of them, and its answering pass sent 73 to 130 kB where it had sent 2.1 MB, so it was probed. The logs that were ranked did not change meanwhile. `GiantIT` keeps one of those crashes.

@@ -9,6 +9,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import com.google.common.util.concurrent.Futures;
+
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,6 +29,7 @@ import org.muster.testkit.synthetic.LogDesign;
 /** A flooded site on a thin link, on real processes under the default policy. */
 class GiantIT {
   private static final String VICTIM = "site-0001";
+  private static final String KILLED = "site-0002";
 
   @Test
   void itAsksToBeSparedAndThenGivesTheSameAnswerFromFewRows(@TempDir Path folder) throws Exception {
@@ -42,6 +48,7 @@ class GiantIT {
               .formatted(past);
       Answer plain = ask(pact, ranking);
       long plainBytes = replay(pact, plain).path("bytes").asLong();
+      Answer plainOfTwo = ask(pact, ranking.replace("WHERE", "WHERE site <> '%s' AND".formatted(KILLED)));
 
       Callable<Answer> large = () -> ask(pact, "SELECT count(DISTINCT src_ip) FROM flows");
       Awaitility.await()
@@ -62,7 +69,32 @@ class GiantIT {
       JsonNode replayed = replay(pact, spared);
       assertThat(replayed.path("matches").asBoolean()).isTrue();
       assertThat(replayed.path("bytes").asLong()).isLessThan(plainBytes / 10);
+
+      List<Answer> struck = askAcrossACrash(pact, ranking);
+      for (Answer answer : struck) {
+        List<String> missing = answer.manifest().missing().stream().map(Answer.Missing::site).toList();
+        assertThat(missing).isSubsetOf(KILLED);
+        assertThat(answer.rows()).isEqualTo((missing.isEmpty() ? plain : plainOfTwo).rows());
+      }
+      assertThat(struck.getLast().manifest().missing()).isNotEmpty();
+      assertThat(replay(pact, struck.getLast()).path("bytes").asLong()).isLessThan(plainBytes / 10);
     }
+  }
+
+  /** The site is killed as the first question ends, amid the next ones, and before the last. */
+  private static List<Answer> askAcrossACrash(TestPact pact, String sql) throws Exception {
+    Callable<Answer> asking = () -> pact.site(0).client().ask(Question.of(sql).withMinCoverage(0.6).withDeadline(Duration.ofMinutes(1)));
+    List<Future<Answer>> asked = new ArrayList<>();
+    try (ExecutorService analysts = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int number = 0; number < 4; number++) {
+        asked.add(analysts.submit(asking));
+        Thread.sleep(400);
+      }
+      asked.getFirst().get();
+      pact.site(2).process().kill();
+      asked.add(analysts.submit(asking));
+    }
+    return asked.stream().map(Futures::getUnchecked).toList();
   }
 
   private static Answer ask(TestPact pact, String sql) throws IOException {
