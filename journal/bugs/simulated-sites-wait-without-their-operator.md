@@ -55,6 +55,21 @@ None was built. Each counts the site in a second history above.
   But it counts the site if the witnesses are set back to images too, and adds a synced write to each of their notes. Images of witnesses that show no loss are believed already, so this wait is the least clear-cut of the five.
 - Take a wiped site without an anchor or a marked batch for a new one. That makes emptiness a proof.
 
+## Is the check as strict?
+
+Needless waits were planted in the peers of 71595edc, and each operator ran 100 seeds of the harsher storm.
+
+| planted | seeds that fail, old operator | new |
+| --- | --- | --- |
+| One wiped witness is enough | 28 | 28 |
+| One wiped member holds a newcomer | 24 | 24 |
+| Witnesses give no note back | 97 | 97 |
+| A wiped witness never vouches again | 3 | 3 |
+| No note is ever current | 0 | 0 |
+| The read quorum is one larger | 0 | 0 |
+
+The first form of the third rule excused one of the 28, a newcomer that had been given a provisional note back. It was tightened, and only that row was run again.
+
 **Test.** In `RecoveryTest`, both histories of the first three kinds are run by `norCanItIfTheWipedWitnessTookANoteAndRestartedDuringItsCheck`, `norCanASiteWithTwoWitnessesWipedAndTwoSilent` and `norCanANewcomerThatLostItsDiskBeforeItsFirstNote`.
 `norByNewcomersWhenItHasLostItsWholeMachine` is the second history of the fourth. The fifth has no test of its own. `LostNotesTest` has a near miss for each rule about notes, and `ScenariosTest` runs the four seeds.
 

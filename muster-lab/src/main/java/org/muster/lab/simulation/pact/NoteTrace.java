@@ -107,8 +107,9 @@ public final class NoteTrace {
   }
 
   private void noted(String witness, Note note) {
-    if (runs.add(note.getRun())) {
+    if (!runs.contains(note.getRun())) {
       wasUntraceable = isUntraceable();
+      runs.add(note.getRun());
       hasLostItsDisk = false;
       hasNotedInThisRun = true;
     }

@@ -110,7 +110,9 @@ class LostNotesTest {
     notes.starts(SITE, 1, true);
     deliver("a", NoteRequest.newBuilder().setProvisional(Note.newBuilder().setSequence(2)));
     reply("a", NoteReply.newBuilder().setProvisional(earlier));
+    assertThat(trace.isUntraceable()).isFalse();
 
+    announce(2, true);
     assertThat(trace.isUntraceable()).isFalse();
   }
 
