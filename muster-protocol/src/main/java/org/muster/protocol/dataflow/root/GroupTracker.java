@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -160,21 +159,13 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return put.isSeeking() || attempts.values().stream().anyMatch(this::mayGiveMore);
   }
 
-  /** How many sites have just fallen silent; 0 if the group awaits any that it must have. */
-  int newlySilent() {
-    return countInBest(AggregateReport::getNewlySilent);
-  }
-
-  /** The same for the sites that are warming up. */
-  int warmingUp() {
-    return countInBest(AggregateReport::getWarmingUp);
-  }
-
-  private int countInBest(ToIntFunction<AggregateReport> count) {
+  /** How many sites are newly silent or warming up, if the group awaits only those; otherwise 0. */
+  long dispensableSites() {
     return best()
         .filter(attempt -> !isAsker(attempt))
-        .map(attempt -> Math.max(0, count.applyAsInt(attempt.report)))
-        .orElse(0);
+        .map(attempt -> attempt.report)
+        .map(report -> Math.max(0L, report.getNewlySilent()) + Math.max(0L, report.getWarmingUp()))
+        .orElse(0L);
   }
 
   /** A silent aggregator may be the only one that its group can have. */

@@ -229,19 +229,17 @@ final class Root implements Cancellable {
   }
 
   private boolean awaitsOnlyAFewSites() {
-    long silent = 0;
-    long warmingUp = 0;
+    long dispensable = 0;
     for (GroupTracker group : groups) {
       if (group.isAwaited()) {
-        if (group.newlySilent() == 0 && group.warmingUp() == 0) {
+        if (group.dispensableSites() == 0) {
           log.awaits(group);
           return false;
         }
-        silent += group.newlySilent();
-        warmingUp += group.warmingUp();
+        dispensable += group.dispensableSites();
       }
     }
-    return Math.max(silent, warmingUp) <= FewSites.among(sitesOf(offers()));
+    return dispensable <= FewSites.among(sitesOf(offers()));
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
