@@ -109,6 +109,8 @@ class ScopedQuestionsIT {
     try (Connection connection = RunningPact.connect(pact.site(0), pact.site(0).token());
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
+      assertThatThrownBy(() -> statement.execute("SET muster.sites = ','"))
+          .hasMessageContaining("lists nothing");
       statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");
       connection.rollback();
       ResultSet rows =

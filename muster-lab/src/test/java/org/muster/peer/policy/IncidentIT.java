@@ -112,6 +112,8 @@ class IncidentIT {
   void aGrantExpiresAndMustNameItsSites() throws IOException {
     assertThatThrownBy(() -> grant("[]")).hasMessageContaining("Name the sites");
     assertThatThrownBy(() -> grant("[\"site-9\"]")).hasMessageContaining("No member");
+    assertThatThrownBy(() -> grant("[], \"kinds\": [\"university\"]"))
+        .hasMessageContaining("An empty list");
     grant("[\"site-0000\"]");
     assertThat(rowsPerHourOf(0)).isEqualTo(24_000);
     Awaitility.await().until(() -> rowsPerHourOf(0) == 12_000);

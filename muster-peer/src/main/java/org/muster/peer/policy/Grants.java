@@ -30,6 +30,8 @@ public final class Grants {
   private static final int MOST_GRANTS = 100;
   private static final int MOST_TIMES = 1_000;
   private static final Duration LONGEST = Duration.ofDays(30);
+  private static final String NAME_THE_SITES =
+      "Name the sites, kinds or regions that the grant is for.";
 
   private record Request(
       @Nullable List<String> names,
@@ -102,7 +104,7 @@ public final class Grants {
             call.caller().name());
     Optional<String> objection =
         grant.audience().isAll()
-            ? Optional.of("Name the sites, kinds or regions that the grant is for.")
+            ? Optional.of(NAME_THE_SITES)
             : Audience.objection(
                 grant.audience().address(Terms.getDefaultInstance()), roster.get());
     remove(this::hasExpired);
@@ -153,7 +155,11 @@ public final class Grants {
     return loop.wallClock() >= grant.untilMillis() || loop.now() >= grant.untilOnLoop();
   }
 
-  private static List<String> words(@Nullable List<String> given) {
+  /** Taking an empty list for one that was not given would widen the grant. */
+  private static List<String> words(@Nullable List<String> given) throws HttpException {
+    if (given != null && given.isEmpty()) {
+      throw HttpException.badRequest("An empty list matches no site. " + NAME_THE_SITES);
+    }
     return given == null ? List.of() : given.stream().map(String::valueOf).toList();
   }
 }

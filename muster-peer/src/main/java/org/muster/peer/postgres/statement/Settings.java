@@ -4,7 +4,6 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import java.math.BigDecimal;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +52,7 @@ public final class Settings {
   private static final String KINDS = "muster.kinds";
   private static final String REGIONS = "muster.regions";
   private static final String TIMEOUT = "statement_timeout";
+  private static final ImmutableSet<String> OF_AUDIENCE = ImmutableSet.of(SITES, KINDS, REGIONS);
 
   private static final ImmutableMap<String, String> DEFAULTS =
       ImmutableMap.<String, String>builder()
@@ -175,7 +175,7 @@ public final class Settings {
     // Nor may the next try go to sites that were not meant to see it.
     merged.merge(
         LOCAL, later.getOrDefault(LOCAL, "off"), (before, after) -> isOn(after) ? after : before);
-    for (String list : List.of(SITES, KINDS, REGIONS)) {
+    for (String list : OF_AUDIENCE) {
       merged.merge(
           list,
           later.getOrDefault(list, ""),
@@ -254,6 +254,10 @@ public final class Settings {
         millis(value);
       } else if (key.equals(AS_OF) && !value.isEmpty()) {
         Timestamps.parse(value);
+      } else if (OF_AUDIENCE.contains(key) && !value.isEmpty() && sites(value).isEmpty()) {
+        // Commas alone, as from empty variables, must not send questions to every site.
+        throw new SqlError(State.INVALID_VALUE, key + " lists nothing.")
+            .withHint("RESET it to ask every site.");
       }
     } catch (IllegalArgumentException malformed) {
       throw new SqlError(State.INVALID_VALUE, "%s cannot be '%s'.".formatted(key, value))
