@@ -32,11 +32,6 @@ final class FormerListDoubts implements SideTable {
   }
 
   @Override
-  public void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
-    Database.execute(connection, "DELETE FROM former_list_doubts WHERE " + batchCondition);
-  }
-
-  @Override
   public void eraseAddress(Connection connection, IpAddress address) throws SQLException {
     HeldArea.Filter naming = HeldArea.Filter.naming(address);
     Sql.update(

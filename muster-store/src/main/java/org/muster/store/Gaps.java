@@ -34,11 +34,6 @@ final class Gaps implements SideTable {
   }
 
   @Override
-  public void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
-    Database.execute(connection, "DELETE FROM gaps WHERE " + batchCondition);
-  }
-
-  @Override
   public void eraseAddress(Connection connection, IpAddress address) {
     // A gap holds nothing of any record.
   }

@@ -84,11 +84,6 @@ public final class ImportedReports {
     }
 
     @Override
-    public void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
-      Database.execute(connection, "DELETE FROM imported_reports WHERE " + batchCondition);
-    }
-
-    @Override
     public void eraseAddress(Connection connection, IpAddress address) {}
 
     @Override

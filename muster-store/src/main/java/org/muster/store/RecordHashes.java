@@ -280,11 +280,6 @@ public final class RecordHashes {
           content BIGINT, cut_length INTEGER, fate TINYINT, batch BIGINT""";
     }
 
-    @Override
-    public void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
-      Database.execute(connection, "DELETE FROM record_hashes WHERE " + batchCondition);
-    }
-
     /** The hashes stay, so that reading a file again does not bring the address back. */
     @Override
     public void eraseAddress(Connection connection, IpAddress address) {}

@@ -99,11 +99,6 @@ public final class SharedBatches {
     }
 
     @Override
-    public void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
-      Database.execute(connection, "DELETE FROM shared_batches WHERE " + batchCondition);
-    }
-
-    @Override
     public void eraseAddress(Connection connection, IpAddress address) {}
 
     @Override

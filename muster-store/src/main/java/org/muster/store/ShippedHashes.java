@@ -99,11 +99,6 @@ public final class ShippedHashes {
     }
 
     @Override
-    public void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
-      Database.execute(connection, "DELETE FROM shipped_hashes WHERE " + batchCondition);
-    }
-
-    @Override
     public void eraseAddress(Connection connection, IpAddress address) {}
 
     @Override

@@ -39,7 +39,9 @@ interface SideTable {
    *
    * @param batchCondition SQL that tests a column {@code batch}
    */
-  void withdrawBatches(Connection connection, String batchCondition) throws SQLException;
+  default void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
+    Database.execute(connection, "DELETE FROM " + name() + " WHERE " + batchCondition);
+  }
 
   void eraseAddress(Connection connection, IpAddress address) throws SQLException;
 

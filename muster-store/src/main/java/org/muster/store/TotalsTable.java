@@ -312,11 +312,6 @@ public final class TotalsTable {
     }
 
     @Override
-    public void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
-      Database.execute(connection, "DELETE FROM running_totals WHERE " + batchCondition);
-    }
-
-    @Override
     public void eraseAddress(Connection connection, IpAddress address) {
       // Entries hold only hashes. They stay, or a flow's next report would bring its bytes back.
     }
