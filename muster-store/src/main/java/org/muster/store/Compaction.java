@@ -84,14 +84,16 @@ public final class Compaction {
     }
     Segment older = unlisted.pollLast();
     if (older != null) {
-      store.reorganise(
-          0,
-          connection -> {
-            // A withdrawal may have had it written anew meanwhile.
-            for (Segment still : AddressDirectory.missing(connection, List.of(older))) {
-              AddressDirectory.add(connection, still.table(), still.number());
-            }
-          });
+      store
+          .reorganiser()
+          .reorganise(
+              0,
+              connection -> {
+                // A withdrawal may have had it written anew meanwhile.
+                for (Segment still : AddressDirectory.missing(connection, List.of(older))) {
+                  AddressDirectory.add(connection, still.table(), still.number());
+                }
+              });
     }
     return !planned.isEmpty() || !unlisted.isEmpty();
   }
@@ -109,10 +111,12 @@ public final class Compaction {
     long mostRows = Math.min(step.rows(), MOST_ROWS_PER_MEGABYTE * megabytes);
     AtomicLong moved = new AtomicLong();
     try {
-      store.reorganise(
-          mostRows,
-          connection ->
-              moved.set(move(step.table(), firstRows(step, mostRows, connection), connection)));
+      store
+          .reorganiser()
+          .reorganise(
+              mostRows,
+              connection ->
+                  moved.set(move(step.table(), firstRows(step, mostRows, connection), connection)));
     } catch (StoreException e) {
       if (Throwables.getCausalChain(e).stream().anyMatch(DuckDbErrors::lacksMemory)) {
         megabytes = Math.ceilDiv(megabytes, 2);

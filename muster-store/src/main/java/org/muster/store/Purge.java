@@ -12,7 +12,7 @@ import org.muster.store.ReopeningDatabase.Open;
 
 /**
  * Deletes the log records that retention or a withdrawal hides, once no open snapshot shows them,
- * and frees their room. The caller must hold the store's monitor.
+ * and frees their room. The caller must hold the {@link Reorganiser}'s monitor.
  *
  * <p>DuckDB only marks a deleted row, and leaves a freed block as it is. So what an operator has
  * withdrawn is removed by copying each table without it, and then writing over the free blocks. A
@@ -32,6 +32,7 @@ final class Purge {
   }
 
   private final SiteStore store;
+  private final Reorganiser reorganiser;
   private final ReopeningDatabase storage;
   private final Pins pins;
   private long recordsDeletedBefore = Head.NEVER;
@@ -39,8 +40,9 @@ final class Purge {
   private boolean mustOverwrite;
   private boolean roomIsFreed = true;
 
-  Purge(SiteStore store, ReopeningDatabase storage, Pins pins) {
+  Purge(SiteStore store, Reorganiser reorganiser, ReopeningDatabase storage, Pins pins) {
     this.store = store;
+    this.reorganiser = reorganiser;
     this.storage = storage;
     this.pins = pins;
   }
@@ -152,7 +154,7 @@ final class Purge {
   /** This must work on a full disk, so it asks for no room. */
   private void deleteInPlace(Table table, String withdrawn, List<Tombstone> tombstones)
       throws StoreException {
-    store.reorganise(
+    reorganiser.reorganise(
         connection -> {
           Segments segments = new Segments(connection);
           for (Segment segment : segments.of(table)) {
@@ -170,18 +172,19 @@ final class Purge {
    * rows.
    */
   private void copyWithout(Table table, String withdrawn) throws StoreException {
-    store.checkRoomToCopy(Schema.name(table));
+    reorganiser.checkRoomToCopy(Schema.name(table));
     inWritersTurn(connection -> copy(connection, Schema.name(table), "NOT " + withdrawn));
     for (Segment segment : store.onWriter(connection -> new Segments(connection).of(table))) {
       if (store.read(reader -> new Segments(reader.connection()).rowsBesides(segment, withdrawn))
           < segment.rows()) {
-        store.checkRoomToCopy(segment.name());
-        store.reorganise(connection -> new Segments(connection).copyWithout(segment, withdrawn));
+        reorganiser.checkRoomToCopy(segment.name());
+        reorganiser.reorganise(
+            connection -> new Segments(connection).copyWithout(segment, withdrawn));
       }
     }
     for (String summary : store.onWriter(connection -> new Segments(connection).summaries(table))) {
-      store.checkRoomToCopy(summary);
-      store.reorganise(connection -> copy(connection, summary, "true"));
+      reorganiser.checkRoomToCopy(summary);
+      reorganiser.reorganise(connection -> copy(connection, summary, "true"));
     }
   }
 
@@ -195,7 +198,7 @@ final class Purge {
     SideTable.WITH_RECORDS.forEach(table -> kept.put(table, "true"));
 
     for (Map.Entry<String, String> table : kept.entrySet()) {
-      store.checkRoomToCopy(table.getKey());
+      reorganiser.checkRoomToCopy(table.getKey());
       inWritersTurn(connection -> copy(connection, table.getKey(), table.getValue()));
     }
     // An erasure's own condition names the address.
@@ -237,7 +240,7 @@ final class Purge {
     return true;
   }
 
-  private void inWritersTurn(SiteStore.Reorganisation statements) throws StoreException {
+  private void inWritersTurn(Reorganiser.Reorganisation statements) throws StoreException {
     roomIsFreed = false;
     storage.exclusively(
         open -> {

@@ -59,6 +59,18 @@ final class ReopeningDatabase implements Closeable {
     this.pins = pins;
   }
 
+  void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
+    long free = folder.freeBytes();
+    // The second test takes a statement, which most batches can do without.
+    if (!limits.hasRoom(neededBytes, free, 0)
+        && !limits.hasRoom(neededBytes, free, current.database().reusableBytes())) {
+      throw new StoreException(
+          "The disk of %s is full (%d MB free): make room, or keep fewer logs."
+              .formatted(folder.database(), free >> 20),
+          null);
+    }
+  }
+
   /** Waits for no writer, unless the database has to be opened. */
   Open current() throws StoreException {
     Open known = open;

@@ -82,7 +82,7 @@ public final class Retention {
       }
     } catch (Purge.BytesRemainException e) {
       // The limit must not wait for work that may itself be waiting for room.
-      if (maxBytes.isPresent() && !store.isReadingHiddenRecords()) {
+      if (maxBytes.isPresent() && !store.reorganiser().isReadingHiddenRecords()) {
         fit(maxBytes.getAsLong());
       }
       throw e;
@@ -95,11 +95,11 @@ public final class Retention {
    * waits for the running questions, and makes new ones wait.
    */
   public boolean freeRoom() throws StoreException {
-    boolean isFreed = store.deleteHiddenRecords();
+    boolean isFreed = store.reorganiser().deleteHiddenRecords();
     // While a snapshot still shows those records, a pause would free nothing.
-    if (!isFreed && !store.isReadingHiddenRecords() && isWorthAPause()) {
+    if (!isFreed && !store.reorganiser().isReadingHiddenRecords() && isWorthAPause()) {
       checksInVain = 0;
-      isFreed = store.deleteHiddenRecordsInAPause();
+      isFreed = store.reorganiser().deleteHiddenRecordsInAPause();
     }
     if (isFreed) {
       checksInVain = 0;
@@ -116,7 +116,7 @@ public final class Retention {
 
   private boolean isWorthAPause() throws StoreException {
     return checksInVain
-            >= (store.hasWithdrawnRowsOnDisk()
+            >= (store.reorganiser().hasWithdrawnRowsOnDisk()
                 ? CHECKS_THAT_AN_ERASURE_WAITS
                 : CHECKS_WORTH_A_PAUSE)
         || (maxBytes.isPresent()
@@ -135,7 +135,7 @@ public final class Retention {
             cutoff.getAsLong(), present - ALWAYS_KEPT_MILLIS, head.times().newestMillis() + 1);
     if (head.oldestRecord().filter(oldest -> oldest < before).isPresent()) {
       store.withdraw(new Withdrawal.Before(before));
-      store.deleteHiddenRecords();
+      store.reorganiser().deleteHiddenRecords();
     }
   }
 

@@ -32,16 +32,13 @@ public final class SiteStore implements Closeable {
   /** Replaced blocklists stay for a while, so that the site can replay its contributions. */
   static final int KEPT_BLOCKLISTS = 24;
 
-  /** In bytes, for the sort's temporary files and for the new copy. */
-  private static final long ROOM_TO_MOVE_A_ROW = 200;
-
   private final StoreFolder folder;
   private final String site;
   private final StoreLimits limits;
   private final SiteNetworks networks;
   private final Pins pins;
   private final ReopeningDatabase storage;
-  private final Purge purge;
+  private final Reorganiser reorganiser;
   private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
   private final UnstoredGaps unstoredGaps;
 
@@ -60,7 +57,7 @@ public final class SiteStore implements Closeable {
     this.networks = networks;
     pins = new Pins(Head.empty(site));
     storage = new ReopeningDatabase(folder, site, limits, pins);
-    purge = new Purge(this, storage, pins);
+    reorganiser = new Reorganiser(this, storage, pins);
     unstoredGaps = new UnstoredGaps(folder.unstoredGaps());
   }
 
@@ -177,7 +174,7 @@ public final class SiteStore implements Closeable {
                 return earlier.get();
               }
               if (addsRows) {
-                checkRoom(open, 0);
+                storage.checkRoom(open, 0);
               }
               deleteReplacedBlocklists(open);
               Transaction transaction = new Transaction(open, head(), networks);
@@ -241,14 +238,12 @@ public final class SiteStore implements Closeable {
   }
 
   /** Appends a batch that is too large to pass row by row. It is stored whole or not at all. */
-  public synchronized void appendInBulk(BulkBatch batch) throws StoreException {
-    storage.exclusivelyOnce(
-        open -> {
-          checkRoom(open, 0);
-          Head after = batch.commit(open.database(), open.ledger(), head());
-          pins.publish(after);
-          return after;
-        });
+  public void appendInBulk(BulkBatch batch) throws StoreException {
+    reorganiser.appendInBulk(batch);
+  }
+
+  Reorganiser reorganiser() {
+    return reorganiser;
   }
 
   /** Opens the newest snapshot, without running a statement. The caller must close it. */
@@ -414,83 +409,6 @@ public final class SiteStore implements Closeable {
         });
   }
 
-  /** Frees the room of hidden records. False if a snapshot still reads some. */
-  synchronized boolean deleteHiddenRecords() throws StoreException {
-    return purge.run(false);
-  }
-
-  /** Whether an open snapshot has rows that the newest lacks. Returns at once. */
-  boolean isReadingHiddenRecords() {
-    return purge.isHeldUpByASnapshot();
-  }
-
-  /** Whether rows that the operator has withdrawn are still in the store's files. */
-  boolean hasWithdrawnRowsOnDisk() throws StoreException {
-    return storage.current().tombstones().upTo(Long.MAX_VALUE).stream()
-        .anyMatch(Tombstone::overwrites);
-  }
-
-  /**
-   * As {@link #deleteHiddenRecords}, for when readings overlap and leave no moment for that. New
-   * ones wait until the running ones have ended. Batches go on.
-   */
-  synchronized boolean deleteHiddenRecordsInAPause() throws StoreException {
-    return purge.run(true);
-  }
-
-  /** Statements that move rows without changing any snapshot. */
-  interface Reorganisation {
-    void run(Connection connection) throws SQLException;
-  }
-
-  /**
-   * Runs the statements in one transaction, beside batches and queries. Only the commit takes its
-   * turn among the batches. The store's monitor keeps other reorganisations and deletions away.
-   */
-  synchronized void reorganise(Reorganisation reorganisation) throws StoreException {
-    Database database = storage.current().database();
-    try {
-      Connection connection = database.readers().borrow();
-      try {
-        database.beginAndRun(connection, () -> reorganisation.run(connection));
-        storage.exclusivelyOnce(open -> commitMove(open, database, connection));
-      } finally {
-        database.readers().discard(connection);
-      }
-    } catch (SQLException e) {
-      throw storage.failure(e);
-    }
-  }
-
-  /** The same, if the disk has room to sort so many rows. */
-  void reorganise(long rows, Reorganisation reorganisation) throws StoreException {
-    storage.exclusively(
-        open -> {
-          checkRoom(open, rows * ROOM_TO_MOVE_A_ROW);
-          return true;
-        });
-    reorganise(reorganisation);
-  }
-
-  /** Throws unless the disk has room for a second copy of a table. */
-  void checkRoomToCopy(String table) throws StoreException {
-    storage.exclusively(
-        open -> {
-          checkRoom(open, TableSize.of(open.database().writer(), table).bytes());
-          return true;
-        });
-  }
-
-  private boolean commitMove(Open current, Database begunIn, Connection connection)
-      throws SQLException, StoreException {
-    if (!current.database().equals(begunIn)) {
-      throw new StoreException("The logs were opened anew meanwhile.", null);
-    }
-    begunIn.commit(connection);
-    purge.noteCheckpoint(begunIn.checkpoint());
-    return true;
-  }
-
   /** A short statement that only reads. */
   interface Lookup<T> {
     T run(Connection connection) throws SQLException;
@@ -546,18 +464,6 @@ public final class SiteStore implements Closeable {
   @Override
   public void close() {
     storage.close();
-  }
-
-  private void checkRoom(Open current, long neededBytes) throws SQLException, StoreException {
-    long free = folder.freeBytes();
-    // The second test takes a statement, which most batches can do without.
-    if (!limits.hasRoom(neededBytes, free, 0)
-        && !limits.hasRoom(neededBytes, free, current.database().reusableBytes())) {
-      throw new StoreException(
-          "The disk of %s is full (%d MB free): make room, or keep fewer logs."
-              .formatted(folder.database(), free >> 20),
-          null);
-    }
   }
 
   private void deleteReplacedBlocklists(Open current) throws SQLException {

@@ -34,7 +34,9 @@ class AddressDirectoryTest {
   @Test
   void segmentsOfAnEarlierReleaseAreReadUntilCompactionHasEnteredThem() throws IOException {
     try (SiteStore store = filled()) {
-      store.reorganise(connection -> Database.execute(connection, "DROP TABLE flows_addresses"));
+      store
+          .reorganiser()
+          .reorganise(connection -> Database.execute(connection, "DROP TABLE flows_addresses"));
     }
     try (SiteStore store = SiteStore.open(folder, "site")) {
       assertThat(hoursWith(store, "203.0.113.7/32")).containsExactly(0L, 1L, 2L, 3L);
@@ -47,12 +49,12 @@ class AddressDirectoryTest {
   void addressesLeaveItWithTheirRecords() throws IOException {
     try (SiteStore store = filled()) {
       store.withdraw(Withdrawal.ofAddress(IpAddress.parse("203.0.113.7")));
-      assertThat(store.deleteHiddenRecords()).isTrue();
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
       assertThat(hoursWith(store, "203.0.113.7/32")).isEmpty();
       assertThat(hoursWith(store, "192.0.2.1/32")).containsExactly(0L);
 
       store.retainFrom(START + HOUR / 2);
-      assertThat(store.deleteHiddenRecords()).isTrue();
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
       assertThat(hoursWith(store, "192.0.2.1/32")).isEmpty();
       assertThat(hoursWith(store, "192.0.2.2/32")).containsExactly(0L);
     }

@@ -90,15 +90,17 @@ class CompactionTest {
   @Test
   void aLateBatchThatArrivesDuringAStepIsNeitherLostNorDoubled() throws Exception {
     try (SiteStore store = filled(1)) {
-      store.reorganise(
-          ROWS,
-          connection -> {
-            Segments segments = new Segments(connection);
-            segments.createSummaries(Table.FLOWS);
-            segments.write(Table.FLOWS, 1, "FROM flows");
-            appendUnchecked(store, flows(HOUR + 7, 10));
-            Database.execute(connection, "DELETE FROM flows");
-          });
+      store
+          .reorganiser()
+          .reorganise(
+              ROWS,
+              connection -> {
+                Segments segments = new Segments(connection);
+                segments.createSummaries(Table.FLOWS);
+                segments.write(Table.FLOWS, 1, "FROM flows");
+                appendUnchecked(store, flows(HOUR + 7, 10));
+                Database.execute(connection, "DELETE FROM flows");
+              });
       assertThat(SampleRows.count(store, Table.FLOWS)).isEqualTo(ROWS + 10);
     }
   }
@@ -132,12 +134,12 @@ class CompactionTest {
       try (Snapshot before = store.pin()) {
         String all = content(before);
         store.retainFrom(3 * HOUR + 1_000);
-        assertThat(store.deleteHiddenRecords()).isFalse();
+        assertThat(store.reorganiser().deleteHiddenRecords()).isFalse();
         assertThat(content(before)).isEqualTo(all);
       }
       String hidden = content(store);
       assertThat(hidden).startsWith(6 * ROWS - 1_000 + " ");
-      assertThat(store.deleteHiddenRecords()).isTrue();
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
       assertThat(content(store)).isEqualTo(hidden);
       assertThat(number(store, "SELECT epoch_ms(min(last_ts)) FROM flows_by_source"))
           .isEqualTo(3 * HOUR + 1_000);

@@ -112,7 +112,7 @@ class DamagedStoreTest {
       store.append(flows(0, 10));
       if (underRetention) {
         store.retainFrom(5);
-        store.deleteHiddenRecords();
+        store.reorganiser().deleteHiddenRecords();
       }
       store.append(flows(10, 10).withKey("torn"));
       store.append(flows(0, 10));
@@ -125,7 +125,7 @@ class DamagedStoreTest {
       store.acceptLoss();
       assertThat(store.head().snapshot()).isNotEqualTo(withTheRows);
       assertThat(store.append(flows(10, 10).withKey("torn")).sequence()).isEqualTo(5);
-      store.deleteHiddenRecords();
+      store.reorganiser().deleteHiddenRecords();
     }
     try (SiteStore store = SiteStore.open(folder, "site")) {
       assertThat(store.hasLostLogs()).isFalse();
@@ -151,7 +151,7 @@ class DamagedStoreTest {
         if (round > 3 && random.nextBoolean()) {
           store.retainFrom(random.nextInt(round + 1) * hour + 50);
         }
-        store.deleteHiddenRecords();
+        store.reorganiser().deleteHiddenRecords();
         if (round % 3 == 0) {
           SampleRows.compact(store, 1);
           store.forgetBatchesBefore(random.nextInt(4 * round), Long.MAX_VALUE);
@@ -468,7 +468,7 @@ class DamagedStoreTest {
   }
 
   private static void change(SiteStore store, String sql) throws StoreException {
-    store.reorganise(0, connection -> Database.execute(connection, sql));
+    store.reorganiser().reorganise(0, connection -> Database.execute(connection, sql));
   }
 
   private static void overwrite(Path file, long position, byte[] bytes) throws IOException {

@@ -31,7 +31,7 @@ class HotCopyTest {
                 store.append(flows(batch * 1_000_000L, 100_000));
               }
               store.retainFrom(1_000_000);
-              store.deleteHiddenRecords();
+              store.reorganiser().deleteHiddenRecords();
             }
             Files.copy(content, copy.resolve(name));
           });
@@ -57,7 +57,7 @@ class HotCopyTest {
       HotCopy.Target stalled =
           (_, _) -> {
             store.retainFrom(5);
-            assertThat(store.deleteHiddenRecords()).as("makes a checkpoint").isTrue();
+            assertThat(store.reorganiser().deleteHiddenRecords()).as("makes a checkpoint").isTrue();
           };
 
       assertThatThrownBy(() -> HotCopy.take(folder, stalled)).hasMessageContaining("Try again");

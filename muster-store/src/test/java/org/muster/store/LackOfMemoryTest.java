@@ -42,16 +42,18 @@ class LackOfMemoryTest {
   @Test
   void aCommitThatFailsHalfwayLeavesNothingOfItself() throws Exception {
     try (SiteStore store = SiteStore.open(folder, "site")) {
-      store.reorganise(0, connection -> forManyTables(connection, "CREATE TABLE t%d (n INTEGER)"));
+      store
+          .reorganiser()
+          .reorganise(0, connection -> forManyTables(connection, "CREATE TABLE t%d (n INTEGER)"));
       // Something must be in the log, or a checkpoint would do nothing.
       store.append(flows(0, 1));
-      SiteStore.Reorganisation starved =
+      Reorganiser.Reorganisation starved =
           connection -> {
             forManyTables(connection, "INSERT INTO t%d VALUES (1)");
             leaveLeastMemory(store);
           };
 
-      assertThatThrownBy(() -> store.reorganise(0, starved))
+      assertThatThrownBy(() -> store.reorganiser().reorganise(0, starved))
           .hasMessageContaining("Failed to commit: could not allocate");
 
       try (Snapshot snapshot = store.pin()) {

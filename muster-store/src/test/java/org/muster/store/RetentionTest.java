@@ -233,7 +233,7 @@ class RetentionTest {
         store.append(SampleRows.blocklist(networks));
       }
       new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(2 << 20)).apply(DAY);
-      store.reorganise(0, _ -> {});
+      store.reorganiser().reorganise(0, _ -> {});
       new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(2 << 20)).apply(DAY);
       assertThat(count(store, Table.FLOWS)).isEqualTo(1_000);
     }
@@ -249,7 +249,7 @@ class RetentionTest {
               .limit(500)
               .map(position -> flows(1_000, 1).withBookmark(new Bookmark("file", position)))
               .toList());
-      store.reorganise(0, _ -> {});
+      store.reorganiser().reorganise(0, _ -> {});
       assertThat(store.onWriter(LogSizes::usedBytes)).isGreaterThan(2 << 20);
       new Retention(store, Retention.DEFAULT_AGE, OptionalLong.of(2 << 20)).apply(DAY);
       assertThat(count(store, Table.FLOWS)).isEqualTo(1_500);

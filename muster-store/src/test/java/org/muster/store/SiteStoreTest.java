@@ -152,7 +152,7 @@ class SiteStoreTest {
       store.append(blocklist());
       store.append(flows(10, 10));
       store.retainFrom(15);
-      store.deleteHiddenRecords();
+      store.reorganiser().deleteHiddenRecords();
       store.append(flows(20, 1));
 
       assertThat(old.covered().getSnapshot()).isEqualTo(receipt.snapshot());
@@ -161,7 +161,7 @@ class SiteStoreTest {
       assertThat(count(store, Table.FLOWS)).isEqualTo(6);
       assertThat(count(store, Table.BLOCKLIST)).isZero();
     }
-    store.deleteHiddenRecords();
+    store.reorganiser().deleteHiddenRecords();
     for (int newer = 1; newer < SiteStore.KEPT_BLOCKLISTS; newer++) {
       store.append(blocklist());
     }

@@ -60,7 +60,7 @@ class SnapshotTest {
       try (Snapshot query = store.pin()) {
         store.retainFrom(FLOWS / 2);
         try (Snapshot replay = store.pin(earlier).orElseThrow()) {
-          store.deleteHiddenRecords();
+          store.reorganiser().deleteHiddenRecords();
 
           assertThat(SampleRows.count(query, Table.FLOWS)).isEqualTo(2 * FLOWS);
           assertThat(SampleRows.count(replay, Table.FLOWS)).isEqualTo(FLOWS / 2);
@@ -76,9 +76,11 @@ class SnapshotTest {
       store.append(SampleRows.flows(0, FLOWS));
       store.retainFrom(FLOWS / 2);
       try (Snapshot snapshot = store.pin()) {
-        snapshot.read(_ -> assertThat(assertDoesNotThrow(store::deleteHiddenRecords)).isFalse());
+        snapshot.read(
+            _ ->
+                assertThat(assertDoesNotThrow(store.reorganiser()::deleteHiddenRecords)).isFalse());
       }
-      assertThat(store.deleteHiddenRecords()).isTrue();
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
     }
   }
 
@@ -111,7 +113,7 @@ class SnapshotTest {
       if (round % 40 == 39) {
         store.retainFrom((long) round * FLOWS / 2);
       }
-      store.deleteHiddenRecords();
+      store.reorganiser().deleteHiddenRecords();
     }
     return store;
   }

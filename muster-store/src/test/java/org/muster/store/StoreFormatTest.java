@@ -100,7 +100,7 @@ class StoreFormatTest {
     try (SiteStore store = SiteStore.open(folder, "site")) {
       assertThat(store.head().snapshot()).isEqualTo(last.snapshot());
       assertThat(store.withdraw(Withdrawal.ofBatches(List.of(1L))).withdrawnRows()).isEqualTo(10);
-      assertThat(store.deleteHiddenRecords()).isTrue();
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
     }
     try (SiteStore store = SiteStore.open(folder, "site")) {
       assertThat(count(store, Table.FLOWS)).isEqualTo(6);

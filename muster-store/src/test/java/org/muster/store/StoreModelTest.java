@@ -89,7 +89,7 @@ class StoreModelTest {
       }
     }
     crash();
-    assertThat(store.deleteHiddenRecords()).isTrue();
+    assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
     long inTables =
         store.read(
             reader ->
@@ -132,7 +132,7 @@ class StoreModelTest {
         held.removeIf(this::isExpired);
       }
       case 5, 6 -> SampleRows.compact(store, 1);
-      case 7, 8 -> store.deleteHiddenRecords();
+      case 7, 8 -> store.reorganiser().deleteHiddenRecords();
       case 9, 10 -> pinOrRelease();
       case 11 -> crash();
       case 12 -> settle();

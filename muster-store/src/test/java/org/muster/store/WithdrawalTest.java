@@ -96,7 +96,7 @@ class WithdrawalTest {
     assertThat(count(store, Table.BLOCKLIST)).isZero();
 
     withdraw(3);
-    assertThat(store.deleteHiddenRecords()).isTrue();
+    assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
     close();
     open();
     assertThat(store.hasLostLogs()).isFalse();
@@ -113,7 +113,7 @@ class WithdrawalTest {
     store.append(flows(0, 1));
     store.append(blocklist("12.0.0.0/8"));
     withdraw(2);
-    assertThat(store.deleteHiddenRecords()).isTrue();
+    assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
     store.forgetBatchesBefore(3, Long.MAX_VALUE);
 
     assertThatThrownBy(() -> withdraw(4)).hasMessageContaining("no longer kept");
@@ -157,23 +157,25 @@ class WithdrawalTest {
         .as("with the row groups that were only cut")
         .isLessThan(before * 2 / 3);
     assertThat(count(store, Table.FLOWS)).isBetween(30_000L, 100_000L);
-    assertThat(store.hasWithdrawnRowsOnDisk()).isTrue();
+    assertThat(store.reorganiser().hasWithdrawnRowsOnDisk()).isTrue();
     close();
     open();
-    assertThat(store.deleteHiddenRecords()).isTrue();
+    assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
   }
 
   @Test
   void overwritingThatAStopCutShortCostsNeitherRowsNorRoom() throws Exception {
     store.append(flows(0, 1_000_000));
     store.retainFrom(750_000);
-    assertThat(store.deleteHiddenRecords()).isTrue();
+    assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
     long limit = store.onWriter(LogSizes::inFile) * 3 / 2;
     withdraw(store.append(flows(1_000_000, 1)).sequence());
-    store.reorganise(
-        connection ->
-            Database.execute(
-                connection, "CREATE TABLE filler_0 AS SELECT hash(range) FROM range(1000000)"));
+    store
+        .reorganiser()
+        .reorganise(
+            connection ->
+                Database.execute(
+                    connection, "CREATE TABLE filler_0 AS SELECT hash(range) FROM range(1000000)"));
     assertThat(store.read(LogSizes::new).bytes()).isLessThan(limit);
     openOnAFullDisk();
 

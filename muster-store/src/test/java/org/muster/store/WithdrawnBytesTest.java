@@ -59,7 +59,7 @@ class WithdrawnBytesTest {
         compact(store, 1);
       }
       store.retainFrom(2);
-      assertThat(store.deleteHiddenRecords()).isTrue();
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
       assertThat(tracesOf(erased)).hasSize(3);
 
       assertThat(store.withdraw(Withdrawal.ofAddress(erased)).withdrawnRows()).isEqualTo(6);
@@ -67,15 +67,18 @@ class WithdrawnBytesTest {
         // A running question stops the work halfway.
         SiteStore busy = store;
         try (Snapshot question = busy.pin()) {
-          question.read(_ -> assertThatCode(busy::deleteHiddenRecords).doesNotThrowAnyException());
+          question.read(
+              _ ->
+                  assertThatCode(busy.reorganiser()::deleteHiddenRecords)
+                      .doesNotThrowAnyException());
         }
         store.close();
         store = SiteStore.open(folder, "site");
       }
-      assertThat(store.hasWithdrawnRowsOnDisk()).isTrue();
-      assertThat(store.deleteHiddenRecords()).isTrue();
+      assertThat(store.reorganiser().hasWithdrawnRowsOnDisk()).isTrue();
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
 
-      assertThat(store.hasWithdrawnRowsOnDisk()).isFalse();
+      assertThat(store.reorganiser().hasWithdrawnRowsOnDisk()).isFalse();
       assertThat(tracesOf(erased)).isEmpty();
       assertThat(tracesOf(kept)).isNotEmpty();
     } finally {
@@ -96,11 +99,11 @@ class WithdrawnBytesTest {
 
       try (Snapshot question = store.pin()) {
         store.withdraw(Withdrawal.ofBatches(List.of(sequence)));
-        assertThat(store.deleteHiddenRecords()).isFalse();
+        assertThat(store.reorganiser().deleteHiddenRecords()).isFalse();
         assertThat(count(question, Table.FIREWALL)).isEqualTo(100_000);
         assertThat(occurrences(values)).isGreaterThan(60_000);
       }
-      assertThat(store.deleteHiddenRecords()).isTrue();
+      assertThat(store.reorganiser().deleteHiddenRecords()).isTrue();
 
       assertThat(occurrences(values)).isZero();
       assertThat(count(store, Table.FIREWALL)).isEqualTo(40_000);
