@@ -54,31 +54,11 @@ public final class Importer implements RecordSink {
     void replaceBlocklist(byte[] csv, BlocklistNotes notes) throws IOException;
   }
 
-  private static final class Discarding implements RecordSink {
-    @Override
-    public void row(Row row) {}
-
-    @Override
-    public void remark(Remark remark) {}
-
-    @Override
-    public void runningTotal(RunningTotal total) {}
-
-    @Override
-    public void skipped() {}
-
-    @Override
-    public void malformed(String place, MalformedException problem) {}
-  }
-
   private final LogFormat format;
   private final Site site;
   private final Consumer<String> problems;
   private final LogFiles reader;
-
-  /** Reads NetFlow ahead of the reader, since a later record may show what earlier ones mean. */
-  private final LogFiles scout = new LogFiles(LogFormat.NETFLOW, new Discarding());
-
+  private final Lookahead lookahead;
   private final RecordTally tally = new RecordTally();
   private final ImportedBlocklist blocklist = new ImportedBlocklist();
   private final DifferingBatches differing = new DifferingBatches();
@@ -108,9 +88,7 @@ public final class Importer implements RecordSink {
   private ImportedLog lateRecords;
 
   private boolean late;
-  private TotalsBatch totals = new TotalsBatch();
-  private boolean hasTotals;
-  private int reportsWaiting;
+  private final ImportedTotals totals = new ImportedTotals(this::sendTotals);
   private String text = "";
   private int rowsOfText;
 
@@ -123,6 +101,7 @@ public final class Importer implements RecordSink {
     this.site = site;
     this.problems = problems;
     reader = new LogFiles(format, this);
+    lookahead = new Lookahead(format);
     about.setMayBeReworded(
         format == LogFormat.NFDUMP || (format.isTable() && format != LogFormat.AWS_VPC));
     log = new ImportedLog(about.build(), 0, this::send);
@@ -161,7 +140,7 @@ public final class Importer implements RecordSink {
   /** Says which router sent the raw NetFlow messages, which do not say so themselves. */
   public void nameExporter(IpAddress address) {
     reader.nameExporter(address.toString());
-    scout.nameExporter(address.toString());
+    lookahead.nameExporter(address.toString());
   }
 
   /** Returns the counts so far. They may be read while the import runs. */
@@ -241,7 +220,7 @@ public final class Importer implements RecordSink {
     log.finish(cut);
     supplements.finish(cut && rowsOfText > 0);
     lateRecords.finish(false);
-    sendTotals();
+    totals.flush();
     differing.finishFile();
   }
 
@@ -327,23 +306,12 @@ public final class Importer implements RecordSink {
 
   @Override
   public void runningTotal(RunningTotal total) {
-    hasTotals = true;
-    try {
-      if (totals.isFull()) {
-        sendTotals();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
     totals.add(total);
-    reportsWaiting++;
   }
 
   @Override
   public void span(FileSpan span) {
-    if (hasTotals) {
-      totals.add(span);
-    }
+    totals.add(span);
   }
 
   @Override
@@ -366,19 +334,13 @@ public final class Importer implements RecordSink {
       if (Files.isRegularFile(path)) {
         Compression.check(path);
       }
-      if (format == LogFormat.NETFLOW) {
-        readAhead(path, options, scout);
-        reader.learnRepliesFrom(scout);
-      }
+      lookahead.teachReplies(reader, path, options);
       log = newLog(format.kindOfLog(), formerRows(format.kindOfLog(), path, options));
       boolean replacesVerdicts = replacement != null && options.defaultAction() != null;
       supplements =
           newLog(SUPPLEMENTS, replacesVerdicts ? formerRows(SUPPLEMENTS, path, options) : 0);
       lateRecords = newLog(format.kindOfLog(), 0);
-      reader.read(
-          path,
-          file,
-          ImportedTimes.forFile(options, again -> reread(path, again, new Discarding())));
+      reader.read(path, file, ImportedTimes.forFile(options, again -> lookahead.read(path, again)));
     } catch (IOException | BadRowException e) {
       throw new IOException(
           "Cannot read %s to its end: %s. Mend it and import it again; no row will count twice."
@@ -391,7 +353,7 @@ public final class Importer implements RecordSink {
   private long formerRows(String kind, Path path, LineOptions options) {
     Optional<FormerLog> former =
         about.getDevice().isEmpty()
-            ? FormerImport.find(site, kind, sink -> reread(path, options, sink))
+            ? FormerImport.find(site, kind, sink -> lookahead.read(path, options, sink))
             : Optional.empty();
     long rows = former.map(FormerLog::storedRows).orElse(0L);
     if (replacement != null) {
@@ -401,23 +363,6 @@ public final class Importer implements RecordSink {
       changedRecords += former.filter(FormerLog::hasOtherTimes).isPresent() ? rows : 0;
     }
     return rows;
-  }
-
-  private void reread(Path path, LineOptions options, RecordSink sink) {
-    LogFiles again = new LogFiles(format, sink);
-    again.learnRepliesFrom(scout);
-    readAhead(path, options, again);
-  }
-
-  /** Parses a file ahead of its import, unless it is a pipe. */
-  private static void readAhead(Path path, LineOptions options, LogFiles parser) {
-    if (Files.isRegularFile(path)) {
-      try (InputStream in = Files.newInputStream(path)) {
-        parser.read(path, in, options);
-      } catch (IOException brokenFile) {
-        // The import meets the same fault, and reports it.
-      }
-    }
   }
 
   private ImportedLog present() {
@@ -441,21 +386,16 @@ public final class Importer implements RecordSink {
     }
   }
 
-  private void sendTotals() throws IOException {
-    if (!totals.isEmpty()) {
-      Admitted outcome =
-          send(
-              about
-                  .clone()
-                  .setLog(UUID.randomUUID().getLeastSignificantBits())
-                  .setTotals(totals.toBytes())
-                  .build());
-      if (replacement == null) {
-        tally.addAlreadyStored(
-            Math.max(0, reportsWaiting - outcome.getRows() - outcome.getHeldRecords()));
-      }
-      totals = new TotalsBatch();
-      reportsWaiting = 0;
+  private void sendTotals(TotalsBatch batch, int reports) throws IOException {
+    Admitted outcome =
+        send(
+            about
+                .clone()
+                .setLog(UUID.randomUUID().getLeastSignificantBits())
+                .setTotals(batch.toBytes())
+                .build());
+    if (replacement == null) {
+      tally.addAlreadyStored(Math.max(0, reports - outcome.getRows() - outcome.getHeldRecords()));
     }
   }
 
