@@ -48,6 +48,9 @@ final class TermsOptions {
       description = "Leave out, as stale, a site whose newest record is older.")
   private @Nullable Duration maxLag;
 
+  // Gives real addresses with no budget, also while the site is cut off. It is off because the rows
+  // are then of one site alone, and it needs a right of its own. Turn it on to investigate your own
+  // hosts. See journal/scopes.md.
   @Option(
       names = "--local",
       description =

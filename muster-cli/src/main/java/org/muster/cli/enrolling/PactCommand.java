@@ -108,6 +108,9 @@ public final class PactCommand {
   @Command(description = "Have a peer spread a signed record, such as an expulsion.")
   void publish(
       @Mixin PeerOptions peer,
+      // Saves waiting for a handover, which a hostile site can drag out. It is off because answers
+      // can be lost. Turn it on to expel a site that has been broken into. The gain was not
+      // measured. See journal/bugs/departing-sites-took-the-last-copies.md.
       @Option(
               names = "--skip-handover",
               description =

@@ -85,6 +85,9 @@ public final class SiteCommand {
   @Command(name = "accept-loss", description = "Be counted again after this site's disk lost logs.")
   void acceptLoss(
       @Mixin PeerOptions peer,
+      // Gets a site counted again that has lost its record of withdrawals. It is off because
+      // withdrawn rows would be back in answers. Turn it on once they have been withdrawn again.
+      // See journal/bugs/restore-brought-back-withdrawn-rows.md.
       @Option(
               names = "--withdrawals-too",
               description = "Go on although withdrawals or erasures were lost. Repeat them first.")

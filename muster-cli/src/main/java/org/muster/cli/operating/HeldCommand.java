@@ -32,6 +32,9 @@ public final class HeldCommand {
     @Option(names = "--cause", paramLabel = "<cause>", description = "Only those with this cause.")
     private @Nullable String cause;
 
+    // Saves a command for each source or cause. It is off because different doubts need different
+    // decisions. Turn it on once the list shows that one decision suits them all. See
+    // journal/lines-in-doubt.md.
     @Option(names = "--all", description = "Those of every source and cause.")
     boolean all;
 

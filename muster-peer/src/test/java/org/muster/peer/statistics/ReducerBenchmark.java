@@ -38,7 +38,7 @@ import org.muster.testkit.synthetic.LogDesign;
  *
  * <p>Arguments: the recording's folder, and a pattern for the shapes. {@code -Dhottest=true} takes
  * the largest block 64 times instead, which shows hot keys. It is off because it understates the
- * distinct keys. See journal/full-size-reducers.md.
+ * distinct keys. Turn it on to study skew. See journal/full-size-reducers.md.
  */
 public final class ReducerBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();

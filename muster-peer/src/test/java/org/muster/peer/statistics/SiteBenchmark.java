@@ -71,7 +71,8 @@ import org.muster.testkit.synthetic.SiteLogs;
  * pattern for the shapes to ask; and, in place of the hunt's shapes, a file of others. {@code
  * -Dseed} picks the questions, and {@code -Dgiant=true} plans them to spare the flooded site.
  * {@code -Deach=true} also prints each pass, with a hash of its rows by which two builds can be
- * compared. It is off because unpacking a flood's rows takes long.
+ * compared. It is off because unpacking a flood's rows takes long. See
+ * journal/grouping-by-ranges.md.
  */
 public final class SiteBenchmark {
   private static final int FULL_SIZE = 3000;
