@@ -39,6 +39,11 @@ final class Segment implements Page.Block {
   /** A scan by ranges seldom passes more in one step. */
   private static final int NEAR_FENCES = 63;
 
+  /** Ranges of sources should end at multiples of this, where a search remembers its result. */
+  static final int CODES_PER_LANDMARK = 1 << 13;
+
+  private static final int LANDMARKS = 1 << 9;
+
   /** It stores nothing, and so serves for any number of rows. */
   private static final NarrowVector ONES = ones();
 
@@ -52,10 +57,19 @@ final class Segment implements Page.Block {
   private final int size;
 
   /** The rows of a table without times are within every window. */
-  private final @Nullable Bounds times;
+  private final boolean hasTimes;
+
+  // Every scan reads these of every segment, so they are at hand.
+  private final long earliest;
+  private final long latest;
 
   /** The source of every so-manyth row, so that a search misses the cache only near its end. */
   private final int[] fences;
+
+  /**
+   * Where searches have ended. Codes change and threads race, so each is tested before it is used.
+   */
+  private final int[] landmarks;
 
   private final long bytes;
 
@@ -74,14 +88,17 @@ final class Segment implements Page.Block {
             (place, target, picks, count) ->
                 target.append(requireNonNull(combined[place]), picks, 0, count));
     size = combinations.ofRows().length;
-    times = format.time().map(place -> vectors[place].bounds()).orElse(null);
+    hasTimes = format.time().isPresent();
+    earliest = hasTimes ? bounds(format.time().orElseThrow()).least() : TimeWindow.ALWAYS;
+    latest = hasTimes ? bounds(format.time().orElseThrow()).greatest() : TimeWindow.ALWAYS;
     fences = new int[format.source().isPresent() ? Math.ceilDiv(size, ROWS_PER_FENCE) : 0];
     Arrays.setAll(
         fences,
         fence -> (int) vectors[format.source().orElseThrow()].value(fence * ROWS_PER_FENCE));
+    landmarks = new int[fences.length > NEAR_FENCES ? LANDMARKS : 0];
     bytes =
         size
-            + (long) Integer.BYTES * fences.length
+            + (long) Integer.BYTES * (fences.length + landmarks.length)
             + Arrays.stream(vectors).mapToLong(NarrowVector::bytes).sum()
             + Arrays.stream(combined).filter(Objects::nonNull).mapToLong(Vector::bytes).sum();
   }
@@ -95,8 +112,11 @@ final class Segment implements Page.Block {
     System.arraycopy(other.combined, 0, combined, 0, other.combined.length);
     combinations = other.combinations;
     size = other.size;
-    times = other.times;
+    hasTimes = other.hasTimes;
+    earliest = other.earliest;
+    latest = other.latest;
     fences = other.fences;
+    landmarks = other.landmarks;
     bytes = other.bytes;
   }
 
@@ -246,6 +266,21 @@ final class Segment implements Page.Block {
     if (fromRow == size || codes[(int) serials.value(fromRow)] >= code) {
       return fromRow;
     }
+    if (code % CODES_PER_LANDMARK != 0 || landmarks.length == 0) {
+      return searchAfter(fromRow, serials, codes, code);
+    }
+    int landmark = code / CODES_PER_LANDMARK % LANDMARKS;
+    int row = landmarks[landmark];
+    if (row <= fromRow
+        || codes[(int) serials.value(row - 1)] >= code
+        || (row < size && codes[(int) serials.value(row)] < code)) {
+      row = searchAfter(fromRow, serials, codes, code);
+      landmarks[landmark] = row;
+    }
+    return row;
+  }
+
+  private int searchAfter(int fromRow, NarrowVector serials, int[] codes, int code) {
     int next = fromRow / ROWS_PER_FENCE + 1;
     int near = Math.min(fences.length, next + NEAR_FENCES);
     int fence =
@@ -294,19 +329,19 @@ final class Segment implements Page.Block {
   }
 
   long earliest() {
-    return times == null ? TimeWindow.ALWAYS : times.least();
+    return earliest;
   }
 
   long latest() {
-    return times == null ? TimeWindow.ALWAYS : times.greatest();
+    return latest;
   }
 
   boolean overlaps(TimeWindow window) {
     return !window.isEmpty()
-        && (times == null || (window.from() <= times.greatest() && window.until() > times.least()));
+        && (!hasTimes || (window.from() <= latest && window.until() > earliest));
   }
 
   boolean isWithin(TimeWindow window) {
-    return times == null || (window.from() <= times.least() && window.until() > times.greatest());
+    return !hasTimes || (window.from() <= earliest && window.until() > latest);
   }
 }

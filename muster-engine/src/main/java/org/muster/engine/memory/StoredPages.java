@@ -2,7 +2,6 @@ package org.muster.engine.memory;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -25,6 +24,9 @@ import org.muster.engine.rows.ValueSet;
 final class StoredPages implements Pages {
   private record Bar(int place, ValueSet values) {}
 
+  private static final Comparator<Segment> OLDEST_FIRST =
+      (one, other) -> Long.compare(one.latest(), other.latest());
+
   private final CodedRows stored;
   private final RecentRows recent;
   private final Optional<Integer> sortedBy;
@@ -44,19 +46,14 @@ final class StoredPages implements Pages {
     TimeWindow window = source.windowOf(conditions);
     Optional<Pipeline.Selection> selection = source.selection();
     recent =
-        selection
-            .map(Pipeline.Selection::recent)
-            .or(() -> resources.recentRows(source.table(), window.from()))
-            .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
-    stored =
-        new CodedRows(
-            source,
-            recent::dictionaryOf,
-            Maps.toMap(source.codedTexts(), recent::textsOf),
-            resources);
+        selection.isPresent()
+            ? selection.get().recent()
+            : resources
+                .recentRows(source.table(), window.from())
+                .orElseThrow(() -> new Fallback(Fallback.Reason.ROWS_ON_DISK));
+    stored = new CodedRows(source, recent::dictionaryOf, recent::textsOf, resources);
     sortedBy = source.source();
     openScans(source, conditions, window, resources);
-    scans.sort(Comparator.comparingLong(scan -> scan.segment().latest()));
   }
 
   private void openScans(
@@ -64,6 +61,7 @@ final class StoredPages implements Pages {
     Optional<Pipeline.Selection> selection = source.selection();
     SegmentFilter filter = new SegmentFilter(stored, recent.format());
     List<Segment> segments = recent.segments(window, source.grain());
+    segments.sort(OLDEST_FIRST);
     StoredConditions translator = new StoredConditions(stored);
     List<StoredCondition> all = translator.of(conditions);
     // Tests of addresses come first, and are quick as it is.
@@ -143,7 +141,9 @@ final class StoredPages implements Pages {
           new SourceHistogram(
               Lists.transform(scans, SegmentScan::segment), sources.codesOfSerials());
     }
-    return Math.min(end, histogram.endOfRange(fromCode, mostRows));
+    end = Math.min(end, histogram.endOfRange(fromCode, mostRows));
+    int landmark = end - end % Segment.CODES_PER_LANDMARK;
+    return landmark > fromCode && end < sources.size() ? landmark : end;
   }
 
   /** The number of rows, for which all are tested. Once it is known, reading them cannot fail. */

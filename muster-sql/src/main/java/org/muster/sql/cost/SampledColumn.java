@@ -1,6 +1,5 @@
 package org.muster.sql.cost;
 
-import java.util.Arrays;
 import java.util.List;
 import org.muster.core.plan.Column;
 import org.muster.core.plan.Type;
@@ -72,16 +71,6 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
     return codes[codes.length == 1 ? 0 : row];
   }
 
-  int[] rowsThatAreTrue(int size) {
-    int[] rows = new int[size];
-    int found = 0;
-    for (int row = 0; row < size; row++) {
-      rows[found] = row;
-      found += at(row) == 1 ? 1 : 0;
-    }
-    return Arrays.copyOf(rows, found);
-  }
-
   boolean isConstant() {
     return codes.length == 1 && domain == 1;
   }
@@ -90,11 +79,7 @@ record SampledColumn(long[] codes, Meaning meaning, double novelty, double domai
     if (codes.length == 1) {
       return this;
     }
-    long[] picked = new long[rows.length];
-    for (int i = 0; i < rows.length; i++) {
-      picked[i] = codes[rows[i]];
-    }
-    return new SampledColumn(picked, meaning, novelty, domain);
+    return new SampledColumn(SampleKernels.pick(codes, rows), meaning, novelty, domain);
   }
 
   SampledColumn withDomain(double most) {
