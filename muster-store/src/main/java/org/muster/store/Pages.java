@@ -18,6 +18,9 @@ final class Pages {
   /** A list makes DuckDB probe each row of a row group, at four times the cost of a bitmap. */
   private static final int COST_OF_A_LIST = 4;
 
+  /** A longer list takes about as long to plan as it saves. */
+  private static final int MOST_IN_A_LIST = 32;
+
   /** An empty LIMIT clause, through which DuckDB moves no condition. */
   static final String BARRIER = " OFFSET 0";
 
@@ -37,10 +40,11 @@ final class Pages {
     }
     int allPages = (int) Math.ceilDiv(segment.rows(), ROWS);
     long rowGroups = pages.stream().map(page -> page / PAGES_PER_ROW_GROUP).distinct().count();
-    if (rowGroups * PAGES_PER_ROW_GROUP * COST_OF_A_LIST < allPages) {
+    if (pages.cardinality() <= MOST_IN_A_LIST && rowGroups * PAGES_PER_ROW_GROUP * COST_OF_A_LIST < allPages) {
+      // DuckDB makes a hash join of an IN, and keeps each one's table until the statement ends.
       return pages.stream()
           .mapToObj(Integer::toString)
-          .collect(joining(", ", where + "page IN (", "))"));
+          .collect(joining(" OR page = ", where + "page = ", ")"));
     }
     byte[] bitmap = new byte[Math.ceilDiv(allPages, Byte.SIZE)];
     pages.stream().forEach(page -> bitmap[page / 8] |= (byte) (0x80 >> (page % 8)));
