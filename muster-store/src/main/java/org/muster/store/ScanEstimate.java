@@ -47,6 +47,10 @@ public final class ScanEstimate {
         .forEach((hour, rows) -> add(hour, rows / divisor));
   }
 
+  public long records() {
+    return recordsByHour.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /**
    * Cuts all of time into periods that each hold about so much of the work, or an hour's. Empty if
    * the whole is no more than that.

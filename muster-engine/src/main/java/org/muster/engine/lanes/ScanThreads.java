@@ -63,6 +63,11 @@ public final class ScanThreads implements AutoCloseable {
     return rowsPerSlice;
   }
 
+  /** The size that gives each thread a part of a long scan of so many rows. */
+  public long rowsPerSliceOf(long rows) {
+    return Math.min(rowsPerSlice, rows / threads);
+  }
+
   /**
    * Returns when every slice has run, and charges their processor time to the calling job. If one
    * fails or the job is interrupted, the others are stopped, and this throws once none is running.

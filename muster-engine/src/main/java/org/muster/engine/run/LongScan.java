@@ -90,7 +90,7 @@ record LongScan(SiteData site, Workspace workspace, Inputs inputs, ScanEstimate 
     try {
       site.scanThreads()
           .runAll(
-              work.slices(site.scanThreads().rowsPerSlice()).stream()
+              work.slices(site.scanThreads().rowsPerSliceOf(work.records())).stream()
                   .<ScanThreads.Slice>map(each -> () -> scan(target, each))
                   .toList());
     } catch (TooManyRows e) {
