@@ -79,3 +79,11 @@ or a digit and has no separator, which was half of its time. These are single ru
 | `COPY` and `read_csv` | 1.89 to 1.91 | 0.70 to 0.81 | 1.20, 0.40 |
 
 The client's own time fell by a third too, so much of the first three gains is the machine's. By default psycopg 3 alone takes 1.0 to 1.8 s, so no server could meet the aim with it.
+
+The same rows were then read in turn from a peer with the options that ship, and from PostgreSQL, on three cores of a busy machine. These are four tries after a first, which took the peer 1.5 to 2.6 s.
+
+| seconds to a data frame | Muster | of which the client's CPU | PostgreSQL |
+| --- | --- | --- | --- |
+| psycopg 2 | 0.96 to 1.16 | 0.61 to 0.80 | 0.71 to 0.87 |
+| psycopg 3, with addresses as text | 0.89 to 0.92 | 0.52 to 0.62 | 0.80 to 1.37 |
+| psycopg 3 | 1.67 to 1.87 | 1.31 to 1.45 | 1.47 to 2.29 |

@@ -50,6 +50,18 @@ The latest records were slow because the whole week was read and then sorted. `L
 **Wrong guess:** that the `OR` of the two ends defeated the index. The quiet host as a destination alone took as long. All of its week, with every column, still takes 5.6 s:
 it has a record in one vector of eight, and so in every row group. Only a second copy of the logs, in the order of the inside address, would bring that under a second.
 
+Timing it again on a new week found [a look-up that ran out of memory](bugs/look-up-built-a-table-for-each-hour.md). It also showed that a week's look-up made only two slices, of unequal sizes.
+`LongScan` now cuts one for each thread. With two threads, the builds ran in turn. Each figure is the median of three tries, in seconds, and the rows were equal.
+
+| by port | before | after |
+| --- | --- | --- |
+| outside, all week | 0.29, 0.25, 0.30 | 0.24, 0.25, 0.21 |
+| own, quiet | 1.38, 1.09, 0.99 | 1.03, 0.94, 0.78 |
+| own, with 16 million flows | 3.03, 2.97, 3.31 | 2.57, 2.91, 2.47 |
+
+With three threads the quiet host took 0.77 to 0.86 s. All its records took 4.5 and 6.0 s, and 17.6 s at the first try, so **the aim of one second is still missed** for those, and for a busy own host by port.
+They are read on one thread. Slices could give a third of that at best, and were not built.
+
 ## Some sites
 
 | option | verdict |
@@ -88,3 +100,19 @@ No parameter left its string. Two faults were mended:
 
 - JSON numbers became untyped strings, so `$1 > $2` held for 9 and 10. They now keep their type.
 - Half of a surrogate pair moved the places from which the parser reads type names, and the value came back as `?`. The places now hold, and such a parameter is refused.
+
+## A second attempt
+
+Another tester used twelve real peers with the default policy, and only their clients' ports.
+
+| attempt | result |
+| --- | --- |
+| Page out one site's records by three kinds of scope, twelve questions at a time | 7,000 of the 8,000 allowed, for each of four askers |
+| Be root or reducer by asking only the victim, or the victim and oneself | The victim held both roles in all twelve tries |
+| Three grants of two; a grant that is revoked and given again; one at the asker's own site | 8,000 more in all |
+| Without the right `local`: its pages, a saved or standing local question, the history, a join with a manifest or the catalogue, a cursor after revocation | Nothing |
+| A grant for `--sites ,` and a kind, and `SET muster.sites = ','` | The empty list counted as none, which widened both. They are now refused |
+| Use up one site's `statistics_bytes` with questions for it alone, and ask for widespread totals before and after | **That site's own totals for 200 addresses, in 6 s** |
+
+The last is the subtraction that scoped questions are charged in full to prevent. Any absence allows it, such as a restart, and a site cannot know when it contributes that it will be missing later.
+Only charging all widespread totals in full would end it, and that budget is what keeps the flagship cheap. It stays within the budget for statistics, and the manual now says so.
