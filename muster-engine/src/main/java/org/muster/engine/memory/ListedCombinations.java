@@ -1,6 +1,5 @@
 package org.muster.engine.memory;
 
-import com.google.common.primitives.Bytes;
 import org.muster.engine.rows.Picks;
 
 /** A test by the row's combination. The table has a one for each that passes. */
@@ -20,6 +19,10 @@ record ListedCombinations(byte[] ofRows, byte[] table) implements Picks.Test {
   }
 
   Picks.Test simplified() {
-    return !Bytes.contains(table, (byte) 0) ? ALL : !Bytes.contains(table, (byte) 1) ? NONE : this;
+    int passing = 0;
+    for (byte truth : table) {
+      passing += truth;
+    }
+    return passing == table.length ? ALL : passing == 0 ? NONE : this;
   }
 }

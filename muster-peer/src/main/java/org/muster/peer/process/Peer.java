@@ -3,6 +3,7 @@ package org.muster.peer.process;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.nio.file.Path;
 import java.util.List;
@@ -105,6 +106,7 @@ final class Peer implements Closeable {
       ClientServices.checkPorts(configuration);
       ProtocolStack stack = protocol(identity, transport, policy(identity, ledger));
       stack.keepReceiptsWith(ledger::sealed);
+      stack.noteUptime(ManagementFactory.getRuntimeMXBean().getUptime());
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       StatisticsCache statistics =
           closer.register(
