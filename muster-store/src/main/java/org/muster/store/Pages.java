@@ -40,7 +40,8 @@ final class Pages {
     }
     int allPages = (int) Math.ceilDiv(segment.rows(), ROWS);
     long rowGroups = pages.stream().map(page -> page / PAGES_PER_ROW_GROUP).distinct().count();
-    if (pages.cardinality() <= MOST_IN_A_LIST && rowGroups * PAGES_PER_ROW_GROUP * COST_OF_A_LIST < allPages) {
+    if (pages.cardinality() <= MOST_IN_A_LIST
+        && rowGroups * PAGES_PER_ROW_GROUP * COST_OF_A_LIST < allPages) {
       // DuckDB makes a hash join of an IN, and keeps each one's table until the statement ends.
       return pages.stream()
           .mapToObj(Integer::toString)

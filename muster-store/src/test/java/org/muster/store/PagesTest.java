@@ -33,7 +33,8 @@ class PagesTest {
           connection,
           "CREATE TABLE flows_1 AS SELECT range::INTEGER AS page FROM range(" + PAGES + ")");
       assertThat(Database.number(connection, "SELECT sum(page + 1)::BIGINT FROM (" + week + ")"))
-          .hasValue(SCANS_FOR_BOTH_SIDES_OF_A_WEEK * (wanted.stream().asLongStream().sum() + count));
+          .hasValue(
+              SCANS_FOR_BOTH_SIDES_OF_A_WEEK * (wanted.stream().asLongStream().sum() + count));
     }
   }
 }
