@@ -55,7 +55,7 @@ final class LogSizes {
       }
     }
     long sideBytes = 0;
-    for (SideTable table : SideTable.ALL) {
+    for (SideTable table : SideTables.ALL) {
       sideBytes += TableSize.of(connection, table.name()).bytes();
     }
     fixedBytes =

@@ -113,7 +113,7 @@ final class Purge {
                   "DELETE FROM %s WHERE ts < %s"
                       .formatted(Schema.name(table), StoredTables.timestamp(mark)));
             }
-            for (SideTable table : SideTable.ALL) {
+            for (SideTable table : SideTables.ALL) {
               table.dropBefore(connection, mark);
             }
           });
@@ -195,7 +195,7 @@ final class Purge {
         "batch NOT IN (SELECT sequence FROM ledger WHERE withdrawn_by <= %d)"
             .formatted(lastWithdrawal));
     kept.put(HeldArea.TABLE, "true");
-    SideTable.WITH_RECORDS.forEach(table -> kept.put(table, "true"));
+    SideTables.WITH_RECORDS.forEach(table -> kept.put(table, "true"));
 
     for (Map.Entry<String, String> table : kept.entrySet()) {
       reorganiser.checkRoomToCopy(table.getKey());

@@ -10,25 +10,6 @@ import org.muster.core.schema.IpAddress;
  * follows them when they go.
  */
 interface SideTable {
-  ImmutableList<SideTable> ALL =
-      ImmutableList.of(
-          new Gaps(),
-          new WithdrawalIds(),
-          new TotalsTable.Upkeep(),
-          RecordHashes.TABLE,
-          ShippedHashes.TABLE,
-          new TimeSettingsTable(),
-          SharedBatches.TABLE,
-          ImportedReports.TABLE,
-          CutLines.TABLE,
-          new FormerListDoubts());
-
-  /**
-   * Only these may have records' text or addresses. A {@link Purge} copies them while batches wait,
-   * so they must be small.
-   */
-  ImmutableList<String> WITH_RECORDS = ImmutableList.of("cut_lines", "former_list_doubts");
-
   String name();
 
   /** As in CREATE TABLE. A store that lacks the table gets it when it is opened. */

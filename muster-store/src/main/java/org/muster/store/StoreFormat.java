@@ -41,7 +41,7 @@ final class StoreFormat {
             .toList();
     if (format == CURRENT
         && withoutDirectory.isEmpty()
-        && SideTable.ALL.stream().map(SideTable::name).allMatch(tables::contains)) {
+        && SideTables.ALL.stream().map(SideTable::name).allMatch(tables::contains)) {
       return;
     }
     LOG.info("Upgrading the logs to format {}", CURRENT);
@@ -94,7 +94,7 @@ final class StoreFormat {
   }
 
   private static void addSideTables(Database database) throws SQLException {
-    for (SideTable table : SideTable.ALL) {
+    for (SideTable table : SideTables.ALL) {
       database.execute(
           "CREATE TABLE IF NOT EXISTS %s (%s)".formatted(table.name(), table.columns()));
     }

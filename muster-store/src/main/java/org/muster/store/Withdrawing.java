@@ -142,7 +142,7 @@ final class Withdrawing {
       restoreEarlierBlocklist();
     }
     heldRecords += new HeldArea(connection).drop(Filter.where("batch" + listed));
-    for (SideTable table : SideTable.ALL) {
+    for (SideTable table : SideTables.ALL) {
       if (!spared.contains(table)) {
         table.withdrawBatches(connection, "batch" + listed);
       }
@@ -203,7 +203,7 @@ final class Withdrawing {
         new Restriction(Period.ALWAYS, either),
         true);
     heldRecords = new HeldArea(connection).drop(Filter.naming(address));
-    for (SideTable table : SideTable.ALL) {
+    for (SideTable table : SideTables.ALL) {
       table.eraseAddress(connection, address);
     }
     return Kind.ERASURE;
@@ -213,7 +213,7 @@ final class Withdrawing {
     Period earlier = new Period(Long.MIN_VALUE, millis * 1000);
     hide(earlier.condition(), new Restriction(earlier, null), false);
     completeFromMillis = Math.max(completeFromMillis, millis);
-    for (SideTable table : SideTable.ALL) {
+    for (SideTable table : SideTables.ALL) {
       table.dropBefore(connection, millis);
     }
     return Kind.SIZE_LIMIT;
