@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import com.google.common.collect.ImmutableList;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.muster.core.schema.IpAddress;

@@ -1,9 +1,6 @@
 package org.muster.store;
 
 import com.google.common.collect.ImmutableList;
-import java.sql.Connection;
-import java.sql.SQLException;
-import org.muster.core.schema.IpAddress;
 
 /** Lists the side tables. In their interface, this would be initialised in a cycle with them. */
 final class SideTables {
@@ -24,7 +21,8 @@ final class SideTables {
    * Only these may have records' text or addresses. A {@link Purge} copies them while batches wait,
    * so they must be small.
    */
-  static final ImmutableList<String> WITH_RECORDS = ImmutableList.of("cut_lines", "former_list_doubts");
+  static final ImmutableList<String> WITH_RECORDS =
+      ImmutableList.of("cut_lines", "former_list_doubts");
 
   private SideTables() {}
 }
