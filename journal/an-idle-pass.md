@@ -3,7 +3,7 @@
 ## The problem
 
 At 3,000 full-size sites on 125 machines (a759bf5aa), the median look-up took 2.6 s without churn and 3.7 s with it. Its stages take under 10 ms.
-In the simulator it takes 1.2 and 2.1 s. **The changes below remove only a part of that, and none has been run on real machines.**
+In the simulator it takes 1.2 and 2.1 s. **The changes below remove only a part of that.** With the first three (71595edc), traced look-ups on those machines took 2.0 to 3.7 s, and 2.5 at the median. The fourth has not been run there.
 
 ## Where the time goes
 
@@ -34,6 +34,20 @@ So the slowest of 3,000 sites is the largest item. In the first look-up that was
 
 Two costs were not measured. A flooded site whose partner is away now holds roles until it is half a second behind. And trains are shorter when a quarter of the questions are look-ups.
 
+## Batching that kept itself running
+
+Trains and coalescing began when the pact's queries took 2 s and 0.75 s, which in 72 sites is a sign of load. At 3,000 it is the idle wait, to which they then added. A pact of over 333 members now discounts 2 s.
+A saturated machine still batches, and so does the whole pact in a surge.
+
+Two small real pacts ran the hunt at 7 questions a second for 30 s, at 0.3 of the size, with the usual wait fixed at 2.5 s or at none. Every site there holds roles.
+
+| with batching, then without | look-ups' p50, s | all but heavy, p50 | CPU ms at a site for an answer |
+| --- | --- | --- | --- |
+| six sites each, side by side | 0.92, 0.66 | 1.15, 0.76 | 32.5, 37.7 |
+| eight sites, in turn, on a noisy machine | 0.92, 0.73 | 1.14, 0.86 | 35.8, 47.8 |
+
+So a pass gains 0.2 to 0.4 s, **for a sixth to a third more CPU**. The real machines were about a third idle in the steady phase, whose goal is a wait. Renewals stay relaxed, so that no more sites are suspected.
+
 ## What was taken back
 
 Dialling the coordinator while the query runs (98c208dfd) had been [tried before](spreading-answers.md), on a mixed load. For look-ups it takes the p90 from 1,785 to 1,361 ms, and with churn from 2,643 to 2,329. The mean gains 70 to 130.
@@ -49,6 +63,7 @@ With it, one case of `SlowestSiteTest` covers 99.875% where 99.9 is required. It
 
 ## What is left
 
-- **False suspicions.** In the steady phase, about 650 of 1,400 failovers of aggregators and reducers left a peer for which no fault was logged. Each reducer's makes all 64 aggregators push again.
+- **False suspicions.** In the steady phase, about 650 of 1,400 failovers of aggregators and reducers left a peer for which no fault was logged. They are as frequent as before, but [cost less](cold-sites.md#a-replaced-reducer).
 - While trains run, the first renewal comes after 1 s, so a stalled site is noticed about 0.6 s later. Probing sooner would also suspect more healthy sites, which the root may then leave out.
+- At 71595edc a look-up whose slowest site took 0.6 s still took 2.1 s, against 1.2 simulated. Batching and packing explain about half of the difference. `event=slow_pass` now gives the root's part of a slow pass.
 - `ManifestColumns` is not [compiled ahead](compiling-ahead.md) in full, since the recorded pact's manifests are too short to be rearranged. That is about 30 ms.
