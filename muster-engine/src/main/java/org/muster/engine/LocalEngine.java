@@ -188,6 +188,11 @@ public final class LocalEngine implements Engine {
   }
 
   @Override
+  public int idlePercent() {
+    return workers.idlePercent();
+  }
+
+  @Override
   public int slowdownPercent() {
     return workers.slowdownPercent();
   }

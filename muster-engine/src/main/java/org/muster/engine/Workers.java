@@ -1,6 +1,7 @@
 package org.muster.engine;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -13,11 +14,14 @@ import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.memory.PeerMemory;
+import org.muster.core.query.LookUps;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
+import org.muster.core.runtime.Scope;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.IdleShare;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
@@ -49,6 +53,11 @@ public final class Workers implements AutoCloseable {
   private final Path spillDirectory;
   private final Spool spool;
   private final Lanes lanes;
+
+  /** In the lanes a look-up would wait for the scans that are running, here and at other peers. */
+  private final Lanes express = Lanes.express("look-up", 2, MAX_WAITING);
+
+  private final IdleShare idleShare = new IdleShare();
   private final ScanThreads scanThreads;
 
   /** The most recently used is first, since it is the likeliest to have a statement prepared. */
@@ -85,7 +94,27 @@ public final class Workers implements AutoCloseable {
   }
 
   Cancellable submit(Query query, Work work) {
-    return lanes.submit(
+    if (!LookUps.isLookUp(query.getPlan())) {
+      return submit(lanes, query, work, work::shed);
+    }
+    Scope handedOver = new Scope();
+    Runnable handOver =
+        () -> {
+          synchronized (handedOver) {
+            handedOver.add(submit(lanes, query, work, work::shed));
+          }
+        };
+    Cancellable first = submit(express, query, work, handOver);
+    return () -> {
+      first.cancel();
+      synchronized (handedOver) {
+        handedOver.cancel();
+      }
+    };
+  }
+
+  private Cancellable submit(Lanes pool, Query query, Work work, Runnable ifShed) {
+    return pool.submit(
         Precedence.of(query),
         query.getKey(),
         new Lanes.Work() {
@@ -107,7 +136,7 @@ public final class Workers implements AutoCloseable {
 
           @Override
           public void shed() {
-            work.shed();
+            ifShed.run();
           }
 
           @Override
@@ -141,13 +170,17 @@ public final class Workers implements AutoCloseable {
     return lanes.processorWaitMillis();
   }
 
+  int idlePercent() {
+    return idleShare.percent();
+  }
+
   int slowdownPercent() {
     return lanes.slowdownPercent();
   }
 
   /** See {@link Lanes#longestStuck}. */
   public Duration longestStuck() {
-    return lanes.longestStuck();
+    return Comparators.max(lanes.longestStuck(), express.longestStuck());
   }
 
   /** Frees the memory that has not been used for a while. Call it about twice a minute. */
@@ -162,6 +195,7 @@ public final class Workers implements AutoCloseable {
 
   @Override
   public void close() {
+    express.close();
     lanes.close();
     scanThreads.close();
     synchronized (this) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.muster.engine.lanes.Cores;
 
 /** Divides this machine into smaller ones of differing speed. With none, it stays undivided. */
 public final class EmulatedMachines {

@@ -90,6 +90,11 @@ public abstract class ForwardingEngine implements Engine {
   }
 
   @Override
+  public int idlePercent() {
+    return engine.idlePercent();
+  }
+
+  @Override
   public int slowdownPercent() {
     return engine.slowdownPercent();
   }

@@ -16,7 +16,14 @@ public record Machine(List<ModelSite> sites, int cores, double speed) {
 
   /** How many times as long a job takes that starts now. */
   double slowdown() {
-    double running = 1 + sites.stream().filter(ModelSite::isComputing).count();
-    return Math.max(1, running / cores) / speed;
+    return Math.max(1, (1.0 + running()) / cores) / speed;
+  }
+
+  int idlePercent() {
+    return 100 * Math.max(0, cores - running()) / cores;
+  }
+
+  private int running() {
+    return (int) sites.stream().filter(ModelSite::isComputing).count();
   }
 }

@@ -169,6 +169,11 @@ public final class ModelEngine implements Engine {
   }
 
   @Override
+  public int idlePercent() {
+    return site.idlePercent();
+  }
+
+  @Override
   public int slowdownPercent() {
     return site.slowdownPercent();
   }

@@ -171,6 +171,10 @@ public final class ModelSite implements OwnBatches {
     return Math.round(millis * (machine.slowdown() - 1));
   }
 
+  int idlePercent() {
+    return machine.idlePercent();
+  }
+
   int slowdownPercent() {
     return (int) (100 * (meanSlowdown - 1));
   }

@@ -30,7 +30,7 @@ final class Horizon {
   /** Whether those before that place will have ended in a few seconds. */
   boolean includes(long place) {
     return !isOnlyForLookUps()
-        && pact.ahead(place) <= Math.max(LEAST_QUERIES, pact.count(LoadReport::getRecentEnds));
+        && pact.ahead(place) <= Math.max(LEAST_QUERIES, pact.recentRate() * RECENT_MILLIS);
   }
 
   /** Whether far more look-ups than usual have just come, which need all the processors. */

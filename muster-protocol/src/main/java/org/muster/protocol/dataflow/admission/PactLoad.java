@@ -90,6 +90,13 @@ final class PactLoad {
     return count(LoadReport::getServed) / PERIOD_MILLIS;
   }
 
+  /** About the same, over the last few seconds alone. */
+  double recentRate() {
+    double served = count(LoadReport::getServed);
+    double share = served / Math.max(1, served + count(LoadReport::getLookUpsServed));
+    return share * count(LoadReport::getRecentEnds) / RECENT_MILLIS;
+  }
+
   /** The lower median among this peer and those that it hears. */
   long median(ToLongFunction<LoadReport> measure) {
     long[] values =

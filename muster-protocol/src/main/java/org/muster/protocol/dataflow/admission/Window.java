@@ -103,7 +103,7 @@ final class Window {
     if (!spell.isOn()) {
       trusted = 0;
       credit = INITIAL_CREDIT;
-    } else if (areMany(pact.count(LoadReport::getMissed)) || loop.now() < floodedUntil) {
+    } else if (willMissAgain(length) || loop.now() < floodedUntil) {
       trusted = 0;
       credit = leastCredit;
     } else if (spell.isMeasured()) {
@@ -170,6 +170,13 @@ final class Window {
     } else if (!spell.isOn() || spell.rate() > ERROR * ERROR * rateInFlood) {
       floodedUntil = Long.MIN_VALUE;
     }
+  }
+
+  /** A burst's last questions may have missed, although the pact has since caught up. */
+  private boolean willMissAgain(double length) {
+    return areMany(pact.count(LoadReport::getMissed))
+        && (trusted == 0
+            || length > Math.max(spell.rate(), pact.recentRate()) * MOST_SHARE * USUAL_MILLIS);
   }
 
   private boolean areMany(double misses) {

@@ -142,7 +142,10 @@ public final class Contributor {
     boolean mayWorkAhead =
         context.engine().processorWaitMillis() < CONTENDED_MILLIS
             || queue.backlogMillis() > Pacing.GAP_MILLIS;
-    return mayWorkAhead ? Pacing.EARLY_IN_A_GAP : Pacing.LEAST_IN_A_GAP;
+    return mayWorkAhead
+        ? Pacing.EARLY_IN_A_GAP
+        : Math.min(
+            Pacing.EARLY_IN_A_GAP, context.engine().idlePercent() / Pacing.IDLE_PERCENT_FOR_ONE);
   }
 
   private void open(

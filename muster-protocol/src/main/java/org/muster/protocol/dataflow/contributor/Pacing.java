@@ -27,10 +27,10 @@ final class Pacing {
   static final int EARLY_IN_A_GAP = 12;
 
   /**
-   * So many are on a contended machine. With none, the pact could finish only one horizon of
-   * queries in each query's wait, however little of that wait is work.
+   * On a contended machine, one is for each such part of it that is idle. With none, the pact could
+   * finish only one horizon of queries in each query's wait, however little of that wait is work.
    */
-  static final int LEAST_IN_A_GAP = 3;
+  static final int IDLE_PERCENT_FOR_ONE = 6;
 
   /** Requests that wait are in no account of memory, so any beyond this much do not wait. */
   static final int MOST_BYTES = 4 << 20;

@@ -98,7 +98,12 @@ public interface Engine {
     return 0;
   }
 
-  /** By how much those waits have lengthened the work, over a longer time. */
+  /** How much of the time the machine's processors have just had nothing to do. */
+  default int idlePercent() {
+    return 0;
+  }
+
+  /** By how much waits for a processor have lengthened the work, over a longer time. */
   default int slowdownPercent() {
     return 0;
   }

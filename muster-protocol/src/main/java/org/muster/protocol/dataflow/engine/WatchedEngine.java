@@ -132,6 +132,11 @@ public final class WatchedEngine implements Engine {
   }
 
   @Override
+  public int idlePercent() {
+    return engine.idlePercent();
+  }
+
+  @Override
   public int slowdownPercent() {
     return engine.slowdownPercent();
   }

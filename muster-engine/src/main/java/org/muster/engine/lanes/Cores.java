@@ -1,4 +1,4 @@
-package org.muster.lab.emulation;
+package org.muster.engine.lanes;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -31,11 +31,12 @@ public final class Cores {
   }
 
   /** How long these cores have had nothing to run since the machine started, in all. */
-  static double idleSeconds(List<Integer> cores) throws IOException {
+  public static double idleSeconds(List<Integer> cores) throws IOException {
     List<String> names = cores.stream().map(core -> "cpu" + core).toList();
     return Files.readAllLines(Path.of("/proc/stat")).stream()
+            .takeWhile(line -> line.startsWith("cpu"))
+            .filter(line -> names.contains(line.substring(0, line.indexOf(' '))))
             .map(Splitter.on(' ')::splitToList)
-            .filter(fields -> names.contains(fields.getFirst()))
             .mapToLong(
                 fields ->
                     Long.parseLong(fields.get(IDLE_FIELD))
