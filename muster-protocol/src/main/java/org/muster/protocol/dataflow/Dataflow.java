@@ -135,13 +135,12 @@ public final class Dataflow {
    * Whether a question must be planned to tell if it is turned away, since a look-up would not be.
    */
   public boolean takesOnlyLookUps(long remainingMillis) {
-    return !context.admission().hasRoom(remainingMillis) && context.admission().hasRoomForALookUp();
+    return context.admission().favoursLookUps(remainingMillis);
   }
 
   /** The outcome of a question for which the pact has no time. */
   public Optional<Outcome> turnAway(long remainingMillis, boolean isLookUp) {
-    if (context.admission().hasRoom(remainingMillis)
-        || (isLookUp && context.admission().hasRoomForALookUp())) {
+    if (context.admission().admits(remainingMillis, isLookUp)) {
       return Optional.empty();
     }
     context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import org.muster.core.query.LookUps;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -39,8 +40,8 @@ public final class Admission {
   private static final double BUSY_SHARE = 0.1;
 
   /**
-   * So it is with this many open queries. The sites that are behind may hold no roles, and go
-   * unheard.
+   * So it is with this many queries open or just turned away. The sites that are behind may hold no
+   * roles, and go unheard.
    */
   private static final int BUSY_QUERIES = 140;
 
@@ -76,6 +77,8 @@ public final class Admission {
   private final PactLoad pact;
   private final Window window;
   private final Horizon horizon;
+  private final Throttle lookUps;
+  private final Throttle others;
   private LongSupplier storingMillis = () -> 0;
   private LoadReport report = LoadReport.getDefaultInstance();
   private Cancellable reminder = Cancellable.NOTHING;
@@ -94,6 +97,8 @@ public final class Admission {
     this.pact = new PactLoad(loop, this::report);
     this.window = new Window(loop, pact);
     this.horizon = new Horizon(loop, pact);
+    this.lookUps = new Throttle(loop);
+    this.others = new Throttle(loop);
     queues.add(engine::backlogMillis);
     queues.add(overlay.links()::backlogMillis);
     overlay.links().shareLoad(this::report, this::heard);
@@ -134,24 +139,50 @@ public final class Admission {
     return counted;
   }
 
-  /** For the asking peer: whether a question with this much time left is worth planning. */
-  public boolean hasRoom(long remainingMillis) {
+  /** For the asking peer: whether a question with this much time left is to be planned. */
+  public boolean admits(long remainingMillis, boolean isLookUp) {
+    double chance = Math.max(chance(remainingMillis), isLookUp ? chanceOfALookUp() : 0);
+    if (chance == 1 || (chance > 0 && loop.random().nextDouble() < chance)) {
+      return true;
+    }
+    (isLookUp ? lookUps : others).countTurnedAway();
+    return false;
+  }
+
+  /** Whether a look-up would have a better chance than another question. */
+  public boolean favoursLookUps(long remainingMillis) {
+    double chance = chance(remainingMillis);
+    return chance < 1 && chance < chanceOfALookUp();
+  }
+
+  private double chance(long remainingMillis) {
     review();
     // Places are by the roots' clocks, so this peer's is relied on only where it must be.
     long place =
         Precedence.isHurried(remainingMillis)
             ? Precedence.at(loop.wallClock(), remainingMillis) << KEY_BITS
             : Long.MAX_VALUE;
-    return window.admits(pact.ahead(place) + pact.outside(), remainingMillis);
+    return Throttle.chance(
+        window.room(pact.ahead(place) + pact.outside(), remainingMillis),
+        window.rate(),
+        rateOf(LoadReport::getTurnedAway));
   }
 
   /**
-   * Whether a look-up may go past a queue that has no room. They get half of the answers at most,
-   * or a flood of them would leave no time for the queue.
+   * Look-ups may go past a queue that has no room. They get about half of the answers at most, or a
+   * flood of them would leave no time for the queue.
    */
-  public boolean hasRoomForALookUp() {
-    return pact.count(LoadReport::getLookUps) + pact.count(LoadReport::getLookUpsServed)
-        < Math.max(LEAST_LOOK_UPS, pact.count(LoadReport::getServed));
+  private double chanceOfALookUp() {
+    double allowed = Math.max(LEAST_LOOK_UPS, pact.count(LoadReport::getServed));
+    double used = pact.openLookUps() + pact.count(LoadReport::getLookUpsServed);
+    return Throttle.chance(
+        allowed - used - 1,
+        allowed / OwnLoad.PERIOD_MILLIS,
+        rateOf(LoadReport::getLookUpsTurnedAway));
+  }
+
+  private double rateOf(ToIntFunction<LoadReport> recentCount) {
+    return pact.rateAmong(overlay.roster().members().size(), recentCount);
   }
 
   /** For the root: whether its query's turn may yet come in time. */
@@ -227,6 +258,8 @@ public final class Admission {
               .setContributionMillis(engine.contributionMillis())
               .setSlowdownPercent(engine.slowdownPercent())
               .setOutside(outside)
+              .setTurnedAway(others.recentlyTurnedAway())
+              .setLookUpsTurnedAway(lookUps.recentlyTurnedAway())
               .setStepsDown(steppingDown.isDown())
               .setStoringMillis(storingMillis.getAsLong())
               .build();
@@ -268,7 +301,8 @@ public final class Admission {
     long behind =
         pact.countBehindBy(BEHIND_MILLIS) + (report().getBacklogMillis() >= BEHIND_MILLIS ? 1 : 0);
     if (behind > Math.max(1, BUSY_SHARE * overlay.neighbours().size())
-        || pact.open() > BUSY_QUERIES) {
+        || pact.open() + rateOf(LoadReport::getTurnedAway) * OwnLoad.RECENT_MILLIS / 2
+            > BUSY_QUERIES) {
       busyUntil = loop.now() + BUSY_MEMORY_MILLIS;
       overlay.calls().relaxFor(BUSY_MEMORY_MILLIS);
     }

@@ -97,6 +97,18 @@ final class PactLoad {
     return share * count(LoadReport::getRecentEnds) / RECENT_MILLIS;
   }
 
+  /** The whole pact's rate of what each peer counts for itself, from those that are heard. */
+  double rateAmong(int members, ToIntFunction<LoadReport> recentCount) {
+    long sample = 1 + others().stream().filter(this::isFresh).count();
+    double count = sum(heard -> isFresh(heard) ? recentCount.applyAsInt(heard.report()) : 0, true);
+    return count * members / sample / RECENT_MILLIS;
+  }
+
+  /** Whether three quarters of the reports have come since that moment. */
+  boolean areMostNewSince(long moment) {
+    return 4 * others().stream().filter(heard -> heard.at() < moment).count() <= others().size();
+  }
+
   /** The lower median among this peer and those that it hears. */
   long median(ToLongFunction<LoadReport> measure) {
     long[] values =

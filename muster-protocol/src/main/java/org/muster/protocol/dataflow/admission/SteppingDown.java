@@ -30,6 +30,7 @@ final class SteppingDown {
 
   private final Loop loop;
   private final Map<String, Long> toldAt = new HashMap<>();
+  private long standsOutSince = Long.MAX_VALUE;
   private long announcedAt = Long.MIN_VALUE / 2;
 
   SteppingDown(Loop loop) {
@@ -46,7 +47,10 @@ final class SteppingDown {
             > CROWDED * (100 + pact.median(LoadReport::getSlowdownPercent));
     // Before the first contributions, the figures only show who is still starting.
     boolean isMeasured = medianMillis > 0 && own.getContributionMillis() > 0;
-    if (isMeasured && (isSlow || isCrowded) && !isDown()) {
+    boolean standsOut = isMeasured && (isSlow || isCrowded);
+    standsOutSince = standsOut ? Math.min(standsOutSince, loop.now()) : Long.MAX_VALUE;
+    // When a load begins, every site is slower than the others were when they last reported.
+    if (standsOut && !isDown() && pact.areMostNewSince(standsOutSince)) {
       announcedAt = loop.now();
       announce.run();
     }

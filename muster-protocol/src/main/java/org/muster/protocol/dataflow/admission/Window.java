@@ -119,8 +119,12 @@ final class Window {
     return spell.wasOnSince(moment);
   }
 
-  /** Whether a new question fits in behind so many, with time to spare. */
-  boolean admits(double ahead, long remainingMillis) {
+  double rate() {
+    return spell.rate();
+  }
+
+  /** For how many more a new question behind so many has time. Negative if it does not fit. */
+  double room(double ahead, long remainingMillis) {
     long storingMillis =
         STORING_GROWTH
             * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
@@ -131,7 +135,7 @@ final class Window {
             * (remainingMillis - storingMillis / SAFE_SHARE)
             / USUAL_MILLIS;
     // As many again as are under way are being stored, or have ended since they were reported.
-    return ahead <= Math.max(credit * time, safe * time + 2 * UNDER_WAY);
+    return Math.max(credit * time, safe * time + 2 * UNDER_WAY) - ahead;
   }
 
   /** Whether a query that is in the queue already could still fit, if all goes well. */

@@ -140,7 +140,7 @@ final class QueueModel {
     if (world.now() - reportedAt >= REUSE_MILLIS) {
       report();
     }
-    if (!window.admits(load.open(), DEADLINE_MILLIS)) {
+    if (window.room(load.open(), DEADLINE_MILLIS) < 0) {
       turnedAway++;
       askAgainAfter(1_000);
       return;

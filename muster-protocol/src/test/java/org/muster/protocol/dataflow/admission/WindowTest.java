@@ -52,7 +52,7 @@ class WindowTest {
     pact.runFor(stallMillis);
     pact.serve(perSecond, 1);
     pact.runFor(45_000 - stallMillis);
-    assertThat(pact.takeTurnedAway()).isPositive();
+    assertThat(pact.takeTurnedAway() + pact.lostLate()).isPositive();
 
     pact.runFor(60_000);
 
