@@ -1,7 +1,7 @@
 package org.muster.engine;
 
+import org.muster.engine.lanes.IdleShare;
 import com.google.common.base.Ticker;
-import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -14,14 +14,11 @@ import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.memory.PeerMemory;
-import org.muster.core.query.LookUps;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
-import org.muster.core.runtime.Scope;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
-import org.muster.engine.lanes.IdleShare;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;
@@ -53,10 +50,6 @@ public final class Workers implements AutoCloseable {
   private final Path spillDirectory;
   private final Spool spool;
   private final Lanes lanes;
-
-  /** In the lanes a look-up would wait for the scans that are running, here and at other peers. */
-  private final Lanes express = Lanes.express("look-up", 2, MAX_WAITING);
-
   private final IdleShare idleShare = new IdleShare();
   private final ScanThreads scanThreads;
 
@@ -94,27 +87,7 @@ public final class Workers implements AutoCloseable {
   }
 
   Cancellable submit(Query query, Work work) {
-    if (!LookUps.isLookUp(query.getPlan())) {
-      return submit(lanes, query, work, work::shed);
-    }
-    Scope handedOver = new Scope();
-    Runnable handOver =
-        () -> {
-          synchronized (handedOver) {
-            handedOver.add(submit(lanes, query, work, work::shed));
-          }
-        };
-    Cancellable first = submit(express, query, work, handOver);
-    return () -> {
-      first.cancel();
-      synchronized (handedOver) {
-        handedOver.cancel();
-      }
-    };
-  }
-
-  private Cancellable submit(Lanes pool, Query query, Work work, Runnable ifShed) {
-    return pool.submit(
+    return lanes.submit(
         Precedence.of(query),
         query.getKey(),
         new Lanes.Work() {
@@ -136,7 +109,7 @@ public final class Workers implements AutoCloseable {
 
           @Override
           public void shed() {
-            ifShed.run();
+            work.shed();
           }
 
           @Override
@@ -180,7 +153,7 @@ public final class Workers implements AutoCloseable {
 
   /** See {@link Lanes#longestStuck}. */
   public Duration longestStuck() {
-    return Comparators.max(lanes.longestStuck(), express.longestStuck());
+    return lanes.longestStuck();
   }
 
   /** Frees the memory that has not been used for a while. Call it about twice a minute. */
@@ -195,7 +168,6 @@ public final class Workers implements AutoCloseable {
 
   @Override
   public void close() {
-    express.close();
     lanes.close();
     scanThreads.close();
     synchronized (this) {

@@ -74,7 +74,7 @@ public final class Lanes implements AutoCloseable {
      */
     void run();
 
-    /** Called in place of {@link #run} if the pool has no room for the job. */
+    /** Called in place of {@link #run} if too many jobs are waiting and this one is the last. */
     void shed();
 
     /**
@@ -108,7 +108,7 @@ public final class Lanes implements AutoCloseable {
 
     Lane(int places, Duration limit, long bytes, @Nullable Lane next) {
       this.places = places;
-      this.bytesOfAPlace = Math.min(bytes / Math.max(1, places), JobMemory.MOST_BYTES);
+      this.bytesOfAPlace = Math.min(bytes / places, JobMemory.MOST_BYTES);
       this.limitNanos = limit.toNanos();
       this.next = next;
     }
@@ -209,7 +209,7 @@ public final class Lanes implements AutoCloseable {
    * @param memoryBytes what all jobs together may hold outside the heap
    */
   public Lanes(String name, int places, int maxWaiting, int niceness, long memoryBytes) {
-    this(name, maxWaiting, niceness, fourLanes(places, memoryBytes), TIME_TO_STOP);
+    this(name, places, maxWaiting, niceness, memoryBytes, TIME_TO_STOP);
   }
 
   /** For jobs that hold nothing outside the heap. */
@@ -218,35 +218,28 @@ public final class Lanes implements AutoCloseable {
   }
 
   Lanes(String name, int places, int maxWaiting, int niceness, Duration timeToStop) {
-    this(name, maxWaiting, niceness, fourLanes(places, 0), timeToStop);
+    this(name, places, maxWaiting, niceness, 0, timeToStop);
   }
 
-  private Lanes(String name, int maxWaiting, int niceness, List<Lane> lanes, Duration timeToStop) {
+  private Lanes(
+      String name,
+      int places,
+      int maxWaiting,
+      int niceness,
+      long memoryBytes,
+      Duration timeToStop) {
     this.timeToStop = timeToStop;
-    this.lanes = lanes;
+    long percent = memoryBytes / 100;
+    Lane fourth = new Lane(Math.max(1, places / 4), NO_LIMIT, 60 * percent, null);
+    Lane third = new Lane(Math.max(1, places / 2), LONG_LIMIT, 15 * percent, fourth);
+    Lane second = new Lane(places, MEDIUM_LIMIT, 15 * percent, third);
+    this.lanes =
+        List.of(new Lane(places, SHORT_LIMIT, 10 * percent, second), second, third, fourth);
     this.maxWaiting = maxWaiting;
     this.niceness = niceness;
     threadBuilder = Thread.ofPlatform().name(name + "-", 0).daemon().stackSize(STACK_BYTES);
     supervisor = Thread.ofPlatform().name(name + "-lanes").daemon().unstarted(this::supervise);
     supervisor.start();
-  }
-
-  /**
-   * A pool with the first lane alone, at the process's own priority. A job that is long, or needs
-   * any memory outside the heap, is stopped and shed.
-   */
-  public static Lanes express(String name, int places, int maxWaiting) {
-    Lane exit = new Lane(0, NO_LIMIT, JobMemory.MOST_BYTES, null);
-    return new Lanes(
-        name, maxWaiting, 0, List.of(new Lane(places, SHORT_LIMIT, 0, exit)), TIME_TO_STOP);
-  }
-
-  private static List<Lane> fourLanes(int places, long memoryBytes) {
-    long percent = memoryBytes / 100;
-    Lane fourth = new Lane(Math.max(1, places / 4), NO_LIMIT, 60 * percent, null);
-    Lane third = new Lane(Math.max(1, places / 2), LONG_LIMIT, 15 * percent, fourth);
-    Lane second = new Lane(places, MEDIUM_LIMIT, 15 * percent, third);
-    return List.of(new Lane(places, SHORT_LIMIT, 10 * percent, second), second, third, fourth);
   }
 
   /** Within a lane, jobs start in the order of precedence, then of key, then of submission. */
@@ -352,7 +345,7 @@ public final class Lanes implements AutoCloseable {
       return;
     }
     lane.waiting.add(job);
-    if (closed || lane.places == 0 || lane.waiting.size() > maxWaiting) {
+    if (closed || lane.waiting.size() > maxWaiting) {
       lane.waiting.removeLast().work.shed();
     }
   }
