@@ -8,6 +8,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Call;
+import org.muster.core.plan.Expression;
 import org.muster.engine.kernels.Bucketing;
 import org.muster.engine.kernels.Decoding;
 import org.muster.engine.kernels.Dictionaries;
@@ -43,6 +46,10 @@ final class AddressDictionary {
   /** A dictionary that has all of some addresses, and the serial number of each. */
   record Encoded(AddressDictionary dictionary, Vector serials) {}
 
+  private record Hint(Expression buckets, Expression listed, int ipv4Bits, int ipv6Bits) {}
+
+  private record Hinted(Hint hint, CodeSet codes) {}
+
   private static final int MOST_MARKED_SETS = 4;
 
   /** Searching for a network costs about as much as testing so many addresses. */
@@ -65,6 +72,9 @@ final class AddressDictionary {
           .weakKeys()
           .maximumSize(MOST_MARKED_SETS)
           .build();
+
+  /** A plan tests its hint in each of its scans. */
+  private volatile @Nullable Hinted lastHinted;
 
   private AddressDictionary(int[] ipv4, long[] highs, long[] lows, int[] serialOfCode) {
     this.ipv4 = ipv4;
@@ -150,7 +160,17 @@ final class AddressDictionary {
   }
 
   /** In the order of the codes, this is several times quicker than testing the rows' addresses. */
-  CodeSet codesIn(Bucketing listed, int ipv4Bits, int ipv6Bits) {
+  CodeSet codesIn(Call inBuckets, int ipv4Bits, int ipv6Bits) {
+    Hint hint = new Hint(inBuckets.getArguments(0), inBuckets.getArguments(1), ipv4Bits, ipv6Bits);
+    Hinted last = lastHinted;
+    if (last == null || !last.hint.equals(hint)) {
+      last = new Hinted(hint, mark(new Bucketing(inBuckets), ipv4Bits, ipv6Bits));
+      lastHinted = last;
+    }
+    return last.codes;
+  }
+
+  private CodeSet mark(Bucketing listed, int ipv4Bits, int ipv6Bits) {
     BitSet codes = new BitSet();
     listed.markIpv4(ipv4, ipv4Bits, codes);
     listed.markIpv6(highs, lows, ipv6Bits, ipv4.length, codes);
@@ -170,18 +190,7 @@ final class AddressDictionary {
       return Searches.countLess(
           ipv4, Math.clamp(low, -1, 1L << Integer.SIZE) + (pastEquals ? 1 : 0));
     }
-    int from = ipv4.length;
-    int to = size();
-    while (from < to) {
-      int middle = (from + to) >>> 1;
-      int order = compare(middle, high, low);
-      if (order < 0 || (order == 0 && pastEquals)) {
-        from = middle + 1;
-      } else {
-        to = middle;
-      }
-    }
-    return from;
+    return ipv4.length + Dictionaries.countBefore(highs, lows, high, low, pastEquals);
   }
 
   /** The same for an address of another dictionary. All come before that one's end. */
@@ -199,17 +208,16 @@ final class AddressDictionary {
   AddressDictionary union(AddressDictionary other) {
     int[] narrow = Dictionaries.union(ipv4, other.ipv4);
     long[][] wide = Dictionaries.union(highs, lows, other.highs, other.lows);
-    return new AddressDictionary(narrow, wide[0], wide[1], Rows.numbers(0, narrow.length + wide[0].length));
+    return new AddressDictionary(
+        narrow, wide[0], wide[1], Rows.numbers(0, narrow.length + wide[0].length));
   }
 
   /** For each code of another dictionary, that of the same address here, or -1. */
   int[] codesOf(AddressDictionary other) {
     int[] codes = new int[other.size()];
     Matching.findEach(other.ipv4, ipv4, codes);
-    for (int wide = 0; wide < other.highs.length; wide++) {
-      int theirs = other.ipv4.length + wide;
-      codes[theirs] = codeOf(countBefore(other, theirs), 6, other.highs[wide], other.lows[wide]);
-    }
+    int[] wide = Dictionaries.findEach(other.highs, other.lows, highs, lows, ipv4.length);
+    System.arraycopy(wide, 0, codes, other.ipv4.length, wide.length);
     return codes;
   }
 

@@ -1,9 +1,9 @@
 package org.muster.engine.physical;
 
-import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Relation;
 import org.muster.core.plan.RelationTrees;
 import org.muster.engine.memory.Pipeline;
@@ -15,10 +15,11 @@ import org.muster.engine.memory.Pipeline;
 public final class StepResult {
   private final Optional<Pipeline> pipeline;
   private final Supplier<Relation> forDuckDb;
+  private @Nullable Relation relation;
 
   StepResult(Optional<Pipeline> pipeline, Supplier<Relation> forDuckDb) {
     this.pipeline = pipeline;
-    this.forDuckDb = Suppliers.memoize(forDuckDb::get);
+    this.forDuckDb = forDuckDb;
   }
 
   /** The relation with these results as its inputs, for DuckDB. */
@@ -35,6 +36,9 @@ public final class StepResult {
    * the rows.
    */
   public Relation forDuckDb() {
-    return forDuckDb.get();
+    if (relation == null) {
+      relation = forDuckDb.get();
+    }
+    return relation;
   }
 }
