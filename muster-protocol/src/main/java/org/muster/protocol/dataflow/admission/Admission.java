@@ -196,7 +196,7 @@ public final class Admission {
     return horizon.includes(precedence << KEY_BITS);
   }
 
-  /** For a site: whether it should begin nothing but look-ups for a moment. */
+  /** For a site: whether look-ups need all its processors for a moment. */
   public boolean isOnlyForLookUps() {
     return horizon.isOnlyForLookUps();
   }

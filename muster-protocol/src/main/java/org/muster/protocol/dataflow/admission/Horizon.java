@@ -15,8 +15,8 @@ final class Horizon {
   /** A pile is this many more than usual, since a large pact usually has nearly as many open. */
   private static final int SMALLEST_PILE = 10;
 
-  /** The rest of a look-up's time is for reducing and storing, which scans hardly delay. */
-  private static final long PILE_MILLIS = Precedence.LOOK_UP_MILLIS * 2 / 3;
+  /** It lasts until only so many more are left, or its last look-ups would meet all the scans. */
+  private static final int REST_OF_A_PILE = 3;
 
   private final Loop loop;
   private final PactLoad pact;
@@ -36,8 +36,9 @@ final class Horizon {
   /** Whether far more look-ups than usual have just come, which need all the processors. */
   boolean isOnlyForLookUps() {
     double usual = pact.count(LoadReport::getLookUpsServed) * RECENT_MILLIS / PERIOD_MILLIS;
-    boolean arePiled = pact.openLookUps() > usual + SMALLEST_PILE;
+    boolean werePiled = piledSince != Long.MAX_VALUE;
+    boolean arePiled = pact.openLookUps() > usual + (werePiled ? REST_OF_A_PILE : SMALLEST_PILE);
     piledSince = arePiled ? Math.min(piledSince, loop.now()) : Long.MAX_VALUE;
-    return arePiled && loop.now() - piledSince < PILE_MILLIS;
+    return arePiled && loop.now() - piledSince < Precedence.LOOK_UP_MILLIS;
   }
 }

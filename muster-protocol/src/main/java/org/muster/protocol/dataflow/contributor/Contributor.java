@@ -136,13 +136,10 @@ public final class Contributor {
 
   /** Contributions that wait for a link together take less of it, so those are best made early. */
   private int earlyInAGap() {
-    if (context.admission().isOnlyForLookUps()) {
-      return 0;
-    }
     boolean mayWorkAhead =
         context.engine().processorWaitMillis() < CONTENDED_MILLIS
             || queue.backlogMillis() > Pacing.GAP_MILLIS;
-    return mayWorkAhead
+    return mayWorkAhead && !context.admission().isOnlyForLookUps()
         ? Pacing.EARLY_IN_A_GAP
         : Math.min(
             Pacing.EARLY_IN_A_GAP, context.engine().idlePercent() / Pacing.IDLE_PERCENT_FOR_ONE);

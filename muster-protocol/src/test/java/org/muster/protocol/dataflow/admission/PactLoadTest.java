@@ -38,7 +38,7 @@ class PactLoadTest {
       window.review();
 
       assertThat(pact.open()).isBetween(192.0, 205.0);
-      assertThat(window.admits(pact.open() + pact.outside(), 20_000)).isTrue();
+      assertThat(window.room(pact.open() + pact.outside(), 20_000)).isNotNegative();
     }
   }
 }
