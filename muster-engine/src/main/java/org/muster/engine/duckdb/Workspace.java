@@ -10,13 +10,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
@@ -67,7 +67,7 @@ public final class Workspace implements AutoCloseable {
   private record Prepared(PreparedStatement statement, long usedAtNanos) {}
 
   private final SequencedMap<String, Prepared> statements = new LinkedHashMap<>();
-  private final Deque<Set<Runnable>> attempts = new ArrayDeque<>();
+  private final Deque<List<Runnable>> attempts = new ArrayDeque<>();
   private final Path spillDirectory;
   private final MemoryAccount heap;
   private final Ticker ticker;
@@ -132,7 +132,7 @@ public final class Workspace implements AutoCloseable {
    */
   public <T> Optional<T> attempt(Supplier<Optional<T>> work, Consumer<Fallback.Reason> fellBack) {
     long before = reservedBytes;
-    Set<Runnable> freeings = new LinkedHashSet<>();
+    List<Runnable> freeings = new ArrayList<>();
     Optional<T> made = Optional.empty();
     attempts.push(freeings);
     try {
@@ -147,13 +147,15 @@ public final class Workspace implements AutoCloseable {
     if (made.isEmpty() && freeings.isEmpty()) {
       releaseHeap(reservedBytes - before);
     }
-    freeings.forEach(this::onFallback);
+    for (int i = 0; i < freeings.size(); i++) {
+      onFallback(freeings.get(i));
+    }
     return made;
   }
 
   /** Has the action run if the present {@link #attempt}, or one around it, falls back. */
   public void onFallback(Runnable freeing) {
-    if (!attempts.isEmpty()) {
+    if (!attempts.isEmpty() && !attempts.element().contains(freeing)) {
       attempts.element().add(freeing);
     }
   }
