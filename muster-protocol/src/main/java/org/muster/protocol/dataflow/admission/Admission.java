@@ -142,11 +142,7 @@ public final class Admission {
   /** For the asking peer: whether a question with this much time left is to be planned. */
   public boolean admits(long remainingMillis, boolean isLookUp) {
     double chance = Math.max(chance(remainingMillis), isLookUp ? chanceOfALookUp() : 0);
-    if (chance == 1 || (chance > 0 && loop.random().nextDouble() < chance)) {
-      return true;
-    }
-    (isLookUp ? lookUps : others).countTurnedAway();
-    return false;
+    return (isLookUp ? lookUps : others).lets(chance);
   }
 
   /** Whether a look-up would have a better chance than another question. */

@@ -33,9 +33,14 @@ final class Throttle {
     return turnedAwayRate <= wantedRate ? 1 : wantedRate / turnedAwayRate;
   }
 
-  void countTurnedAway() {
+  /** Draws a question's lot, and counts it if it loses. */
+  boolean lets(double chance) {
+    if (chance == 1 || (chance > 0 && loop.random().nextDouble() < chance)) {
+      return true;
+    }
     turnedAway = decayed() + 1;
     countedAt = loop.now();
+    return false;
   }
 
   /** About how many this peer has turned away in {@link OwnLoad#RECENT_MILLIS}. */

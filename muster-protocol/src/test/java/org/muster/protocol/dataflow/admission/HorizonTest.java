@@ -2,6 +2,7 @@ package org.muster.protocol.dataflow.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.muster.core.runtime.Loop;
 import org.muster.protocol.dataflow.admission.OwnLoad.Kind;
@@ -36,8 +37,31 @@ class HorizonTest {
     begin(Kind.LOOK_UP, 45);
     assertThat(horizon.includes(0)).isFalse();
 
-    world.runFor(2_000);
+    world.runFor(3_000);
     assertThat(horizon.includes(0)).isTrue();
+  }
+
+  @Test
+  void aPileLastsUntilNearlyAllOfItHasBeenServed() {
+    begin(Kind.LOOK_UP, 3);
+    var lookUps = Stream.generate(() -> own.begin(Kind.LOOK_UP, 0)).limit(10).toList();
+    assertThat(horizon.includes(0)).isFalse();
+
+    lookUps.subList(0, 5).forEach(lookUp -> lookUp.accept(Standing.IN_TIME));
+    assertThat(horizon.includes(0)).isFalse();
+
+    lookUps.forEach(lookUp -> lookUp.accept(Standing.IN_TIME));
+    assertThat(horizon.includes(0)).isTrue();
+  }
+
+  @Test
+  void lookUpsThatPassTheQueueDoNotWidenIt() {
+    begin(Kind.LAST_PASS, 200);
+    for (int answer = 0; answer < 100; answer++) {
+      own.begin(Kind.LOOK_UP, 0).accept(Standing.IN_TIME);
+    }
+
+    assertThat(horizon.includes(80)).isFalse();
   }
 
   @Test

@@ -18,9 +18,6 @@ import org.muster.testkit.world.World;
 final class QueueModel {
   static final long DEADLINE_MILLIS = 20_000;
 
-  /** From a decision to when the query is counted. */
-  private static final long LAG_MILLIS = 300;
-
   /** When a root gives its query up. */
   private static final long LAST_MILLIS = 18_600;
 
@@ -35,6 +32,7 @@ final class QueueModel {
   private LoadReport ownReport = LoadReport.getDefaultInstance();
   private final PactLoad load = new PactLoad(loop, () -> ownReport);
   private final Window window = new Window(loop, load);
+  private final Throttle throttle = new Throttle(loop);
   private final Deque<Waiting> queue = new ArrayDeque<>();
 
   /** The peers of the cell that take turns at counting the queries. */
@@ -43,6 +41,10 @@ final class QueueModel {
   private LongSummaryStatistics waits = new LongSummaryStatistics();
   private boolean analystsAskAgain;
   private long laterStepsMillis;
+
+  /** From a decision to when the query is counted. */
+  private long lagMillis = 300;
+
   private long reportedAt;
   private int admitted;
   private int turnedAway;
@@ -64,6 +66,10 @@ final class QueueModel {
   /** As in a large pact, a query stays open for this long after its turn, and holds up no other. */
   void letLaterStepsTake(long millis) {
     laterStepsMillis = millis;
+  }
+
+  void countQueriesAfter(long millis) {
+    lagMillis = millis;
   }
 
   /** Each asks again at once after an answer, and a second after a miss. */
@@ -140,7 +146,14 @@ final class QueueModel {
     if (world.now() - reportedAt >= REUSE_MILLIS) {
       report();
     }
-    if (window.room(load.open(), DEADLINE_MILLIS) < 0) {
+    double chance =
+        Throttle.chance(
+            window.room(load.open(), DEADLINE_MILLIS),
+            window.rate(),
+            load.rateAmong(
+                1 + (int) aggregators.stream().filter(mate -> !mate.equals(own)).count(),
+                LoadReport::getTurnedAway));
+    if (!throttle.lets(chance)) {
       turnedAway++;
       askAgainAfter(1_000);
       return;
@@ -149,7 +162,7 @@ final class QueueModel {
     int place = admitted++;
     OwnLoad aggregator = aggregators.get(place % aggregators.size());
     world.schedule(
-        LAG_MILLIS,
+        lagMillis,
         () ->
             queue.add(new Waiting(since, place, aggregator.begin(OwnLoad.Kind.LAST_PASS, place))));
   }
@@ -177,7 +190,7 @@ final class QueueModel {
 
   private void report() {
     reportedAt = world.now();
-    ownReport = own.report().build();
+    ownReport = own.report().setTurnedAway(throttle.recentlyTurnedAway()).build();
   }
 
   private void review() {

@@ -26,6 +26,26 @@ class SteppingDownTest {
     assertThat(site.isDown()).isEqualTo(stepsDown);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, false", "10, true"})
+  void aSiteThatHasJustSlowedDownWaitsToHearWhetherAllHave(int othersMillis, boolean stepsDown) {
+    World world = new World(1);
+    Loop loop = world.addHost("site").loop();
+    LoadReport own = report(100, 50);
+    PactLoad pact = new PactLoad(loop, () -> own);
+    SteppingDown site = new SteppingDown(loop);
+
+    for (int millis : new int[] {10, othersMillis}) {
+      for (int mate = 0; mate < 8; mate++) {
+        pact.heard("mate " + mate, report(millis, 50), true);
+      }
+      world.runFor(1_000);
+      site.review(own, pact, () -> {});
+    }
+
+    assertThat(site.isDown()).isEqualTo(stepsDown);
+  }
+
   private static LoadReport report(int millis, int slowdownPercent) {
     return LoadReport.newBuilder()
         .setContributionMillis(millis)

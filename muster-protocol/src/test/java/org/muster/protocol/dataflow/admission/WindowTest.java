@@ -136,6 +136,34 @@ class WindowTest {
   }
 
   @Test
+  void aBurstWhoseLastQuestionsMissCostsItsAnalystsNoOthers() {
+    pact.startAnalysts(ANALYSTS, ANALYSTS);
+    pact.runFor(6_000);
+    pact.serve(13, 1);
+    pact.runFor(60_000);
+
+    assertThat(pact.lostLate()).isPositive();
+    assertThat(pact.takeTurnedAway()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1000", "5, 3000", "7, 3000"})
+  void aPactThatIsSlowToCountItsQueriesDoesNotAdmitThemInBunches(int perSecond, long lagMillis) {
+    pact.countQueriesAfter(lagMillis);
+    pact.letLaterStepsTake(3_000);
+    pact.startAnalysts(ANALYSTS, 0);
+    pact.serve(perSecond, 1);
+    pact.runFor(25_000);
+    var _ = pact.takeWaits();
+    int ofTheBurst = pact.lostLate();
+
+    pact.runFor(60_000);
+
+    assertThat(pact.takeWaits().getCount()).isGreaterThan(58L * perSecond);
+    assertThat(pact.lostLate() - ofTheBurst).isLessThan(60);
+  }
+
+  @Test
   void aPactThatHasCaughtUpIsOpenAtOnceThoughItHasJustMissed() {
     pact.flood(7, 60);
     pact.serveFor(0, 14);
