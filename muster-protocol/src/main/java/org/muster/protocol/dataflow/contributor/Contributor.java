@@ -167,8 +167,7 @@ public final class Contributor {
             || queue.backlogMillis() > Pacing.GAP_MILLIS;
     return mayWorkAhead && !context.admission().isOnlyForLookUps()
         ? Pacing.EARLY_IN_A_GAP
-        : Math.min(
-            Pacing.EARLY_IN_A_GAP, context.engine().idlePercent() / Pacing.IDLE_PERCENT_FOR_ONE);
+        : Pacing.earlyIfContended(context.engine().idlePercent());
   }
 
   private void open(

@@ -27,10 +27,13 @@ final class Pacing {
   static final int EARLY_IN_A_GAP = 12;
 
   /**
-   * On a contended machine, one is for each such part of it that is idle. With none, the pact could
-   * finish only one horizon of queries in each query's wait, however little of that wait is work.
+   * So many are on a contended machine. With none, the pact could finish only one horizon of
+   * queries in each query's wait, however little of that wait is work.
    */
-  static final int IDLE_PERCENT_FOR_ONE = 6;
+  private static final int CONTENDED_IN_A_GAP = 3;
+
+  /** Each of those needs this much of the machine to be idle. */
+  private static final int IDLE_PERCENT_FOR_ONE = 6;
 
   /** Requests that wait are in no account of memory, so any beyond this much do not wait. */
   static final int MOST_BYTES = 4 << 20;
@@ -55,6 +58,11 @@ final class Pacing {
     this.loop = loop;
     this.isTurnNear = isTurnNear;
     this.earlyInAGap = earlyInAGap;
+  }
+
+  /** How many requests may be taken up early in a gap, if others want the processors too. */
+  static int earlyIfContended(int idlePercent) {
+    return Math.min(CONTENDED_IN_A_GAP, idlePercent / IDLE_PERCENT_FOR_ONE);
   }
 
   /** Takes a request up in its turn or after so long, which may be before this returns. */
