@@ -1,6 +1,5 @@
 package org.muster.engine;
 
-import org.muster.engine.lanes.IdleShare;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -19,6 +18,7 @@ import org.muster.core.query.Query;
 import org.muster.core.runtime.Cancellable;
 import org.muster.engine.duckdb.Execution;
 import org.muster.engine.duckdb.Workspace;
+import org.muster.engine.lanes.IdleShare;
 import org.muster.engine.lanes.Lanes;
 import org.muster.engine.lanes.ScanThreads;
 import org.muster.engine.memory.Memory;

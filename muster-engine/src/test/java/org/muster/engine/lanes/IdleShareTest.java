@@ -30,7 +30,12 @@ class IdleShareTest {
 
   @Test
   void aSystemThatDoesNotSayHasNoTimeToSpare() {
-    IdleShare share = new IdleShare(ticker, () -> { throw new IOException(); });
+    IdleShare share =
+        new IdleShare(
+            ticker,
+            () -> {
+              throw new IOException();
+            });
 
     assertThat(after(0, 0, share)).isZero();
     assertThat(after(200, 50, share)).isZero();
