@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import com.google.common.collect.ImmutableList;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.muster.core.schema.IpAddress;
@@ -10,25 +9,6 @@ import org.muster.core.schema.IpAddress;
  * follows them when they go.
  */
 interface SideTable {
-  ImmutableList<SideTable> ALL =
-      ImmutableList.of(
-          new Gaps(),
-          new WithdrawalIds(),
-          new TotalsTable.Upkeep(),
-          RecordHashes.TABLE,
-          ShippedHashes.TABLE,
-          new TimeSettingsTable(),
-          SharedBatches.TABLE,
-          ImportedReports.TABLE,
-          CutLines.TABLE,
-          new FormerListDoubts());
-
-  /**
-   * Only these may have records' text or addresses. A {@link Purge} copies them while batches wait,
-   * so they must be small.
-   */
-  ImmutableList<String> WITH_RECORDS = ImmutableList.of("cut_lines", "former_list_doubts");
-
   String name();
 
   /** As in CREATE TABLE. A store that lacks the table gets it when it is opened. */
@@ -39,7 +19,9 @@ interface SideTable {
    *
    * @param batchCondition SQL that tests a column {@code batch}
    */
-  void withdrawBatches(Connection connection, String batchCondition) throws SQLException;
+  default void withdrawBatches(Connection connection, String batchCondition) throws SQLException {
+    Database.execute(connection, "DELETE FROM " + name() + " WHERE " + batchCondition);
+  }
 
   void eraseAddress(Connection connection, IpAddress address) throws SQLException;
 
