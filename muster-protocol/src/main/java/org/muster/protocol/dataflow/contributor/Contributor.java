@@ -162,13 +162,12 @@ public final class Contributor {
 
   /** Contributions that wait for a link together take less of it, so those are best made early. */
   private int earlyInAGap() {
-    if (context.admission().isOnlyForLookUps()) {
-      return 0;
-    }
     boolean mayWorkAhead =
         context.engine().processorWaitMillis() < CONTENDED_MILLIS
             || queue.backlogMillis() > Pacing.GAP_MILLIS;
-    return mayWorkAhead ? Pacing.EARLY_IN_A_GAP : Pacing.LEAST_IN_A_GAP;
+    return mayWorkAhead && !context.admission().isOnlyForLookUps()
+        ? Pacing.EARLY_IN_A_GAP
+        : Pacing.earlyIfContended(context.engine().idlePercent());
   }
 
   private void open(

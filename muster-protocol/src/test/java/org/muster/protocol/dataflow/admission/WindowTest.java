@@ -52,7 +52,7 @@ class WindowTest {
     pact.runFor(stallMillis);
     pact.serve(perSecond, 1);
     pact.runFor(45_000 - stallMillis);
-    assertThat(pact.takeTurnedAway()).isPositive();
+    assertThat(pact.takeTurnedAway() + pact.lostLate()).isPositive();
 
     pact.runFor(60_000);
 
@@ -133,6 +133,34 @@ class WindowTest {
     pact.runFor(60_000 + laterMillis);
 
     assertThat(pact.takeWaits().getCount()).isGreaterThan(58L * perSecond);
+  }
+
+  @Test
+  void aBurstWhoseLastQuestionsMissCostsItsAnalystsNoOthers() {
+    pact.startAnalysts(ANALYSTS, ANALYSTS);
+    pact.runFor(6_000);
+    pact.serve(13, 1);
+    pact.runFor(60_000);
+
+    assertThat(pact.lostLate()).isPositive();
+    assertThat(pact.takeTurnedAway()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1000", "5, 3000", "7, 3000"})
+  void aPactThatIsSlowToCountItsQueriesDoesNotAdmitThemInBunches(int perSecond, long lagMillis) {
+    pact.countQueriesAfter(lagMillis);
+    pact.letLaterStepsTake(3_000);
+    pact.startAnalysts(ANALYSTS, 0);
+    pact.serve(perSecond, 1);
+    pact.runFor(25_000);
+    var _ = pact.takeWaits();
+    int ofTheBurst = pact.lostLate();
+
+    pact.runFor(60_000);
+
+    assertThat(pact.takeWaits().getCount()).isGreaterThan(58L * perSecond);
+    assertThat(pact.lostLate() - ofTheBurst).isLessThan(60);
   }
 
   @Test
