@@ -9,7 +9,7 @@ public final class Probing {
 
   private Probing() {}
 
-  public static long mix(long value) {
+  private static long mix(long value) {
     long product = value * GOLDEN_RATIO;
     return (product ^ (product >>> 32)) * GOLDEN_RATIO;
   }
@@ -233,7 +233,7 @@ public final class Probing {
     }
   }
 
-  public static int slotOf(long hash, int[] slots) {
+  private static int slotOf(long hash, int[] slots) {
     return (int) (hash >>> Integer.SIZE) & (slots.length - 1);
   }
 

@@ -157,7 +157,7 @@ public final class TableCopy {
     }
   }
 
-  public long bytes() {
+  long bytes() {
     return bytes;
   }
 
