@@ -103,7 +103,7 @@ final class Window {
     if (!spell.isOn()) {
       trusted = 0;
       credit = INITIAL_CREDIT;
-    } else if (areMany(pact.count(LoadReport::getMissed)) || loop.now() < floodedUntil) {
+    } else if (willMissAgain(length) || loop.now() < floodedUntil) {
       trusted = 0;
       credit = leastCredit;
     } else if (spell.isMeasured()) {
@@ -119,8 +119,12 @@ final class Window {
     return spell.wasOnSince(moment);
   }
 
-  /** Whether a new question fits in behind so many, with time to spare. */
-  boolean admits(double ahead, long remainingMillis) {
+  double rate() {
+    return spell.rate();
+  }
+
+  /** For how many more a new question behind so many has time. Negative if it does not fit. */
+  double room(double ahead, long remainingMillis) {
     long storingMillis =
         STORING_GROWTH
             * Math.max(0, pact.median(LoadReport::getStoringMillis) - USUAL_STORING_MILLIS);
@@ -131,7 +135,7 @@ final class Window {
             * (remainingMillis - storingMillis / SAFE_SHARE)
             / USUAL_MILLIS;
     // As many again as are under way are being stored, or have ended since they were reported.
-    return ahead <= Math.max(credit * time, safe * time + 2 * UNDER_WAY);
+    return Math.max(credit * time, safe * time + 2 * UNDER_WAY) - ahead;
   }
 
   /** Whether a query that is in the queue already could still fit, if all goes well. */
@@ -170,6 +174,13 @@ final class Window {
     } else if (!spell.isOn() || spell.rate() > ERROR * ERROR * rateInFlood) {
       floodedUntil = Long.MIN_VALUE;
     }
+  }
+
+  /** A burst's last questions may have missed, although the pact has since caught up. */
+  private boolean willMissAgain(double length) {
+    return areMany(pact.count(LoadReport::getMissed))
+        && (trusted == 0
+            || length > Math.max(spell.rate(), pact.recentRate()) * MOST_SHARE * USUAL_MILLIS);
   }
 
   private boolean areMany(double misses) {
