@@ -3,20 +3,19 @@ package org.muster.peer.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Future;
-import com.google.common.util.concurrent.Futures;
-
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,7 +47,8 @@ class GiantIT {
               .formatted(past);
       Answer plain = ask(pact, ranking);
       long plainBytes = replay(pact, plain).path("bytes").asLong();
-      Answer plainOfTwo = ask(pact, ranking.replace("WHERE", "WHERE site <> '%s' AND".formatted(KILLED)));
+      Answer plainOfTwo =
+          ask(pact, ranking.replace("WHERE", "WHERE site <> '%s' AND".formatted(KILLED)));
 
       Callable<Answer> large = () -> ask(pact, "SELECT count(DISTINCT src_ip) FROM flows");
       Awaitility.await()
@@ -72,7 +72,8 @@ class GiantIT {
 
       List<Answer> struck = askAcrossACrash(pact, ranking);
       for (Answer answer : struck) {
-        List<String> missing = answer.manifest().missing().stream().map(Answer.Missing::site).toList();
+        List<String> missing =
+            answer.manifest().missing().stream().map(Answer.Missing::site).toList();
         assertThat(missing).isSubsetOf(KILLED);
         assertThat(answer.rows()).isEqualTo((missing.isEmpty() ? plain : plainOfTwo).rows());
       }
@@ -83,7 +84,11 @@ class GiantIT {
 
   /** The site is killed as the first question ends, amid the next ones, and before the last. */
   private static List<Answer> askAcrossACrash(TestPact pact, String sql) throws Exception {
-    Callable<Answer> asking = () -> pact.site(0).client().ask(Question.of(sql).withMinCoverage(0.6).withDeadline(Duration.ofMinutes(1)));
+    Callable<Answer> asking =
+        () ->
+            pact.site(0)
+                .client()
+                .ask(Question.of(sql).withMinCoverage(0.6).withDeadline(Duration.ofMinutes(1)));
     List<Future<Answer>> asked = new ArrayList<>();
     try (ExecutorService analysts = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int number = 0; number < 4; number++) {
