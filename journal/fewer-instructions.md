@@ -21,6 +21,7 @@ Seeds 5, 6 and 7, on which nothing was tuned, had 450 questions each. The builds
 
 **So only the largest site reached its goal, and only in two runs of three.** On `bench/varied.sql`, in one run, the median site gained 5.6 times and the largest 3.8.
 One of the 86 shapes was slower at one site: `verdicts_on_an_address` at the median one, with 2.2 ms for 2.0. Given the same 621 plans, each site sent the rows that it did before this work.
+[Later figures](an-ordinary-site.md#against-3acf31bf) are a little better.
 
 Each step, in one run side by side. The changes in one line were not measured apart.
 
