@@ -75,6 +75,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [admission-window.md](admission-window.md): one window on the pact's queue
 - [admission-credit.md](admission-credit.md): admitting by the measured rate
 - [pacing.md](pacing.md): keeping all sites at the head of the queue
+- [pacing-a-crowd.md](pacing-a-crowd.md): pacing and admission at 3,000 sites
+- [an-idle-pass.md](an-idle-pass.md): the wait of a pass that does no work
 - [giants.md](giants.md): flooded sites keep their rows, and are probed
 - [full-size-reducers.md](full-size-reducers.md): what reducers are sent at 3,000 sites
 - [scouts-of-one-cell.md](scouts-of-one-cell.md): scouts that ask one cell, which were dropped
