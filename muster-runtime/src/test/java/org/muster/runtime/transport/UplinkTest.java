@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.muster.core.memory.HeapAccounts;
+import org.muster.core.memory.HeapUse;
+import org.muster.core.memory.MemoryAccount;
 import org.muster.core.transport.Frame;
 import org.muster.core.transport.Transport;
 import org.muster.runtime.loop.EventLoops;
@@ -16,8 +18,8 @@ class UplinkTest implements Link.Owner {
   private static final long ORDER_OF_ROWS = 1;
 
   @AutoClose private final EventLoops loops = new EventLoops(1);
-  private final Uplink uplink =
-      new Uplink(loops.newLoop(), 20, new HeapAccounts((long) HEAP_MEGABYTES << 20));
+  private final HeapAccounts heap = new HeapAccounts((long) HEAP_MEGABYTES << 20);
+  private final Uplink uplink = new Uplink(loops.newLoop(), 20, heap);
   private final Frame megabyte = Endpoint.frame(0, 1 << 20);
 
   @Test
@@ -46,6 +48,16 @@ class UplinkTest implements Link.Owner {
     uplink.dropQueued(broken);
 
     assertThat(fill(link("d"))).isEqualTo(queued);
+  }
+
+  @Test
+  void whileOthersHaveThePoolRowsKeepToTheShareOfLinksAndAProbeStillGoes() {
+    MemoryAccount operators = heap.open(HeapUse.OPERATORS);
+    operators.add(operators.roomOnHeap());
+    Link link = link("a");
+
+    assertThat(fill(link)).isEqualTo(HEAP_MEGABYTES * 3 / 100);
+    assertThat(uplink.offer(link, megabyte, Transport.URGENT, () -> {})).isTrue();
   }
 
   private Link link(String site) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,6 +26,7 @@ import org.muster.protocol.dataflow.role.Counters.Counter;
 import org.muster.protocol.dataflow.role.Job;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Ending;
+import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.RunRequest;
 import org.muster.protocol.dataflow.wire.Seal;
@@ -76,13 +76,6 @@ final class Root implements Cancellable {
    */
   private static final double CUT_OFF_SHARE = 0.75;
 
-  /**
-   * The root goes on without newly silent sites if they are at most this share of the sealed ones.
-   * In a large pact some site has always just stalled. When many are silent, a busy machine is the
-   * likelier cause, and in a small pact each site matters more.
-   */
-  private static final double FEW_SILENT = 0.003;
-
   /** Packing may always take this long before the root asks for a backup. */
   private static final long SHORTEST_PACKING_MILLIS = 2_000;
 
@@ -102,6 +95,7 @@ final class Root implements Cancellable {
   private final Speculation forReducers;
   private final VanishedSites vanished;
   private final Turn turn;
+  private final SlowPassLog log;
   private State state = State.SAMPLING;
   private Assignment assignment = Assignment.getDefaultInstance();
   private @Nullable Shuffle shuffle;
@@ -133,6 +127,7 @@ final class Root implements Cancellable {
     this.askersRoster = request.getRosterSummaryList();
     this.forAggregators = new Speculation(job, timetable.replyBy());
     this.turn = new Turn(job, timetable);
+    this.log = new SlowPassLog(job);
     this.vanished = new VanishedSites(job);
     this.forReducers = new Speculation(job, timetable.replyBy());
   }
@@ -228,18 +223,25 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
 
-  private boolean awaitsOnlyAFewSilentSites() {
-    IntSummaryStatistics silent =
-        groups.stream()
-            .filter(GroupTracker::isAwaited)
-            .mapToInt(GroupTracker::newlySilent)
-            .summaryStatistics();
-    return silent.getMin() > 0 && silent.getSum() <= FEW_SILENT * sitesOf(offers());
+  private boolean awaitsOnlyAFewSites() {
+    long silent = 0;
+    long warmingUp = 0;
+    for (GroupTracker group : groups) {
+      if (group.isAwaited()) {
+        if (group.newlySilent() == 0 && group.warmingUp() == 0) {
+          log.awaits(group);
+          return false;
+        }
+        silent += group.newlySilent();
+        warmingUp += group.warmingUp();
+      }
+    }
+    return Math.max(silent, warmingUp) <= FewSites.among(sitesOf(offers()));
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
@@ -265,6 +267,7 @@ final class Root implements Cancellable {
         job.reviewSoon();
       } else {
         shuffle.run(choice);
+        log.roundStarted();
         state = shuffle.isUnderWay() ? State.REDUCING : State.COLLECTING;
       }
     }
@@ -427,6 +430,7 @@ final class Root implements Cancellable {
     if (!ended) {
       cancel();
       report.accept(outcome);
+      log.ended(Optional.ofNullable(shuffle));
     }
   }
 }

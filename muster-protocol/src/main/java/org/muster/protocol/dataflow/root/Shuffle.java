@@ -1,6 +1,7 @@
 package org.muster.protocol.dataflow.root;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -15,8 +16,8 @@ import org.muster.protocol.dht.Holder;
  * The root's reducers for one layout, and the rounds that they run.
  *
  * <p>When a reducer is lost, {@link #review} makes a new {@link Assignment} with its successor. The
- * aggregators then push their blocks to that one, and the root starts a new round, because the last
- * is no longer {@linkplain #isUnderWay under way}.
+ * aggregators then push their blocks to that one, and a new round starts. It has the same seals if
+ * it can, so that the other reducers need not compute their first stage again.
  */
 final class Shuffle {
   private final Job job;
@@ -55,6 +56,9 @@ final class Shuffle {
       present.forEach(
           holder -> next.addReducersBuilder().setSite(holder.site()).setStore(holder.id()));
       assignment = next.build();
+      if (hasBegun()) {
+        rounds.getLast().choiceToRepeat(assignment).ifPresent(this::run);
+      }
     }
     if (isUnderWay()) {
       int stages = job.query().getPlan().getStagesCount();
@@ -65,6 +69,20 @@ final class Shuffle {
 
   boolean hasBegun() {
     return !rounds.isEmpty();
+  }
+
+  int roundsStarted() {
+    return rounds.size();
+  }
+
+  /** The reducer that reported last, but for the first partition's, which waits for all others. */
+  List<String> lastReducer() {
+    return partitions.stream()
+        .skip(1)
+        .filter(_ -> hasBegun())
+        .max(Comparator.comparingLong(PartitionTracker::reportedAt))
+        .map(PartitionTracker::workers)
+        .orElse(List.of());
   }
 
   /** Whether the newest round should finish with no more help. */
