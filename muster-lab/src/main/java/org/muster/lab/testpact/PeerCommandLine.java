@@ -81,8 +81,13 @@ public final class PeerCommandLine {
   private static String outputOf(ProcessBuilder program) throws IOException {
     Process process = program.redirectErrorStream(true).start();
     String output = process.inputReader().readAllAsString();
-    if (process.onExit().join().exitValue() != 0) {
-      throw new IOException(output);
+    try {
+      if (process.waitFor() != 0) {
+        throw new IOException(output);
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException(interrupted);
     }
     return output;
   }
