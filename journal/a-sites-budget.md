@@ -3,7 +3,7 @@
 ## The problem
 
 In [the corner](the-corner.md) a median site spent 22 ms on an answer, and only 5 on its own stage. [A first attempt](fixed-cost.md) had made the rest 1.2 times cheaper, where the goal is 2.
-**This attempt missed that goal too.** It is now about 1.3.
+**This attempt missed that goal too.** It reached about 1.3, and [a third](a-saturated-loop.md) has the latest figures.
 
 ## Method
 
