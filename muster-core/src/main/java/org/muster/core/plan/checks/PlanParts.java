@@ -78,7 +78,7 @@ public final class PlanParts {
   }
 
   /** False if the query holds a field, enum value or column that this build lacks. */
-  public boolean allKnown() {
+  boolean allKnown() {
     return allKnown;
   }
 
