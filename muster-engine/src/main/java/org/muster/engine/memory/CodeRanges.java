@@ -1,7 +1,6 @@
 package org.muster.engine.memory;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -27,7 +26,7 @@ final class CodeRanges {
 
   private CodeRanges(OpenInput side, Expression address, AddressDictionary dictionary) {
     pages = side.pages();
- column = side.overSource(address).getColumn();
+    column = side.overSource(address).getColumn();
     isSorted = side.isSortedBy(address);
     this.dictionary = dictionary;
     codes = side.compile(List.of(side.coded(address)));
@@ -36,9 +35,7 @@ final class CodeRanges {
   /** Empty if the address has no codes, or if the rows would have to be made again and again. */
   static Optional<CodeRanges> of(OpenInput side, Expression address) {
     return side.dictionaryOf(address)
-        .filter(
-            all ->
-                all.size() > 0 && (side.isSortedBy(address) || side.pages().canSift()))
+        .filter(all -> all.size() > 0 && (side.isSortedBy(address) || side.pages().canSift()))
         .map(all -> new CodeRanges(side, address, all));
   }
 

@@ -1,24 +1,26 @@
 package org.muster.engine.memory;
 
 import java.util.ArrayList;
-import java.util.function.IntFunction;
 import java.util.List;
-import org.muster.engine.memory.expressions.Expressions;
-import org.muster.engine.kernels.Calculations;
-import org.muster.core.plan.Type;
-import org.muster.engine.memory.expressions.Scalar;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.muster.core.plan.Call;
-import org.muster.core.plan.Literal;
-import org.muster.engine.rows.Vector;
 import org.muster.core.plan.Expression;
+import org.muster.core.plan.Literal;
+import org.muster.core.plan.Type;
+import org.muster.engine.kernels.Calculations;
+import org.muster.engine.memory.expressions.Expressions;
+import org.muster.engine.memory.expressions.Scalar;
+import org.muster.engine.rows.Vector;
+
 /**
  * The codes of an expression that picks one of a row's two addresses, as a conversation's client or
  * its lesser end does.
  */
 record EitherAddress(AddressDictionary dictionary, Scalar codes) {
   /** Empty if it is another expression, or if the two get no shared codes. */
-  static Optional<EitherAddress> of(Expression expression, CodedRows rows, SharedCodes.Maker maker) {
+  static Optional<EitherAddress> of(
+      Expression expression, CodedRows rows, SharedCodes.Maker maker) {
     List<Integer> columns = new ArrayList<>();
     Optional<Expression> choice = choiceOf(expression, rows.source(), columns);
     if (choice.isEmpty() || columns.size() != 2) {
@@ -60,7 +62,8 @@ record EitherAddress(AddressDictionary dictionary, Scalar codes) {
       }
       return Optional.of(
           Expressions.literal(
-              Type.Kind.INTEGER, Literal.newBuilder().setInteger(columns.indexOf(expression.getColumn()))));
+              Type.Kind.INTEGER,
+              Literal.newBuilder().setInteger(columns.indexOf(expression.getColumn()))));
     }
     List<Expression> arguments = new ArrayList<>(expression.getCall().getArgumentsList());
     if (expression.getCall().getOperator() != Call.Operator.CASE || arguments.size() % 2 == 0) {

@@ -66,7 +66,10 @@ public record HeavyGroups(InMemoryEngine engine, Resources resources) {
             .map(sum -> grouping.columns().get(sum.getArguments(0)));
     List<Expression> keys = grouping.columns().subList(0, grouping.keyCount());
     return GroupSketch.of(input, keys, BUCKETS_FOR_LEADERS, resources)
-        .flatMap(sketch -> leaders(sketch, sketch.weigh(weight, sort.getKeys(0).getNullsFirst()), grouping, sort));
+        .flatMap(
+            sketch ->
+                leaders(
+                    sketch, sketch.weigh(weight, sort.getKeys(0).getNullsFirst()), grouping, sort));
   }
 
   private Optional<Pipeline> leaders(

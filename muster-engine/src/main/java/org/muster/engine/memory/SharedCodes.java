@@ -1,15 +1,16 @@
 package org.muster.engine.memory;
 
-import org.muster.engine.kernels.KeyWords;
-import java.util.List;
-import java.util.Optional;
 import java.util.HashMap;
-import java.util.Set;
-import org.muster.engine.rows.Heap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.muster.engine.kernels.KeyWords;
 import org.muster.engine.memory.expressions.Scalar;
-import org.muster.engine.rows.Vector;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.Vector;
+
 /** One dictionary for the addresses of several columns, which each have their own. */
 final class SharedCodes {
   private final AddressDictionary all;
@@ -58,7 +59,8 @@ final class SharedCodes {
     return page -> {
       result.clear();
       result.grow(page.size());
-      KeyWords.lookUp(codes.evaluate(page).getFirst().values(), page.size(), 0, table, result.values());
+      KeyWords.lookUp(
+          codes.evaluate(page).getFirst().values(), page.size(), 0, table, result.values());
       return List.of(result);
     };
   }

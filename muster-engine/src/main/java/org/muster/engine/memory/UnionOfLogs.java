@@ -1,29 +1,32 @@
 package org.muster.engine.memory;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.muster.core.plan.Expression;
 import org.muster.core.plan.Type;
 import org.muster.engine.memory.expressions.Expressions;
-import com.google.common.collect.Iterables;
 import org.muster.engine.memory.expressions.Scalar;
-import java.util.Map;
-import org.muster.engine.rows.Rows;
-import java.util.Optional;
-import java.util.HashMap;
 import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.Vector;
-import org.muster.core.plan.Expression;
-import com.google.common.collect.Iterators;
+
 /** A union of scans of the logs. It holds no rows, and its addresses stay codes. */
 final class UnionOfLogs {
   private UnionOfLogs() {}
 
   /** Empty unless every input reads the logs, and has only plain columns for addresses. */
   static Optional<Pipeline> of(List<Pipeline> inputs, List<Type> nullable, Resources resources) {
-    if (nullable.isEmpty() || !inputs.stream().allMatch(each -> each.readsLogs() && OpenInput.canKeepCodes(each))) {
+    if (nullable.isEmpty()
+        || !inputs.stream().allMatch(each -> each.readsLogs() && OpenInput.canKeepCodes(each))) {
       return Optional.empty();
     }
-    List<OpenInput> scans = inputs.stream().map(each -> new OpenInput(each, false, resources)).toList();
+    List<OpenInput> scans =
+        inputs.stream().map(each -> new OpenInput(each, false, resources)).toList();
     long mostRows = scans.stream().mapToLong(scan -> scan.pages().mostRows()).sum();
     List<Type> types = new ArrayList<>(nullable);
     Map<Integer, SharedCodes> shared = sharedCodes(scans, mostRows, resources);
@@ -35,16 +38,19 @@ final class UnionOfLogs {
         });
     List<Iterable<RunPages.Run>> runs = scans.stream().map(scan -> runsOf(scan, shared)).toList();
     return Optional.of(
-        Produced.of(types, dictionaries, mostRows, Iterables.concat(runs), Optional.empty(), resources));
+        Produced.of(
+            types, dictionaries, mostRows, Iterables.concat(runs), Optional.empty(), resources));
   }
 
   /** For every column of addresses, or for none. */
-  private static Map<Integer, SharedCodes> sharedCodes(List<OpenInput> scans, long mostRows, Heap heap) {
+  private static Map<Integer, SharedCodes> sharedCodes(
+      List<OpenInput> scans, long mostRows, Heap heap) {
     Map<Integer, SharedCodes> shared = new HashMap<>();
     SharedCodes.Maker maker = new SharedCodes.Maker(mostRows, heap);
     for (int column = 0; column < scans.getFirst().held().size(); column++) {
       Expression address = Expressions.column(column);
-      List<AddressDictionary> own = scans.stream().flatMap(scan -> scan.dictionaryOf(address).stream()).toList();
+      List<AddressDictionary> own =
+          scans.stream().flatMap(scan -> scan.dictionaryOf(address).stream()).toList();
       if (!own.isEmpty()) {
         Optional<SharedCodes> codes = maker.of(own);
         if (codes.isEmpty()) {
@@ -63,7 +69,9 @@ final class UnionOfLogs {
       columns.add(
           codes == null
               ? scan.compile(List.of(scan.overSource(column)))
-              : codes.translated(scan.compile(List.of(scan.coded(column))), scan.dictionaryOf(column).orElseThrow()));
+              : codes.translated(
+                  scan.compile(List.of(scan.coded(column))),
+                  scan.dictionaryOf(column).orElseThrow()));
     }
     return () ->
         Iterators.transform(

@@ -68,7 +68,8 @@ import org.muster.testkit.synthetic.HuntQuestions;
  *
  * <p>For a long run: {@code -Dtest=EnginesAgreeTest -Dfuzz.first=1 -Dfuzz.pacts=20}. {@code
  * -Dfuzz.flood} sets the flood's sources, {@code -Dfuzz.megabytes} the engine's memory, and {@code
- * -Dfuzz.only} a text that the questions must contain. {@code -Dfuzz.shapes} names another file of questions.
+ * -Dfuzz.only} a text that the questions must contain. {@code -Dfuzz.shapes} names another file of
+ * questions.
  */
 @SuppressWarnings("NullAway.Init") // The logs depend on the seed, so the test itself makes them.
 final class EnginesAgreeTest {
@@ -136,7 +137,10 @@ final class EnginesAgreeTest {
     HuntQuestions hunt = new HuntQuestions(logs.design, RoughLogs.SITES);
     for (Shape shape :
         Iterables.concat(
-            hunt.shapes(), hunt.shapesIn(Files.readString(Path.of(System.getProperty("fuzz.shapes", "bench/varied.sql")))))) {
+            hunt.shapes(),
+            hunt.shapesIn(
+                Files.readString(
+                    Path.of(System.getProperty("fuzz.shapes", "bench/varied.sql")))))) {
       List<BenchQuestion> spellings = shape.draw(random);
       questions.add(spellings.get(random.nextInt(spellings.size())).sql());
     }
