@@ -253,6 +253,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [An answer that was too large killed its root, and then each successor](wide-answer-killed-root-after-root.md)
 - [Work went on for ten seconds after its question had ended](work-outlasted-its-deadline.md)
 - [A join's table kept the room that it had been refused](join-table-kept-its-room.md)
+- [Questions used heap that the pool had not granted](heap-that-was-not-granted.md)
 
 ## Security
 
@@ -289,7 +290,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - **Known limit:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
 - **Known limit:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Known limit:** [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
-- **Open:** [In a few seeds a site waits for an operator who does not come](simulated-sites-wait-without-their-operator.md)
+- **Known limit:** [In a few seeds a site waits for an operator who does not come](simulated-sites-wait-without-their-operator.md)
 - [Newcomers and wiped sites waited for each other when the founders were gone](newcomers-and-wiped-sites-wait-for-each-other.md)
 - [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
@@ -341,3 +342,4 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [A refusal called the asked site itself, and relayed ones, unreachable](refusal-called-relayed-sites-unreachable.md)
 - [Nobody could ask while a pact upgraded](nobody-could-ask-during-an-upgrade.md)
 - [A join's times were sought as if they were addresses](times-were-sought-as-addresses.md)
+- [A look-up over a week built a hash table for each hour](look-up-built-a-table-for-each-hour.md)
