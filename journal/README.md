@@ -77,6 +77,11 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [pacing.md](pacing.md): keeping all sites at the head of the queue
 - [pacing-a-crowd.md](pacing-a-crowd.md): pacing and admission at 3,000 sites
 - [an-idle-pass.md](an-idle-pass.md): the wait of a pass that does no work
+- [cold-sites.md](cold-sites.md): when some site has always just started
+- [an-ordinary-site.md](an-ordinary-site.md): the stage of an ordinary site, and its distance from the memory's bandwidth
+- [the-flooded-site.md](the-flooded-site.md): what a flooded site's stage has left to gain
+- [untuned-shapes.md](untuned-shapes.md): shapes that the engine was not tuned on
+- [a-saturated-loop.md](a-saturated-loop.md): the loop of a saturated site
 - [giants.md](giants.md): flooded sites keep their rows, and are probed
 - [full-size-reducers.md](full-size-reducers.md): what reducers are sent at 3,000 sites
 - [scouts-of-one-cell.md](scouts-of-one-cell.md): scouts that ask one cell, which were dropped

@@ -9,7 +9,7 @@ Both come from starts, of which such a pact has one or two a second.
 - **A new process is slow for about five seconds more.** In a pact of eight under the hunt, a restarted site's first replies took 1.5 s, and 0.2 s six seconds later. On the real machines it then used one or two cores for 20 s.
 
 Its first 24 s cost 26 to 28 s of CPU: the compilers 10.5, the engine 5.7, the main thread 2.8, the loop 1.8, and the collector 1 to 3. Half of the engine's part is loading logs. No one item would halve that, so the protocol was changed.
-**None of these changes has been measured on real machines.**
+**None of these changes has been measured on real machines, and the third and fourth were taken back.**
 
 ## The changes, and what each gains
 
@@ -39,8 +39,10 @@ The first applies above 64 members, the second above eight cells, and the others
 **It leaves out sites that are up and ready**, and names them as `late`. The 15 s are those after which the benchmark calls a site healthy, so its figure for coverage cannot show this.
 By that rule no site was missing in any run above. Counting every ready site, an answer lacked 1.5 more, and 1.7 with the fourth change. At 3,000 sites that would be about four, or 0.14%.
 
-In those runs, silent and warming sites each had the allowance. They now share it, so a root never goes on without more than 3 in 1,000, as before. It waits for any that the terms need, and
-a cell in which more than an eighth are warming up waits for them all, so a pact that has started together loses none.
+In those runs, silent and warming sites each had the allowance. In 356d94f07 they shared it, so that a root never went on without more than 3 in 1,000.
+
+**We took it back all the same, with the fourth, which rests on it** (both are in 4b7b9f7e3). It was the largest gain that we found, but it bought speed with coverage, and just where our own measure is blind.
+A root waits for every site that is ready. The gain must come from making a new process quick, or from a `ready` that means warm.
 
 ## A replaced reducer
 

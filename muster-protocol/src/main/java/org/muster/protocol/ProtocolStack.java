@@ -245,11 +245,6 @@ public final class ProtocolStack {
     this.hasLoadedLogs = hasLoadedLogs;
   }
 
-  /** See {@link Dataflow#noteUptime}. */
-  public void noteUptime(long millis) {
-    dataflow.noteUptime(millis);
-  }
-
   /** See {@link Dataflow#keepReceiptsWith}. */
   public void keepReceiptsWith(ReceiptLog log) {
     dataflow.keepReceiptsWith(log);

@@ -106,7 +106,6 @@ final class Peer implements Closeable {
       ClientServices.checkPorts(configuration);
       ProtocolStack stack = protocol(identity, transport, policy(identity, ledger));
       stack.keepReceiptsWith(ledger::sealed);
-      stack.noteUptime(ManagementFactory.getRuntimeMXBean().getUptime());
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       StatisticsCache statistics =
           closer.register(

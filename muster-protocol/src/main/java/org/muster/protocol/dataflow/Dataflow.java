@@ -117,11 +117,6 @@ public final class Dataflow {
     contributor.countWith(counter);
   }
 
-  /** See {@link Contributor#noteUptime}. */
-  public void noteUptime(long millis) {
-    contributor.noteUptime(millis);
-  }
-
   /** See {@link IssueDates#bound}. */
   public void dateQuestionsFrom(LongSupplier earliestMillis, LongSupplier latestMillis) {
     dates.bound(earliestMillis, latestMillis);

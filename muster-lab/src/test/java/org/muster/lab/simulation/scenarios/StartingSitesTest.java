@@ -29,29 +29,13 @@ class StartingSitesTest {
   }
 
   @Test
-  void aSlowSiteIsAwaitedFromFifteenSecondsAfterItsStart() {
+  void aSlowSiteIsAwaitedAsSoonAsItIsReady() {
     Site site = sites.get(100);
-    long startedAt = restartCold(List.of(site));
+    trial.faults.strike(site, Outage.CRASH).cancel();
+    site.model().delayEachJob(COLD_JOB_MILLIS);
+    awaitReady(site);
 
-    assertThat(missing(Trial.TERMS)).containsExactly(site.name());
-
-    trial.world.runFor(startedAt + 15_000 - trial.world.now());
     assertThat(missing(Trial.TERMS)).isEmpty();
-  }
-
-  @Test
-  void aStartingSiteIsAwaitedIfTheTermsNeedIt() {
-    Site site = sites.get(150);
-    restartCold(List.of(site));
-
-    assertThat(missing(Trial.TERMS.toBuilder().addRequireSites(site.name()).build())).isEmpty();
-  }
-
-  @Test
-  void noMoreThanAFewStartingSitesAreLeftOut() {
-    restartCold(sites.subList(200, 205));
-
-    assertThat(missing(Trial.TERMS)).hasSizeLessThanOrEqualTo(1);
   }
 
   /** A cell would wait 1.5 s for that member, and then rest for 2. */
@@ -67,17 +51,6 @@ class StartingSitesTest {
 
     assertThat(trial.world.now() - startedAt).isLessThan(3_500);
     trial.faults.strike(stalled, Outage.CRASH).cancel();
-  }
-
-  /** Returns the time of their start, once they are ready. */
-  private long restartCold(List<Site> restarted) {
-    long startedAt = trial.world.now();
-    for (Site site : restarted) {
-      trial.faults.strike(site, Outage.CRASH).cancel();
-      site.model().delayEachJob(COLD_JOB_MILLIS);
-    }
-    restarted.forEach(this::awaitReady);
-    return startedAt;
   }
 
   private void awaitReady(Site site) {

@@ -218,7 +218,7 @@ public final class Aggregator implements BlockStore.Listener {
       owed = sites.contributed();
     }
     List<ContributionTracker.Arrival> arrivals = sites.arrivals();
-    if (!merging && !arrivals.isEmpty() && shouldMerge(arrivals, sites.warmOnesAmong(awaited))) {
+    if (!merging && !arrivals.isEmpty() && shouldMerge(arrivals, awaited.size())) {
       merge(firstSealOf(arrivals));
     }
   }
@@ -342,12 +342,10 @@ public final class Aggregator implements BlockStore.Listener {
         checkState(sealed.add(site.getSite()), "%s is in two seals", site.getSite());
       }
     }
-    List<String> unsealed = sites.liveBeside(sealed);
-    boolean hasEveryWarmSite = state == State.COLLECTING && sites.warmOnesAmong(unsealed) == 0;
-    int newlySilent = hasEveryWarmSite ? sites.newlySilent() : 0;
-    int warmingUp = hasEveryWarmSite ? unsealed.size() : 0;
+    boolean hasEveryLiveSite = sealed.size() == sites.contributed() && sites.awaited().isEmpty();
+    int newlySilent = state == State.COLLECTING && hasEveryLiveSite ? sites.newlySilent() : 0;
     boolean complete =
-        state == State.CLOSED ? sealed.size() >= owed : unsealed.isEmpty() && newlySilent == 0;
+        state == State.CLOSED ? sealed.size() >= owed : hasEveryLiveSite && newlySilent == 0;
     boolean delivered = published.stream().allMatch(rows -> rows.isDelivered(assignment));
 
     if (!complete
@@ -362,7 +360,6 @@ public final class Aggregator implements BlockStore.Listener {
             .addAllFailures(sites.failures())
             .setComplete(complete)
             .setNewlySilent(newlySilent)
-            .setWarmingUp(warmingUp)
             .setDelivered(delivered ? assignment.getNumber() : 0);
     List<MissingSite> missing = sites.missingBeside(sealed);
     // While sites are awaited, a change in who is missing is not worth a message by itself.
@@ -371,7 +368,6 @@ public final class Aggregator implements BlockStore.Listener {
         && report.getDelivered() == lastReport.getDelivered()
         && complete == lastReport.getComplete()
         && newlySilent == lastReport.getNewlySilent()
-        && warmingUp == lastReport.getWarmingUp()
         && (!complete || missing.equals(lastReport.getMissingList()))) {
       return;
     }

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -40,7 +39,6 @@ import org.muster.protocol.dataflow.wire.AggregateRequest;
 import org.muster.protocol.dataflow.wire.ContributeReply;
 import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.FailureReport;
-import org.muster.protocol.dataflow.wire.FewSites;
 import org.muster.protocol.dataflow.wire.Group;
 import org.muster.protocol.dataflow.wire.Groups;
 import org.muster.protocol.dataflow.wire.Procedures;
@@ -66,9 +64,6 @@ final class ContributionTracker implements Cancellable {
   /** A site may wait for the query's turn during this share of the time for collecting. */
   private static final double WAITING_SHARE = 0.8;
 
-  /** About as long as a large pact's queries collect. */
-  private static final long GIVING_WAY_MILLIS = 3_000;
-
   /** Where one site stands. */
   private enum State {
     /** It is thought to be alive, and has not replied. */
@@ -88,7 +83,6 @@ final class ContributionTracker implements Cancellable {
 
   private final Job job;
   private final Group group;
-  private final boolean isLargePact;
   private final ContributeRequest request;
   private final BlockStore store;
   private final long storeNumber;
@@ -97,10 +91,6 @@ final class ContributionTracker implements Cancellable {
 
   private final Map<String, Site> sites = new LinkedHashMap<>();
   private final NavigableSet<String> otherMembers = new TreeSet<>();
-
-  /** The sites that say that they have just started, or that have come back from an absence. */
-  private final Set<String> warmingUp = new HashSet<>();
-
   private final List<FailureReport> failures = new ArrayList<>();
   private long askAgainAt = Long.MIN_VALUE;
   private long lastArrivalAt;
@@ -110,7 +100,6 @@ final class ContributionTracker implements Cancellable {
 
     this.job = job;
     this.group = order.getGroup();
-    this.isLargePact = FewSites.isLarge(job.context().overlay().roster());
     this.request =
         ContributeRequest.newBuilder()
             .setQuery(order.getQuery())
@@ -118,7 +107,6 @@ final class ContributionTracker implements Cancellable {
             .setPrecedence(order.getPrecedence())
             .addAllRosterSummary(order.getRosterSummaryList())
             .setStore(storeNumber)
-            .setTellIfWarmingUp(isLargePact)
             .setMayWaitMillis(
                 LookUps.isLookUp(job.query().getPlan())
                     ? 0
@@ -154,27 +142,6 @@ final class ContributionTracker implements Cancellable {
 
   List<String> awaited() {
     return in(State.AWAITED).map(site -> site.name).toList();
-  }
-
-  /** The sites that are awaited or have contributed, but for those. */
-  List<String> liveBeside(Set<String> sealed) {
-    List<String> live = new ArrayList<>();
-    for (Site site : sites.values()) {
-      if (site.state != State.UNREACHABLE
-          && site.state != State.ABSENT
-          && !sealed.contains(site.name)) {
-        live.add(site.name);
-      }
-    }
-    return live;
-  }
-
-  /** Counts those that are not warming up. If much of the group is, each one counts. */
-  int warmOnesAmong(List<String> names) {
-    if (warmingUp.isEmpty() || sites.size() - warmingUp.size() < NEARLY_ALL * sites.size()) {
-      return names.size();
-    }
-    return (int) names.stream().filter(name -> !warmingUp.contains(name)).count();
   }
 
   List<String> longSilent() {
@@ -314,7 +281,6 @@ final class ContributionTracker implements Cancellable {
 
   private final class Site implements Session.Listener<ContributeReply> {
     final String name;
-    final boolean wasAbsent;
     State state = State.AWAITED;
     @Nullable Session<ContributeRequest> session;
 
@@ -330,20 +296,12 @@ final class ContributionTracker implements Cancellable {
 
     Site(String name) {
       this.name = name;
-      this.wasAbsent = job.context().overlay().detector().isAbsent(name);
     }
 
     void ask() {
       if (session == null && !hasReplied) {
         long order = Precedence.of(job.query());
-        ContributeRequest placed = request;
-        if (isLargePact && state == State.ABSENT) {
-          // Every open query asks a starting site again. Those do not wait for it, so they must
-          // not go ahead of the next ones, which do.
-          order += job.now() - startedAt + GIVING_WAY_MILLIS;
-          placed = request.toBuilder().setPrecedence(order).build();
-        }
-        session = job.dht().put(name, Procedures.CONTRIBUTE, placed, order, this);
+        session = job.dht().put(name, Procedures.CONTRIBUTE, request, order, this);
       }
     }
 
@@ -375,11 +333,6 @@ final class ContributionTracker implements Cancellable {
 
     @Override
     public void reported(ContributeReply offer) {
-      if (offer.getWarmingUp()) {
-        warmingUp.add(name);
-        job.reviewSoon();
-        return;
-      }
       job.context().stragglers().replied(name);
       // It may have been starting, or out of reach, when it was last asked.
       state = State.AWAITED;
@@ -457,9 +410,6 @@ final class ContributionTracker implements Cancellable {
 
     @Override
     public void back() {
-      if (isLargePact && wasAbsent) {
-        warmingUp.add(name);
-      }
       state = State.AWAITED;
       job.reviewSoon();
     }

@@ -48,9 +48,6 @@ public final class Contributor {
   /** Jobs that wait this long for a processor show that others want it. */
   private static final long CONTENDED_MILLIS = 5;
 
-  /** For so long after its start, a large pact need not wait for this site. */
-  private static final long WARMING_UP_MILLIS = 15_000;
-
   /** A large pact's queries take this long with no queue, and batching would only add to that. */
   private static final long LARGE_PACT_MILLIS = 2_000;
 
@@ -83,13 +80,11 @@ public final class Contributor {
   private final Pacing pacing;
 
   private final MemoryAccount kept;
-  private long warmAt;
   private IntConsumer counter = _ -> {};
 
   public Contributor(Context context, Witnesses witnesses) {
     this.witnesses = witnesses;
     this.context = context;
-    this.warmAt = context.loop().now() + WARMING_UP_MILLIS;
     this.entries = new SoftTable<>(context.loop(), this::drop);
     HeapAccounts heap = context.transfers().limits().accounts();
     this.kept = heap.open(HeapUse.KEPT_ROWS).sibling(heap.fitted(MOST_KEPT_BYTES));
@@ -105,20 +100,12 @@ public final class Contributor {
     counter = bytes;
   }
 
-  /** Says for how long the process has run already, which counts towards its warming up. */
-  public void noteUptime(long millis) {
-    warmAt = context.loop().now() - millis + WARMING_UP_MILLIS;
-  }
-
   public int size() {
     return entries.size();
   }
 
   public void contribute(
       ContributeRequest request, SessionResponder<ContributeRequest, ContributeReply> responder) {
-    if (request.getTellIfWarmingUp() && context.loop().now() < warmAt) {
-      responder.report(ContributeReply.newBuilder().setWarmingUp(true).build());
-    }
     trains.coalesceEventsFor(
         RELAXED_MILLIS, !context.admission().hasSteppedDown(context.overlay().self()));
     if (trains.areRunning() || context.admission().usualWaitMillis() >= Trains.SLOW_PACT_MILLIS) {

@@ -159,13 +159,12 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     return put.isSeeking() || attempts.values().stream().anyMatch(this::mayGiveMore);
   }
 
-  /** How many sites are newly silent or warming up, if the group awaits only those; otherwise 0. */
-  long dispensableSites() {
+  /** How many sites have just fallen silent, if the group awaits only those; otherwise 0. */
+  int newlySilent() {
     return best()
         .filter(attempt -> !isAsker(attempt))
-        .map(attempt -> attempt.report)
-        .map(report -> Math.max(0L, report.getNewlySilent()) + Math.max(0L, report.getWarmingUp()))
-        .orElse(0L);
+        .map(attempt -> Math.max(0, attempt.report.getNewlySilent()))
+        .orElse(0);
   }
 
   /** A silent aggregator may be the only one that its group can have. */

@@ -223,23 +223,23 @@ final class Root implements Cancellable {
     }
     forAggregators.review(
         groups, shuffle == null ? AggregatorAttempt.SEALED : AggregatorAttempt.DELIVERED);
-    if (state != State.REDUCING && (awaitsOnlyAFewSites() || turn.isTimeToChoose())) {
+    if (state != State.REDUCING && (awaitsOnlyAFewSilentSites() || turn.isTimeToChoose())) {
       decide(choose());
     }
   }
 
-  private boolean awaitsOnlyAFewSites() {
-    long dispensable = 0;
+  private boolean awaitsOnlyAFewSilentSites() {
+    long silent = 0;
     for (GroupTracker group : groups) {
       if (group.isAwaited()) {
-        if (group.dispensableSites() == 0) {
+        if (group.newlySilent() == 0) {
           log.awaits(group);
           return false;
         }
-        dispensable += group.dispensableSites();
+        silent += group.newlySilent();
       }
     }
-    return dispensable <= FewSites.among(sitesOf(offers()));
+    return silent <= FewSites.among(sitesOf(offers()));
   }
 
   /** Starts a round over the choice, refuses the query, or goes on waiting for more sites. */
