@@ -40,3 +40,9 @@ Two counts remain, and no measurement can replace them. A burst is in before any
 ## On real peers
 
 `chaos overload` passed in its one run, on four cores: 22.2 of 22.1 answers a second, and all 4,094 misses were 429s within 2 s. Its 192 analysts got none.
+
+## Misses that are already past
+
+Ten misses used to withdraw the credit at once. But a burst's last questions miss because its first seconds were slow, and by then the queue may fit again.
+A trusted queue now stands if 80% of the deadline holds it, at the better of the rates over 4 and 15 s.
+In `QueueModel`, 200 analysts on a pact that stalls for 6 s and then gives 13 answers a second lose the burst's tail, and get no 429. Before, they were also turned away.

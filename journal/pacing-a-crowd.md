@@ -44,6 +44,34 @@ The last report was measured alone in a copy of `QueueModel` whose 47 aggregator
 | Passes wait for the sites that `EXPLAIN ANALYZE` lists as slowest | Of 71 listed with over 2 s, 33 joined after the pass began, so probably nobody waited for them. Eight had joined in the 5 s before, and none in the 25 s before that |
 | A smaller pact would show the throttle in its waits | With 12 sites the waits were nearly the same with no pacing at all. `CrowdTest` counts contributions instead |
 
+## Admission in bunches
+
+At 71595edc, 3,000 real sites admitted 69 questions that got answers in 4 s, then 1 in 6 s, and later 66 in 4 s. Of the first bunch, 40 more were cut after 12 s.
+About 130 questions came each second, and all peers saw the same room until the admitted ones had been counted.
+
+| option | verdict |
+| --- | --- |
+| A chance that falls as the queue nears its limit, as in RED | Worked out. The demand of one delay is several times any width that fits in the queue, so it swings as before |
+| A peer backs off after its own 429s | Each peer has one analyst, so that thins nothing |
+| **The chance is the wanted rate over the rate of 429s** (`Throttle`) | Kept. Each report counts its sender's 429s, and those heard are a sample of the pact. With few 429s the chance is 1 |
+
+`QueueModel` had 200 analysts and later steps of 3 s. These are the questions that were admitted and then lost, in the minute after the burst, without and with the throttle. All of the rate was used in each.
+
+| a query is counted after | 5 answers a second | 7 | 10 |
+| --- | --- | --- | --- |
+| 0.3 s | 219, then 0 | 30, then 0 | 33, then 19 |
+| 1 s | 520, then 0 | 339, then 43 | 69, then 20 |
+| 3 s | 535, then 22 | 355, then 30 | 86, then 31 |
+
+Many 429s now also make the pact count as busy, since real roots made 1,200 backups in 20 s of that surge.
+**In one seed of `simulate crowd` these two gained nothing**: 342 answers with them, and 365 without. Another seed gave 436 with them, so that is within the noise.
+
+In the surge's first 6 s, 1,093 real sites stepped down, where about 60 do in 10 s. Each compared its new times with reports that could be 15 s old.
+A site must now still stand out when three quarters of the others have reported again.
+
+With these and [pacing by idle time](pacing.md#working-ahead-only-in-idle-time), the surge of `simulate crowd --seconds 36` went from 343 to 377 answers, and from 99.93% to 99.99% of the healthy sites.
+That is one seed, with other changes between the builds. None of the three was measured by itself on real machines.
+
 ## What is left
 
 A pact that gives 10 answers a second cannot hold 200 analysts for 20 s. Those who are turned away ask again each second, which makes 35 look-ups a second, so most look-ups get a 429 too.

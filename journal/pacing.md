@@ -49,4 +49,45 @@ A query counts as open until its pass ends, and at 3,000 sites that takes over 4
 Whenever 47 to 58 questions were open, the median site replied to a scan after 1.1 to 2.6 s, and otherwise after 0.4. The machines were 15 to 45% idle.
 
 A contended site now takes up at least 15 requests a second, however many queries are open. In one run of `simulate corner --cores 1.5 --seconds 20` that cost a little:
-the surge gave 580 answers for 595, and its look-ups' p99 was 3.1 s for 2.9. It has not run on real machines.
+the surge gave 580 answers for 595, and its look-ups' p99 was 3.1 s for 2.9.
+
+## Working ahead only in idle time
+
+Those 15 a second are all that the corner's slow machine can do, so there they undid the pacing. In 40 s its small sites made 763 contributions, and the flooded one 536.
+We had read the first number as waste. It was not: 745 questions were asked. The small sites were only 200 ahead, and left the flooded site 0.3 of the 0.5 cores that it needs.
+
+A job's wait cannot tell a saturated machine from a busy one. On machines that were 70% busy, jobs waited nearly three times as long as they ran.
+So a site now reads its cores' idle time from Linux (`IdleShare`), and takes up 5 requests a second early for each 6% that is idle. Ended look-ups no longer widen the horizon.
+
+Each line is one whole corner with churn. **The last three include cuts in the engine's cost, and the last two in the loop's**, so the rate is not the pacing's gain alone. The flooded site cost 30 to 32 ms a contribution in all four.
+
+| | host's wait, s | answers a second | 429s | other misses | p99, s | healthy rows | flooded site's cores | look-ups' p50 and p99, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 a second (71595edc) | 61 | 14.0 | 2 | 6 of 745 | a miss | 99.42% | 0.44 | 2.0, 4.9 |
+| by idle time, up to 60 a second | 68 | 16.4 | 0 | 5 of 877 | 18.5 | 99.95% | 0.49 | 1.5, 4.8 |
+| **by idle time, up to 15** | 190 | 15.3 | 0 | 10 of 818 | a miss | 99.95% | 0.46 | 1.8, 4.8 |
+| **the same, at 51920168** | 126 | 16.3 | 0 | 6 of 876 | 18.2 | 99.98% | 0.49 | 1.6, 4.9 |
+
+Of the last 21 misses, 17 were asked at a peer that was then stalled, and the client waited for it. Of the others we traced one: its reducer stalled with 2 s left.
+The limit of 15 comes from `simulate crowd --seconds 36`, whose surge gave 277 answers with 60, and 377 with 15 (one seed, on builds a few commits apart). Its machines are idle and its links are not.
+
+**The cliff is still there.** A request is held for 12 s at most. Below about 11 scans a second, the small sites then all race again, and the flooded one gets 0.1 to 0.2 of a core.
+On a host that waited 671 s, four surges gave 9 to 11 answers a second. Each cut 113 to 148 questions late, and missed 63 to 80%.
+Holding requests for longer would lose all the sites of a machine in place of one. The cure is to cut the excess before then, but `Window` hopes until the end, since a burst on thin links does catch up.
+
+## The look-ups of a burst
+
+We traced the first 50 look-ups of four surges in one pact, on that same busy host. The figures are seconds from the surge's start, for the median look-up and the last. Each is one run.
+
+| in this order | last site has read the request | has scanned | answer stored |
+| --- | --- | --- | --- |
+| threads of their own, and a longer pile | 2.5, 3.4 | 2.7, 3.4 | 3.3, 4.9 |
+| threads of their own, at the loop's priority (5fccb612b, reverted) | 2.6, 4.1 | 3.2, 4.2 | 4.1, 5.5 |
+| neither, and at least 15 requests a second | 2.4, 4.9 | 3.6, 5.4 | 4.3, 6.5 |
+| **a longer pile: until three are left, or for 3 s** | 1.6, 3.0 | 2.7, 3.4 | 3.2, 4.2 |
+
+We had guessed that look-ups waited behind running scans. With threads of their own they scanned at once, but took that time from the loops, which read the requests later.
+The runs with the longer pile also took up at most 20 scans a second. That showed no saving in the engine's first 2 s, and was left out.
+
+In those 2 s the slow machine spends 2.0 s on its loops, 1.1 s on the look-ups' scans and 0.8 s on planning, out of 4.8. With a second for the trips, the burst's last look-ups cannot end in 3 s at today's costs.
+The other slow ones come in bunches just after a stall or a crash, since a pact of 72 waits 3 s for a newly silent site. **The look-ups' goal is missed** for both reasons.
