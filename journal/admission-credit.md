@@ -46,3 +46,7 @@ Two counts remain, and no measurement can replace them. A burst is in before any
 Ten misses used to withdraw the credit at once. But a burst's last questions miss because its first seconds were slow, and by then the queue may fit again.
 A trusted queue now stands if 80% of the deadline holds it, at the better of the rates over 4 and 15 s.
 In `QueueModel`, 200 analysts on a pact that stalls for 6 s and then gives 13 answers a second lose the burst's tail, and get no 429. Before, they were also turned away.
+
+**`chaos overload` then failed**, in its one run at 51920168. Its four cores were shared with the whole test suite. It kept 18.1 of 22.6 answers a second, just under 80%, and 52 of 2,943 misses were refusals at the deadline.
+All 52 were asked in the flood's first 8 s, in which 334 questions got in and only 50 ended. Every answer was exact.
+We do not know how much of that the shared cores explain, and how much the stricter pacing.
