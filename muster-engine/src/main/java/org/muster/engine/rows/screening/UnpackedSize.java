@@ -42,7 +42,7 @@ public final class UnpackedSize implements RowSink {
     bytes += of(run);
     if (bytes > MOST_BYTES) {
       throw new QueryException(
-          "a site would send rows that unpack to more than %d MB; filter or group more"
+          "the rows of one site unpack to more than %d MB; filter or group more"
               .formatted(MOST_BYTES >> 20));
     }
   }
