@@ -32,7 +32,7 @@ Two counts remain, and no measurement can replace them. A burst is in before any
 ## What the old tests demanded, and is still not met
 
 - A flood's **first** questions may wait up to the deadline, where 12 s were allowed. They cannot be told from analysts who arrive one by one. After 35 s the waits are under 12 s, and 58 of 60 of the rate is kept from the start.
-- The 136 hold a flood on a pact of 10 a second at 15 s. One of 5 a second loses up to 80 questions late, once, where the window lost 144.
+- The 136 hold a flood on a pact of 10 a second at 15 s. One of 5 a second loses up to 80 questions late, once, where the window lost 144. After heavy use it loses 52, where the old test allowed none.
 - A pact that has shown itself slow stops a flood at under 145 questions, and not 120.
 - Most of a burst's excess is cut after 43% of its time, and not 27%. If it is under 256 questions and only three times too many, that takes 70%.
 - `SlowestSiteTest` and `ExcessiveBurstTest` are as they were. The sixty clean seconds after a flood are checked only on the model of a queue.

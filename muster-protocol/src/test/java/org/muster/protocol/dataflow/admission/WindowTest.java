@@ -90,13 +90,8 @@ class WindowTest {
   @CsvSource({"15, 1, 1", "15, 15, 1", "100, 50, 1", "15, 1, 3"})
   void soItIsAfterHeavyUseAndInACellOfThree(int perSecond, int atATime, int aggregators) {
     pact.shareAmong(aggregators, true);
-    pact.startAnalysts(6 * perSecond, 0);
     pact.serve(perSecond, atATime);
-    pact.runFor(15_000);
-    pact.stopAnalysts();
-    pact.runFor(7_000);
-    var _ = pact.takeWaits();
-
+    useHeavily(perSecond);
     checkFlood(perSecond);
   }
 
@@ -109,10 +104,13 @@ class WindowTest {
 
   /** Until it has missed, such a pact cannot be told from one with a single slow site. */
   @ParameterizedTest
-  @CsvSource({"5, 80, 12000", "10, 0, 15000"})
+  @CsvSource({"5, 80, 12000, false", "5, 80, 12000, true", "10, 0, 15000, false"})
   void aFloodOnASlowPactLosesLittleAndThePactStaysBusy(
-      int perSecond, int mostLost, long longestMillis) {
+      int perSecond, int mostLost, long longestMillis, boolean followsHeavyUse) {
     pact.serve(perSecond, 1);
+    if (followsHeavyUse) {
+      useHeavily(perSecond);
+    }
     pact.flood(3 * perSecond, 60);
     pact.runFor(50_000);
     var early = pact.takeWaits();
@@ -173,6 +171,15 @@ class WindowTest {
     pact.serveFor(15, 43);
 
     assertThat(pact.takeTurnedAway()).isZero();
+  }
+
+  private void useHeavily(int perSecond) {
+    pact.startAnalysts(6 * perSecond, 0);
+    pact.runFor(15_000);
+    pact.stopAnalysts();
+    pact.runFor(7_000);
+    var _ = pact.takeWaits();
+
   }
 
   private void checkFlood(int perSecond) {
