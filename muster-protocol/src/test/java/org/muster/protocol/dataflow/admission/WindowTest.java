@@ -179,7 +179,6 @@ class WindowTest {
     pact.stopAnalysts();
     pact.runFor(7_000);
     var _ = pact.takeWaits();
-
   }
 
   private void checkFlood(int perSecond) {
