@@ -32,7 +32,7 @@ Two counts remain, and no measurement can replace them. A burst is in before any
 ## What the old tests demanded, and is still not met
 
 - A flood's **first** questions may wait up to the deadline, where 12 s were allowed. They cannot be told from analysts who arrive one by one. After 35 s the waits are under 12 s, and 58 of 60 of the rate is kept from the start.
-- The 136 hold a flood on a pact of 10 a second at 15 s. One of 5 a second loses up to 80 questions late, once, where the window lost 144.
+- The 136 hold a flood on a pact of 10 a second at 15 s. One of 5 a second loses up to 80 questions late, once, where the window lost 144. After heavy use it loses 52, where the old test allowed none.
 - A pact that has shown itself slow stops a flood at under 145 questions, and not 120.
 - Most of a burst's excess is cut after 43% of its time, and not 27%. If it is under 256 questions and only three times too many, that takes 70%.
 - `SlowestSiteTest` and `ExcessiveBurstTest` are as they were. The sixty clean seconds after a flood are checked only on the model of a queue.
@@ -40,3 +40,13 @@ Two counts remain, and no measurement can replace them. A burst is in before any
 ## On real peers
 
 `chaos overload` passed in its one run, on four cores: 22.2 of 22.1 answers a second, and all 4,094 misses were 429s within 2 s. Its 192 analysts got none.
+
+## Misses that are already past
+
+Ten misses used to withdraw the credit at once. But a burst's last questions miss because its first seconds were slow, and by then the queue may fit again.
+A trusted queue now stands if 80% of the deadline holds it, at the better of the rates over 4 and 15 s.
+In `QueueModel`, 200 analysts on a pact that stalls for 6 s and then gives 13 answers a second lose the burst's tail, and get no 429. Before, they were also turned away.
+
+**`chaos overload` then failed**, in its one run at 51920168. Its four cores were shared with the whole test suite. It kept 18.1 of 22.6 answers a second, just under 80%, and 52 of 2,943 misses were refusals at the deadline.
+All 52 were asked in the flood's first 8 s, in which 334 questions got in and only 50 ended. Every answer was exact.
+We do not know how much of that the shared cores explain, and how much the stricter pacing.
