@@ -3,7 +3,6 @@ package org.muster.peer.process;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.nio.file.Path;
 import java.util.List;
