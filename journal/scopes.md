@@ -116,3 +116,4 @@ Another tester used twelve real peers with the default policy, and only their cl
 
 The last is the subtraction that scoped questions are charged in full to prevent. Any absence allows it, such as a restart, and a site cannot know when it contributes that it will be missing later.
 Only charging all widespread totals in full would end it, and that budget is what keeps the flagship cheap. It stays within the budget for statistics, and the manual now says so.
+Scopes did not add it: [the build before them gave the same totals](bugs/absence-gives-a-sites-totals.md).

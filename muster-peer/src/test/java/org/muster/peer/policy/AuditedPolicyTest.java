@@ -143,6 +143,26 @@ class AuditedPolicyTest {
     assertThat(scans).isEqualTo(10);
   }
 
+  /** See journal/bugs/absence-gives-a-sites-totals.md. No question here has a scope. */
+  @Test
+  void anAskerCanHaveASiteInOneAnswerOfWidespreadTotalsAndMissingFromTheNext() {
+    Plan totals =
+        SampleQuestions.plan(
+            "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT 20000");
+    Plan statistics = SampleQuestions.plan("SELECT dst_port, count(*), sum(bytes) FROM flows WHERE site = 'hospital' GROUP BY 1");
+    scanned = rows(20_000);
+    assertThat(ask(question("isp").toBuilder().setPlan(totals).build())).isEqualTo(scanned);
+
+    scanned = rows(10_000);
+    for (int i = 0; i < 200; i++) {
+      ask(question("isp").toBuilder().setPlan(statistics).build());
+    }
+
+    scanned = rows(20_000);
+    assertThat(rule(ask(question("isp").toBuilder().setPlan(totals).build())))
+        .isEqualTo(Rule.STATISTICS_BYTES);
+  }
+
   @Test
   void aFloodOfQuestionsFromOneSiteStopsNoOtherSite() {
     RecentQuestions recent = new RecentQuestions(host.loop(), Floors.getDefaultInstance());
