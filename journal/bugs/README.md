@@ -92,6 +92,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - **Known limit:** [A line without a year was stored again under another year](lines-in-another-year-stored-again.md)
 - **Known limit:** [A shipper's equal batches counted once, and its records twice if it cut them anew](shipped-records-counted-wrongly.md)
 - **Known limit:** [An exporter that has sent only options lends its sampling rate to a neighbour](idle-exporter-lends-its-rate.md)
+- **Known limit:** [A misspelt mapping of an optional column gave NULL in silence](misspelt-mapping-gave-null.md)
 - [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
 - [A blocklist that was cut or zeroed replaced the good one without a complaint](cut-blocklist-blocked-too-much.md)
 - [A line that was cut in its header gave the next its time, and a whole MikroTik line was taken for a cut one](cut-header-gave-the-next-line-its-time.md)
@@ -259,6 +260,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 - **Known limit:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
 - **Known limit:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
+- **Known limit:** [Two answers that differ by one missing site give its totals for widespread addresses](absence-gives-a-sites-totals.md)
 - [The audit log kept only the first 2,000 characters of a question's SQL](audit-log-cut-long-sql.md)
 - [One member could make a peer ready too soon](one-member-makes-a-peer-ready.md)
 - [Accepting a loss at a site that was cut off let expelled sites capture it](accepted-loss-ended-the-wait-for-contacts.md)

@@ -5,6 +5,8 @@ import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.MoreCollectors;
+import com.google.common.collect.Streams;
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -70,6 +73,10 @@ class ShippersIT {
             format = 'jsonl'
             path = '%4$s/logs/*.log'
             map = { ts = '@timestamp', src_ip = 'source.ip' }
+            [[sources]]
+            format = 'jsonl'
+            path = '%4$s/ruled.json'
+            map = { ts = '@timestamp', src_ip = 'source.ip', rule = 'policy' }
             """
                 .formatted(plainPort, tlsPort, feed.getAddress().getPort(), folder));
   }
@@ -168,6 +175,44 @@ class ShippersIT {
     assertThat(count(2)).isEqualTo(2);
   }
 
+  /** See journal/bugs/misspelt-mapping-gave-null.md. */
+  @Test
+  void aShippersMappingThatFindsNothingIsReportedAndItsRecordsAreStored() throws Exception {
+    String path = "logs/jsonl?map=ts=@timestamp,src_ip=source.ip,rule=";
+    HttpResponse<String> reply = post(path + "polcy", ruled(event(14, 1)));
+    assertThat(reply.statusCode()).isEqualTo(200);
+    assertThat(peer.ask("SELECT count(*) FROM firewall WHERE dst_port = 14 AND rule IS NULL"))
+        .isEqualTo("1");
+    assertThat(troubleOf("jsonl over HTTP")).contains("rule=polcy");
+    assertThat(peer.site().client().get("/v1/health").toString()).contains("rule=polcy");
+    assertThat(reply.body()).contains("\"unmatched_mappings\":[\"rule=polcy\"]");
+
+    assertThat(post(path + "policy", ruled(event(14, 2))).body()).doesNotContain("unmatched");
+    assertThat(troubleOf("jsonl over HTTP")).isEmpty();
+    post(path + "policy", event(14, 3));
+    assertThat(troubleOf("jsonl over HTTP")).isEmpty();
+    post(path + "rare%7C:", event(14, 4));
+    assertThat(troubleOf("jsonl over HTTP")).isEmpty();
+    assertThat(peer.ask("SELECT count(*), count(rule) FROM firewall WHERE dst_port = 14"))
+        .isEqualTo("4 1");
+  }
+
+  @Test
+  void aFollowedFilesMappingIsReportedUntilARecordHasItsField() throws Exception {
+    Path live = Files.writeString(folder.resolve("ruled.json"), event(15, 1));
+    await().atMost(Duration.ofMinutes(1)).until(() -> count(15) == 1);
+    assertThat(troubleOf("ruled.json")).contains("rule=policy");
+
+    Files.writeString(live, ruled(event(15, 2)), StandardOpenOption.APPEND);
+    await().atMost(Duration.ofMinutes(1)).until(() -> count(15) == 2);
+    assertThat(troubleOf("ruled.json")).isEmpty();
+
+    Files.move(live, live.resolveSibling("ruled.json.1"));
+    Files.writeString(live, event(15, 3));
+    await().atMost(Duration.ofMinutes(1)).until(() -> count(15) == 3);
+    assertThat(troubleOf("ruled.json")).isEmpty();
+  }
+
   @Test
   void gzippedCsvIsStored() throws Exception {
     post(
@@ -262,6 +307,18 @@ class ShippersIT {
         {"@timestamp":"%s","source":{"ip":"192.0.2.%d"},"dst_ip":"192.0.2.9","dst_port":%d,"proto":"tcp","action":"drop"}
         """
         .formatted(now, host, port);
+  }
+
+  private static String ruled(String event) {
+    return "{\"policy\":\"ssh\"," + event.substring(1);
+  }
+
+  private static String troubleOf(String source) throws Exception {
+    return Streams.stream(peer.site().client().get("/v1/sources").path("sources"))
+        .filter(each -> each.path("name").asText().endsWith(source))
+        .collect(MoreCollectors.onlyElement())
+        .path("trouble")
+        .asText("");
   }
 
   private static int count(int port) throws IOException {

@@ -25,11 +25,16 @@ public final class JsonLinesParser extends LineParser {
     unseenFields = new LinkedHashMap<>(columns.statedFields());
   }
 
-  /** Returns each {@code column=field} whose field no record so far has had. */
-  public List<String> unmatchedMappings() {
-    return unseenFields.entrySet().stream()
-        .map(each -> each.getKey() + "=" + String.join("|", each.getValue()))
-        .toList();
+  @Override
+  public Map<String, Boolean> mappingMatches() {
+    Map<String, Boolean> matches = new LinkedHashMap<>();
+    columns
+        .statedFields()
+        .forEach(
+            (column, names) ->
+                matches.put(
+                    column + "=" + String.join("|", names), !unseenFields.containsKey(column)));
+    return matches;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package org.muster.ingest.lines;
 
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -218,6 +221,16 @@ public abstract class LineParser {
   /** The line that a new parser must see first, if it is to go on in the middle of the file. */
   public Optional<String> header() {
     return Optional.empty();
+  }
+
+  /** Returns, for each {@code column=field} of the map, whether a record has had the field. */
+  public Map<String, Boolean> mappingMatches() {
+    return Map.of();
+  }
+
+  /** Returns each {@code column=field} whose field no record so far has had. */
+  public final List<String> unmatchedMappings() {
+    return List.copyOf(Maps.filterValues(mappingMatches(), matched -> !matched).keySet());
   }
 
   /** Returns whether the last line left a record of several lines unfinished. */

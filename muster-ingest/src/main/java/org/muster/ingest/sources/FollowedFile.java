@@ -70,10 +70,18 @@ final class FollowedFile implements Closeable {
    * @param ending nothing more will be written, so the last line need not have its newline
    */
   Batch read(boolean ending, SourceStatus status) throws IOException {
+    reading.reportTo(status);
+    Batch batch = nextBatch(ending);
+    if (batch.records().stream().anyMatch(record -> !record.rows().isEmpty())) {
+      status.mapped(status.name(), reading.mappingMatches());
+    }
+    return batch;
+  }
+
+  private Batch nextBatch(boolean ending) throws IOException {
     List<FileRecord> records = new ArrayList<>();
     long limit = log().offset() + BYTES_PER_BATCH;
     int rows = 0;
-    reading.reportTo(status);
     for (int lines = 0;
         Math.max(lines, rows / 2) < LINES_PER_BATCH && log().offset() < limit;
         lines++) {

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.MalformedException;
@@ -137,6 +138,10 @@ final class LogReading implements Closeable {
 
   void reportTo(SourceStatus status) {
     draft.status = status;
+  }
+
+  Map<String, Boolean> mappingMatches() {
+    return parser.mappingMatches();
   }
 
   /**

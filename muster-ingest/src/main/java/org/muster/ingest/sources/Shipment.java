@@ -94,6 +94,19 @@ public final class Shipment {
   }
 
   /**
+   * Tells the source's status which mappings found their fields, and returns those that did not.
+   *
+   * @param shipper stays the same from batch to batch, which the sender need not
+   */
+  public List<String> reportMappings(String shipper) {
+    if (rows == 0) {
+      return List.of();
+    }
+    status.mapped(shipper, parser.mappingMatches());
+    return parser.unmatchedMappings();
+  }
+
+  /**
    * What became of a shipment.
    *
    * @param replayed its key had been seen, so nothing was stored and this is the first receipt

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.MalformedException;
@@ -32,6 +33,7 @@ public final class SourceStatus {
   private final Ticker ticker;
   private final RecordTally tally = new RecordTally();
   private final Exporters exporters;
+  private final UnmatchedMappings unmatched = new UnmatchedMappings();
   private volatile @Nullable String trouble;
   private @Nullable String missing;
   private long missingUntilNanos;
@@ -76,7 +78,8 @@ public final class SourceStatus {
     return Optional.ofNullable(trouble)
         .or(this::missingRecords)
         .or(() -> continuous ? lackOfRows() : Optional.empty())
-        .or(exporters::trouble);
+        .or(exporters::trouble)
+        .or(unmatched::trouble);
   }
 
   private synchronized Optional<String> missingRecords() {
@@ -132,6 +135,13 @@ public final class SourceStatus {
     long count = tally.addMalformed(place, problem);
     if (Long.bitCount(count) == 1) {
       LOG.warn("{}: {}; {} such so far", name, RecordTally.describe(place, problem), count);
+    }
+  }
+
+  /** Notes which of a sender's mappings found their fields in a batch that gave rows. */
+  void mapped(String sender, Map<String, Boolean> matches) {
+    if (unmatched.note(sender, matches)) {
+      unmatched.trouble().ifPresent(why -> LOG.warn("{}: {}", name, why));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -19,6 +20,19 @@ class SourceStatusTest {
         }
       };
   private final SourceStatus status = new SourceStatus("router", true, clock);
+
+  @Test
+  void oneShippersMatchDoesNotHideAnothersMistake() {
+    SourceStatus shippers = new SourceStatus("jsonl over HTTP");
+    shippers.mapped("edge", Map.of("dst_port=dport", true));
+    shippers.mapped("core", Map.of("dst_port=dport", false));
+    shippers.mapped("edge", Map.of("dst_port=dport", true));
+    assertThat(shippers.trouble().orElseThrow()).contains("dst_port=dport");
+
+    shippers.mapped("core", Map.of("dst_port=port", true));
+    shippers.mapped("edge", Map.of("dst_port=dport", false));
+    assertThat(shippers.trouble()).isEmpty();
+  }
 
   @Test
   void aSourceIsInTroubleWhileItIsSilent() {

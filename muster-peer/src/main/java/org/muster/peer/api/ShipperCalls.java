@@ -2,6 +2,7 @@ package org.muster.peer.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.time.Clock;
@@ -91,18 +92,21 @@ public final class ShipperCalls {
                       sender + Hashing.sha256().hashBytes(bytes),
                       () -> Hashing.sha256().hashUnencodedChars(reading.toString())),
                   key.isPresent());
-          return reply(exchange, stored, shipment.malformed(), shipment.problems());
+          List<String> unmatched = shipment.reportMappings(call.caller().name());
+          return reply(exchange, stored, shipment.malformed(), shipment.problems(), unmatched);
         };
     Replies.whenDone(exchange, logs.change(work), Runnable::run);
   }
 
   /** A shipper logs a 400 and drops the batch, which is why the good records have been stored. */
   private static Runnable reply(
-      Exchange exchange, Shipment.Stored stored, long malformed, List<String> problems) {
+      Exchange exchange, Shipment.Stored stored, long malformed, List<String> problems, List<String> unmatched) {
     if (malformed == 0) {
-      return () ->
-          TableCalls.acknowledge(
-              exchange, new TableCalls.Outcome(stored.receipt(), stored.replayed()));
+      ObjectNode receipt = Replies.receipt(stored.receipt());
+      if (!unmatched.isEmpty()) {
+        unmatched.forEach(receipt.putArray("unmatched_mappings")::add);
+      }
+      return () -> TableCalls.acknowledge(exchange, receipt, stored.replayed());
     }
     HttpException error =
         new HttpException(

@@ -116,9 +116,11 @@ public final class TableCalls {
    * them apart.
    */
   static void acknowledge(Exchange exchange, Outcome outcome) {
-    exchange.reply(
-        Replies.receipt(outcome.receipt()),
-        Map.of("Idempotent-Replayed", Boolean.toString(outcome.replayed())));
+    acknowledge(exchange, Replies.receipt(outcome.receipt()), outcome.replayed());
+  }
+
+  static void acknowledge(Exchange exchange, ObjectNode receipt, boolean replayed) {
+    exchange.reply(receipt, Map.of("Idempotent-Replayed", Boolean.toString(replayed)));
   }
 
   private static ObjectNode describeTables() {

@@ -1034,6 +1034,7 @@ components:
           description: How many of the rows are older than the site's retention by age allows, and so in no answer. Absent if none is.
         held_records: {type: integer, minimum: 1, description: How many of its records are held in doubt.}
         withdrawn_rows: {type: integer, minimum: 1, description: How many earlier rows it took away.}
+        unmatched_mappings: {type: array, items: {type: string}, description: "Each column=field of a shipper's map whose field no record of this batch has. Absent if there is none."}
     Grant:
       type: object
       required: [id, names, kinds, regions, times, until, granted_by]
