@@ -102,6 +102,9 @@ Of 3,472 statements from PostgreSQL's regression tests, 851 were answered by bot
 spelling of an interval, or ties. In three a correlation of doubles that are all but constant is only noise. In five, PostgreSQL 15 applies a condition or an equality below grouping sets that
 leave its key out, which those later tests were written to catch; Muster follows the standard.
 
+At 6e19aa243, ten runs of `DifferentialTest` with `-Dfuzz.count=1250` asked 50,000 questions, on seeds from 94,000,000 up in steps of 100,000.
+**49,995 agreed, five had no answer from PostgreSQL, and none was rejected or gave other rows.** A quarter of the answers had no rows. As before, about 10,000 repeat another's text.
+
 ## What they missed
 
 Queries written by hand found four faults that the generator could not, because it never wrote such SQL.

@@ -18,6 +18,9 @@ So a small step's gain is taken from the profile's samples in the code that it c
 | A hint is tested on the dictionary once for all of a plan's scans | 260 to 170 | -0.5% |
 | all four | 37.5 to 35.3 ms | -6% |
 
+On three seeds that nothing was tuned on, with 450 questions each, 71595edc0 took 19.4, 17.3 and 19.5 ms, and 6e19aa243 took 17.5, 16.1 and 18.4.
+That is 6 to 10% less, and includes the work on ordinary sites between those commits. None of this is of a real peer.
+
 Two cliffs went too:
 
 - A window over one partition of a million rows fell back four times in one question of five, and took 4.9 s where the others took 0.11. A large window now trims its vectors before it sorts, and gives the sort's room back afterwards.
