@@ -57,3 +57,11 @@ The detector's timeouts are unchanged. A stopped process acknowledges frames jus
 - **The wait for a start is all CPU.** A third to a half of the simulated one was the roll call's stragglers and rests.
 - **Skipping the recorded profiles would help a restart.** Without them it used 24.7 s of CPU for 25.9, and its first replies took up to 2.7 s for 1.5. One run each.
 - **The first model could judge the third change.** It had 800 sites with the starts of 3,000, so the allowance of two sites was nearly always exceeded. The p99 stayed at 18 s.
+
+## An attempt to break the shorter roll call and the reused results
+
+An independent tester ran `mixed` at c369a4dd with more joins and expulsions, and with a reducer struck every 1.5 s. As each newcomer became ready, members that had not heard of it asked questions with a minimum coverage of 0 and 0.5.
+Every promise held in 24 seeds of 100 sites and 3 of 400. In those, 1,169 roll calls ended early, and a stage was reused 396 times.
+
+Up to 26 healthy members of 400 had not heard of a newcomer when it became ready. At 100 sites that also happens without the early end. Until such a member hears, it refuses a question that addresses the newcomer by name.
+The simulator lacks that check of the peer's, so a first form of the attempt, which asked such questions too, failed with the early end and without it.
