@@ -82,3 +82,10 @@ warmed up meanwhile.
 The fixed job was at first a sort in Java. It took 125 to 199 microseconds, which seemed to show that the machine's
 speed varies by as much as the failure needed. But it was nearly always slow early and fast late, so it probably measured the
 compiler. It is now zlib, which is native.
+
+## With the throttle
+
+`chaos overload` failed both of its runs after [the throttle](pacing-a-crowd.md) was added, each on four cores of a machine whose other cores were full.
+The first shared its cores with the tests. It kept 18.1 of 22.6 answers a second, and refused 52 questions at their deadlines.
+The second, at c369a4dd, kept 24.5 of 32.3, where 80% is required, and broke no other check. Its best rate came from the flood before the last.
+Over 100 questions were open from each flood's fifth second on, so admission did not leave the pact idle. We suspect the machine, and have not shown that.
