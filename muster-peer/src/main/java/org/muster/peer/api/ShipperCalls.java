@@ -100,7 +100,11 @@ public final class ShipperCalls {
 
   /** A shipper logs a 400 and drops the batch, which is why the good records have been stored. */
   private static Runnable reply(
-      Exchange exchange, Shipment.Stored stored, long malformed, List<String> problems, List<String> unmatched) {
+      Exchange exchange,
+      Shipment.Stored stored,
+      long malformed,
+      List<String> problems,
+      List<String> unmatched) {
     if (malformed == 0) {
       ObjectNode receipt = Replies.receipt(stored.receipt());
       if (!unmatched.isEmpty()) {

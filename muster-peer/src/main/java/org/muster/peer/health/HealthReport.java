@@ -265,7 +265,9 @@ record HealthReport(
       problems.add(
           new Problem(
               Kind.SOURCE_FAILING,
-              "Logs are not coming in properly from " + String.join("; ", storage.failingSources()) + "."));
+              "Logs are not coming in properly from "
+                  + String.join("; ", storage.failingSources())
+                  + "."));
     }
     if (storage.freeBytes() < Math.max(LEAST_FREE_BYTES, LEAST_FREE_SHARE * storage.totalBytes())) {
       problems.add(

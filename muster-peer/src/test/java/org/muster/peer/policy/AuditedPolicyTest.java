@@ -149,7 +149,9 @@ class AuditedPolicyTest {
     Plan totals =
         SampleQuestions.plan(
             "SELECT src_ip, sum(bytes) FROM flows GROUP BY 1 HAVING count(DISTINCT site) >= 10 LIMIT 20000");
-    Plan statistics = SampleQuestions.plan("SELECT dst_port, count(*), sum(bytes) FROM flows WHERE site = 'hospital' GROUP BY 1");
+    Plan statistics =
+        SampleQuestions.plan(
+            "SELECT dst_port, count(*), sum(bytes) FROM flows WHERE site = 'hospital' GROUP BY 1");
     scanned = rows(20_000);
     assertThat(ask(question("isp").toBuilder().setPlan(totals).build())).isEqualTo(scanned);
 
