@@ -141,3 +141,18 @@ All runs are `simulate growth --seconds 75`, on seed 1, with 525 questions. The 
 
 A whole run at 10,000 sites takes 70 minutes and 24 GB. The old one was stopped after its measurement, before the final checks. The new one had no questions before or during its warm-up, and was stopped after 198 of them,
 so its p99 is the second slowest. That is 3.7 times the p99 at 300 sites. All of the six slowest were flagships, which have a reducer in every cell. We did not trace them.
+
+## The latest runs
+
+These are of seed 1, once each. 3d56139eb [went on without starting sites](cold-sites.md). The other build is 3afa2f291 with that switched off, which is how the code now behaves.
+
+| sites | build | answers | p50, s | p90, s | p99, s | worst, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300, where the rule does not apply | 3d56139eb | 419 | 2.00 | 4.39 | 5.44 | 7.19 |
+| 3,000 | 3d56139eb | 420 | 1.99 | 2.72 | 4.03 | 4.66 |
+| 3,000 | without the rule | 280 | 2.08 | 3.04 | 4.23 | 4.36 |
+| 10,000 | 3d56139eb | 139 | 3.54 | 5.46 | 8.51 | 9.35 |
+
+At 10,000 sites the churn ran for 15 s before the load instead of 60, with no questions, so fewer sites were away or coming back than in a full run. It took 49 minutes, and was stopped before the final checks.
+
+Eight of its twelve slowest questions lost no role. Half of their cells were complete after about 0.7 s, and the last after 4.4 to 8.4. What those cells awaited was not traced.

@@ -26,7 +26,7 @@ Each line adds to the one before. Each is one run of one seed, so the tails and 
 | **2 and 3: a pile is ten more than usual; a last report** | 5.9 | 6.8 | 14.7 | 2 | 383 | 8 | 100% |
 | 4: repeated requests go last (a2ef8ad2f, reverted) | 5.4 | 6.1 | 15.6 | 0 | 439 | 40 | 99.82% |
 
-The fourth was reverted for its coverage and refusals, and came back [in a milder form](cold-sites.md). One known flaw is that a site's rows then also go last on its link, when the query does wait for them.
+The fourth was reverted for its coverage and refusals, and so was [a milder form](cold-sites.md), with the rule that it came with. One known flaw is that a site's rows then also go last on its link, when the query does wait for them.
 In `simulate corner --cores 1.5 --seconds 20`, which has no restarts, the changes together cost 4% of the surge's answers (570 for 595), and the look-ups' p99 rose from 2.9 to 3.3 s.
 
 The last report was measured alone in a copy of `QueueModel` whose 47 aggregators report only when real ones do. It had 200 analysts and five seeds, and gives the share of the pact's rate that was used.
