@@ -152,7 +152,9 @@ These are of seed 1, once each. 3d56139eb [went on without starting sites](cold-
 | 3,000 | 3d56139eb | 420 | 1.99 | 2.72 | 4.03 | 4.66 |
 | 3,000 | without the rule | 280 | 2.08 | 3.04 | 4.23 | 4.36 |
 | 10,000 | 3d56139eb | 139 | 3.54 | 5.46 | 8.51 | 9.35 |
+| 10,000 | without the rule | 84 | **9.94** | 14.39 | **17.56** | 17.56 |
 
-At 10,000 sites the churn ran for 15 s before the load instead of 60, with no questions, so fewer sites were away or coming back than in a full run. It took 49 minutes, and was stopped before the final checks.
+At 10,000 sites the churn ran for 15 s before the load instead of 60, with no questions, so fewer sites were away or coming back than in a full run. The load lasted 20 and 12 s. The runs took 49 and 32 minutes, and were stopped before the final checks.
 
-Eight of its twelve slowest questions lost no role. Half of their cells were complete after about 0.7 s, and the last after 4.4 to 8.4. What those cells awaited was not traced.
+So the rule hardly matters to 3,000 simulated sites, but **at 10,000 the wait is for sites that have just started or come back**, though the model has no cold code. In the slowest questions half of the cells were complete after 1 s, and the last after 16.
+Why was not traced. One guess is that a newcomer puts requests off until it has the roster, and is awaited meanwhile. The median was 3.5 s [in an earlier build](#cells-that-reopen), and we do not know which change lost that. The shorter roll calls are not ruled out.
