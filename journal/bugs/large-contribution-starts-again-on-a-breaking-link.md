@@ -1,0 +1,17 @@
+# On links that keep breaking, a large contribution starts again and again
+
+**Open.** Owed answer. `simulate mixed` found it with seed 1017, at 71595edc and c369a4dd. Nothing is lost or wrong.
+
+**How it shows.** In a pact of six, 3 to 6% of the frames break their link, and a fifth are held back for up to two seconds. One healthy site is `late` for 20 s, so a question that needs every site is refused.
+
+**Cause.** A contribution that is larger than a chunk takes a request, an offer, credit, its chunks and a reply. If a probe finds that the site does not hold the session, `ContributionTracker` asks anew, and the site sends every chunk again under a new name.
+In that seed this happened nine times, five of them after credit. By the code, a last reply that is lost or overtaken is enough for it, though the aggregator then has all the rows.
+
+| of 150 questions, with 6% of frames breaking their link | unanswered | with a fifth held back too |
+| --- | --- | --- |
+| contributions fit in the reply | 0 | 0 |
+| they take three chunks | 2 | 11 |
+
+**Test.** `BreakingLinksTest.theyCostTimeButNoAnswer`.
+
+**Still open.** A site could keep its last reply until the session's lease ends, or name the block that it has delivered when it is asked again. Neither has been tried. Ask again, or allow more time or a lower coverage.

@@ -1,0 +1,29 @@
+package org.muster.lab.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.muster.core.query.Terms;
+import org.muster.core.testing.ExpectedFailure;
+import org.muster.lab.simulation.model.Shape;
+import org.muster.lab.simulation.pact.Pact;
+import org.muster.lab.simulation.pact.Reply;
+import org.muster.testkit.world.Flakiness;
+
+class BreakingLinksTest {
+  private static final Terms EVERY_SITE = Trial.TERMS.toBuilder().setMinCoverage(1).build();
+
+  /** One question in 14 fails, so 150 show that whatever the draws are. */
+  @Test
+  @ExpectedFailure("large-contribution-starts-again-on-a-breaking-link")
+  void theyCostTimeButNoAnswer() {
+    for (int seed = 1; seed <= 5; seed++) {
+      Trial trial = new Run(Setup.of(seed), _ -> {}, false).found(6, 1, 1, Pact::shrinkLimits);
+      trial.faults.makeFlaky(new Flakiness(0, 0, 0.2, 0.06));
+      for (int question = 0; question < 30; question++) {
+        Reply reply = trial.world.await(30_000, done -> trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, EVERY_SITE, done));
+        assertThat(reply).isInstanceOf(Reply.Answered.class);
+      }
+    }
+  }
+}
