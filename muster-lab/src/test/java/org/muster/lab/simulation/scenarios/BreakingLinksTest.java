@@ -21,7 +21,10 @@ class BreakingLinksTest {
       Trial trial = new Run(Setup.of(seed), _ -> {}, false).found(6, 1, 1, Pact::shrinkLimits);
       trial.faults.makeFlaky(new Flakiness(0, 0, 0.2, 0.06));
       for (int question = 0; question < 30; question++) {
-        Reply reply = trial.world.await(30_000, done -> trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, EVERY_SITE, done));
+        Reply reply =
+            trial.world.await(
+                30_000,
+                done -> trial.clients.ask(trial.anyServing(), Shape.HISTOGRAM, EVERY_SITE, done));
         assertThat(reply).isInstanceOf(Reply.Answered.class);
       }
     }
