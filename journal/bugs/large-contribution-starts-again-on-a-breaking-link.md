@@ -5,7 +5,7 @@
 **How it shows.** In a pact of six, 3 to 6% of the frames break their link, and a fifth are held back for up to two seconds. One healthy site is `late` for 20 s, so a question that needs every site is refused.
 
 **Cause.** A contribution that is larger than a chunk takes a request, an offer, credit, its chunks and a reply. If a probe finds that the site does not hold the session, `ContributionTracker` asks anew, and the site sends every chunk again under a new name.
-In that seed this happened nine times, five of them after credit. By the code, a last reply that is lost or overtaken is enough for it, though the aggregator then has all the rows.
+In that seed this happened eight times, four of them after credit. By the code, a last reply that is lost or overtaken is enough for it, though the aggregator then has all the rows.
 
 | of 150 questions, with 6% of frames breaking their link | unanswered | with a fifth held back too |
 | --- | --- | --- |
