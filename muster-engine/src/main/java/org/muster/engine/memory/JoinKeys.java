@@ -188,11 +188,11 @@ final class JoinKeys {
       List<Vector> fields = read.evaluate(page);
       result.clear();
       result.grow(page.size());
-      long[] codes = result.values();
+      long[] values = result.values();
       table.ifPresent(
-          all -> KeyWords.lookUp(fields.getFirst().values(), page.size(), 0, all, codes));
+          all -> KeyWords.lookUp(fields.getFirst().values(), page.size(), 0, all, values));
       for (int row = 0; table.isEmpty() && row < page.size(); row++) {
-        codes[row] = fields.getFirst().isNull(row) ? -1 : theirs.codeOf(fields, row);
+        values[row] = fields.getFirst().isNull(row) ? -1 : theirs.codeOf(fields, row);
       }
       return List.of(result);
     };
