@@ -196,6 +196,28 @@ No wrong row was found in these ways either:
 
 Five more questions to the real peers failed at the stated limit of 38 digits. Six were answered where PostgreSQL overflows, in a sum that they only counted.
 
+## A real upgrade, and the reviews' scripts again
+
+An independent tester ran these on five to nine cores of a busy machine.
+
+| check | commit | result |
+| --- | --- | --- |
+| `checks/upgrade-from` 3acf31bf, seed 1 | 71595edc | 2,844 answers were exact, 1,551 of them over sites of both builds. No batch, member or ID was lost |
+| The same, seed 2 | d1c81e43 | Likewise, with 2,649 and 1,426 |
+| The referee, with 60 sites in 30 processes, seeds 838228 and 322594 | 3d56139e, d1c81e43 | All seven checks held, with 204 answers compared each time |
+| 75 scripts of the review of f9e5d496 | 6e19aa24 | 74 passed, and one could not be set up |
+| Its other 32 | 3d56139e, d1c81e43 | All passed, twice |
+| 31 inputs and 14 mismatches of the review of 3acf31bf | 3d56139e, d1c81e43 | All passed, twice |
+| Its 3 stress scripts | 3d56139e | None could be set up |
+| The demo, from a clean clone | 1c2da1f7 | It ran to its end |
+| The tarball, by the first part of the guide, with the checkout moved away | d1c81e43 | Every command ran |
+
+- **An upgrade costs answers.** An upgraded asker calls every site of 3acf31bf `outdated`. In seed 1, 346 of 7,192 questions were refused with no other reason.
+- **The script that could not be set up** patches a peer to make it hostile, and the patched lines have moved to another class. With the patch moved too, it passed.
+- **The stress scripts never [open their pact](founding.md).** With that one call added, all three passed on d1c81e43.
+- **Four more runs gave no verdict while other pacts shared their cores.** In three, peers were not ready in time. In the stress script for the limit on size, both sites were `late`.
+  Each passed later with more of the cores, so starvation is the likely cause, but is not proved.
+
 ## What held, at a cost
 
 - With ten of 31 sites down, 3 of 16 restarted sites were not ready within 30 s, although their disks were whole. They named the members whose word they awaited.

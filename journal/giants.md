@@ -90,6 +90,7 @@ two seconds of 21 questions that need every source, and `EXPLAIN` then spared th
 | commit, seed | answers, all exact | from probed giants | of those, lacking a site | lost a giant between the passes | lost another site |
 | --- | --- | --- | --- | --- | --- |
 | 71595edc, 1 | 295 | 157 | 57 | 13 | 7 |
+| 4c8f08b5, 2 | 302 | 186 | 74 | 17 | 12 |
 
 The first attempt gave up waiting for the probes, which had begun. It looked for the giants' names in alphabetical order, and `EXPLAIN` has them in the roster's.
 
