@@ -92,6 +92,8 @@ two seconds of 21 questions that need every source, and `EXPLAIN` then spared th
 | 71595edc, 1 | 295 | 157 | 57 | 13 | 7 |
 | 4c8f08b5, 2 | 302 | 186 | 74 | 17 | 12 |
 
+A planted bug, which left the giants out of the proof's bound and took only one candidate of theirs, gave 14 wrong answers that the check reported.
+
 The first attempt gave up waiting for the probes, which had begun. It looked for the giants' names in alphabetical order, and `EXPLAIN` has them in the roster's.
 
 ## Probes under real faults
