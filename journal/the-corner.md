@@ -89,3 +89,14 @@ One run of 6ba42f26 with `--load bench/held-out.sql`, on a busy host, **missed 8
 
 At 2fb146a8, with compiling ahead and quicker newcomers, two runs missed nothing before the surge and covered every healthy site. The surge then gave 16.2 answers a second with few misses, and 13.8 with about 73%.
 So the pact is at the edge: once the first questions are turned away, their analysts ask again at once, and each 429 is another miss. Our command cut both reports short, and lost the surge's totals.
+
+## Against the release
+
+[The benchmarks](../bench/README.md#the-corner-at-72-sites) have three alternating runs of 3acf31bf and ff7a0a47. The surge gives 2.8 times the answers, with no 429.
+
+- **Of its 16 misses, 12 were questions to which the asked peer gave no reply.** Where we traced those in earlier runs, that peer had been stalled. The other four were refusals.
+- **Look-ups miss their 3 s in two ways.** The burst's first 50 are bound by the slow machine's processors. Later ones wait 3 s for a site that has just stalled, as a small pact owes it.
+- **The margin is about a tenth.** At 15.3 answers a second, on a somewhat noisy host, 1.2% missed. At 9 to 11, before the throttle, 63 to 80% did.
+- **The release missed 7 to 27% of the steady phase here**, and up to 57% on other hosts. Its steady answers lacked 4 to 8% of the healthy rows.
+
+A test of real cuts and lost machines at 3,000 sites was to follow a corner that passes. The look-ups do not, so it has not been made.
