@@ -54,7 +54,7 @@ public final class Links {
             (route, frame) -> sendBy(route, frame, Transport.URGENT, Router.IGNORE),
             neighbours,
             relays,
-            listener);
+            new Opinions());
     this.starvation = new Starvation(loop, () -> 1 + detector.reachable().size());
   }
 
@@ -99,8 +99,11 @@ public final class Links {
 
   private void announceStarvation() {
     starvation.told(self);
-    Frame starved = Frame.newBuilder().setStarved(true).build();
-    detector.reachable().forEach(site -> send(site, starved, Transport.URGENT));
+    detector.reachable().forEach(this::tellOfStarvation);
+  }
+
+  private void tellOfStarvation(String site) {
+    send(site, Frame.newBuilder().setStarved(true).build(), Transport.URGENT);
   }
 
   FailureDetector detector() {
@@ -128,6 +131,22 @@ public final class Links {
   void relay(String origin, Frame.Relayed relayed) {
     if (!detector.suspects(relayed.getSite())) {
       router.forward(origin, relayed);
+    }
+  }
+
+  private final class Opinions implements FailureDetector.Listener {
+    @Override
+    public void suspected(String site) {
+      listener.suspected(site);
+    }
+
+    @Override
+    public void reconnected(String site) {
+      // A peer that is starved as it starts says so before it has most of its links.
+      if (starvation.hasJustAnnounced()) {
+        tellOfStarvation(site);
+      }
+      listener.reconnected(site);
     }
   }
 

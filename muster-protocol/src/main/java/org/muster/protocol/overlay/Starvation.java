@@ -61,6 +61,11 @@ final class Starvation {
         });
   }
 
+  /** Whether this peer has said that it is starved, and will not say so again yet. */
+  boolean hasJustAnnounced() {
+    return loop.now() - announcedAt < ANNOUNCING_GAP_MILLIS;
+  }
+
   /** The site says that it is starved. */
   void told(String site) {
     toldAt.put(site, loop.now());
@@ -80,7 +85,7 @@ final class Starvation {
     stalls.add(ranMillis);
     if (stalls.size() == STALLS
         && ranMillis - stalls.element() < SPELL_MILLIS
-        && stalledAt - announcedAt >= ANNOUNCING_GAP_MILLIS) {
+        && !hasJustAnnounced()) {
       announcedAt = stalledAt;
       announce.run();
     }

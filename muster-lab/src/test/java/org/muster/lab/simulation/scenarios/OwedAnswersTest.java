@@ -122,6 +122,48 @@ class OwedAnswersTest {
     assertThat(countLosses(trial, healthy, 200)).isZero();
   }
 
+  @Test
+  void peersThatAreStarvedAsTheyStartCostNoHealthySiteAndNoAnswer() {
+    Trial trial = settledPact(0.2, 1);
+    List<Site> starved = Stream.of(5, 11, 17).map(trial.pact.sites()::get).toList();
+    List<Site> healthy = new ArrayList<>(trial.pact.sites());
+    healthy.removeAll(starved);
+    Cancellable cut = trial.faults.cutOff(starved, true, true);
+    for (Site site : starved) {
+      trial.faults.strike(site, Outage.CRASH).cancel();
+      starve(trial, site, 100, 900);
+    }
+    // So they find that they are starved before they have links.
+    trial.faults.repairAfter(2_500, cut);
+    trial.world.runFor(7_500);
+
+    assertThat(countLosses(trial, healthy, 40)).isZero();
+  }
+
+  @Test
+  void aStarvedPeerThatIsTheLastOfItsCellCostsNoAnswer() {
+    Trial trial = settledPact(0.2, 1);
+    List<Site> healthy = starveAloneInItsCell(trial, trial.pact.sites().getLast());
+
+    assertThat(countLosses(trial, healthy, 200)).isZero();
+  }
+
+  @Test
+  void aStarvedPeerThatIsTheLastOfItsCellIsCoveredIfThereIsTime() {
+    Trial trial = settledPact(0.2, 1);
+    Site starved = trial.pact.sites().getLast();
+
+    for (Site asker : starveAloneInItsCell(trial, starved)) {
+      assertThat(trial.ask(asker, Shape.HISTOGRAM))
+          .isInstanceOfSatisfying(
+              Reply.Answered.class,
+              reply ->
+                  assertThat(reply.answer().missing())
+                      .extracting(MissingSite::getSite)
+                      .doesNotContain(starved.name()));
+    }
+  }
+
   /** Their queues make the pact seem busy. */
   @Test
   void aQuestionIsAnsweredThoughMostOfItsAggregatorsHang() {
@@ -189,6 +231,21 @@ class OwedAnswersTest {
 
   private static boolean holds(Site site, String roles) {
     return site.counters().getOrDefault(roles, 0L) > 0;
+  }
+
+  /** Starves the site, stops its cell-mates, and returns the sites of the other cells. */
+  private static List<Site> starveAloneInItsCell(Trial trial, Site starved) {
+    List<Site> others = new ArrayList<>();
+    for (Site site : trial.pact.sites()) {
+      if (!trial.pact.areCellMates(site.name(), starved.name())) {
+        others.add(site);
+      } else if (!site.equals(starved)) {
+        trial.faults.strike(site, Outage.CRASH);
+      }
+    }
+    starve(trial, starved, 600, 900);
+    trial.world.runFor(6_000);
+    return others;
   }
 
   /** From now on the site runs only in spells of a tenth of a second, between pauses this long. */

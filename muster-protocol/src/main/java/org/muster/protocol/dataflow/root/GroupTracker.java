@@ -77,9 +77,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   void review() {
     put.review();
     // Such a peer holds the role only for want of a better, and would leave even the asker out.
-    if (put.isHeld()
-        && workers().stream().allMatch(this::isStarved)
-        && !job.context().admission().isBusy()) {
+    if (isLeftToStarvedPeers()) {
       var _ = put.backUp();
     }
     boolean hasEarlier = false;
@@ -108,7 +106,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   /** The aggregator whose seals would cover most of the healthy sites, if there is any. */
   Optional<AggregatorAttempt> best() {
     return widestOf(
-        attempts.values().stream().filter(attempt -> !isSuperseded(attempt)), this::healthyIn);
+        attempts.values().stream().filter(attempt -> !isSuperseded(attempt) && !isTooLate(attempt, assignment)), this::healthyIn);
   }
 
   /** The aggregator whose seals would make the widest manifest, if there is any. */
@@ -122,6 +120,28 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
 
   private boolean isStarved(String site) {
     return job.context().overlay().links().isStarved(site);
+  }
+
+  private boolean isLeftToStarvedPeers() {
+    return put.isHeld()
+        && workers().stream().allMatch(this::isStarved)
+        && !job.context().admission().isBusy();
+  }
+
+  /**
+   * Whether the group has no healthy peer to take the role, and has had as long as any slow site
+   * gets. The time after that is for an aggregator's last steps, each of which may cost a stall.
+   */
+  private boolean hasStarvedTooLong() {
+    return isLeftToStarvedPeers() && rootContext.isTimeToSeal();
+  }
+
+  /** Whether waiting for those seals would risk the answer for the sake of starved sites alone. */
+  boolean isTooLate(AggregatorAttempt attempt, Assignment reducers) {
+    return attempt.progress(reducers) == AggregatorAttempt.SEALED
+        && hasStarvedTooLong()
+        && attempt.covered() > 0
+        && healthyIn(attempt) == 0;
   }
 
   private Optional<AggregatorAttempt> widestOf(
@@ -156,7 +176,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (best().filter(attempt -> attempt.report.getComplete() && !isAsker(attempt)).isPresent()) {
       return false;
     }
-    return put.isSeeking() || attempts.values().stream().anyMatch(this::mayGiveMore);
+    return put.isSeeking() || (attempts.values().stream().anyMatch(this::mayGiveMore) && !hasStarvedTooLong());
   }
 
   /** How many sites are newly silent or warming up, if the group awaits only those; otherwise 0. */
@@ -221,7 +241,7 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     }
     boolean isHeld =
         put.holders().stream().anyMatch(one -> one.isLive() && !starting.contains(one.site()));
-    return isHeld && isAwaited() ? Reason.LATE : Reason.UNREACHABLE;
+    return isHeld && (isAwaited() || hasStarvedTooLong()) ? Reason.LATE : Reason.UNREACHABLE;
   }
 
   /** The parts into which its aggregator has asked for it to be divided; none if it has not. */

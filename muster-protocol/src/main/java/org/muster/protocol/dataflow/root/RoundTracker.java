@@ -82,9 +82,12 @@ final class RoundTracker {
   }
 
   private boolean canFeed(Assignment fed) {
-    return choice.offers().stream()
-        .map(Choice.Offer::attempt)
-        .allMatch(attempt -> attempt.isUsable(fed) && !attempt.isStuck(fed));
+    return choice.offers().stream().allMatch(offer -> canFeed(offer, fed));
+  }
+
+  private static boolean canFeed(Choice.Offer offer, Assignment fed) {
+    AggregatorAttempt attempt = offer.attempt();
+    return attempt.isUsable(fed) && !attempt.isStuck(fed) && !offer.group().isTooLate(attempt, fed);
   }
 
   boolean isSameAs(Choice other, Assignment present) {
