@@ -83,7 +83,7 @@ final class Storing implements Cancellable {
   void start() {
     Optional<String> remote =
         remoteLeft-- > 0
-            ? placement.dht().choose(coordinators, site -> !tried.contains(site))
+            ? placement.dht().choose(coordinators, this::isWorthTrying)
             : Optional.empty();
     String coordinator = remote.orElse(overlay.self());
     tried.add(coordinator);
@@ -121,6 +121,11 @@ final class Storing implements Cancellable {
   @Override
   public void cancel() {
     scope.cancel();
+  }
+
+  /** This peer dials the replicas sooner than a starved one would pass the copy on. */
+  private boolean isWorthTrying(String site) {
+    return !tried.contains(site) && !overlay.links().isStarved(site);
   }
 
   /**

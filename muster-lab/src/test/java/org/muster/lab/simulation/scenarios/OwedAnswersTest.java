@@ -14,6 +14,7 @@ import org.muster.core.query.Terms;
 import org.muster.core.runtime.Cancellable;
 import org.muster.lab.simulation.model.Shape;
 import org.muster.lab.simulation.pact.Faults.Outage;
+import org.muster.lab.simulation.pact.FramePurposes;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.SeenAnswer;
 import org.muster.lab.simulation.pact.Site;
@@ -162,6 +163,22 @@ class OwedAnswersTest {
                       .extracting(MissingSite::getSite)
                       .doesNotContain(starved.name()));
     }
+  }
+
+  @Test
+  void aStarvedPeerThatIsTheLastOfItsCellCoordinatesNoReplicas() {
+    Trial trial = settledPact(0.2, 1);
+    Site starved = trial.pact.sites().getLast();
+    List<Site> healthy = starveAloneInItsCell(trial, starved);
+    Set<String> coordinators = new LinkedHashSet<>();
+    trial.world.network().observe(new FramePurposes((_, to, purpose, _) -> {
+      if (purpose.equals("place")) {
+        coordinators.add(to);
+      }
+    }));
+
+    assertThat(countLosses(trial, healthy, 100)).isZero();
+    assertThat(coordinators).isNotEmpty().doesNotContain(starved.name());
   }
 
   /** Their queues make the pact seem busy. */
