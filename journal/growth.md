@@ -141,3 +141,20 @@ All runs are `simulate growth --seconds 75`, on seed 1, with 525 questions. The 
 
 A whole run at 10,000 sites takes 70 minutes and 24 GB. The old one was stopped after its measurement, before the final checks. The new one had no questions before or during its warm-up, and was stopped after 198 of them,
 so its p99 is the second slowest. That is 3.7 times the p99 at 300 sites. All of the six slowest were flagships, which have a reducer in every cell. We did not trace them.
+
+## The latest runs
+
+These are of seed 1, once each. 3d56139eb [went on without starting sites](cold-sites.md). The other build is 3afa2f291 with that switched off, which is how the code now behaves.
+
+| sites | build | answers | p50, s | p90, s | p99, s | worst, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300, where the rule does not apply | 3d56139eb | 419 | 2.00 | 4.39 | 5.44 | 7.19 |
+| 3,000 | 3d56139eb | 420 | 1.99 | 2.72 | 4.03 | 4.66 |
+| 3,000 | without the rule | 280 | 2.08 | 3.04 | 4.23 | 4.36 |
+| 10,000 | 3d56139eb | 139 | 3.54 | 5.46 | 8.51 | 9.35 |
+| 10,000 | without the rule | 84 | **9.94** | 14.39 | **17.56** | 17.56 |
+
+At 10,000 sites the churn ran for 15 s before the load instead of 60, with no questions, so fewer sites were away or coming back than in a full run. The load lasted 20 and 12 s. The runs took 49 and 32 minutes, and were stopped before the final checks.
+
+So the rule hardly matters to 3,000 simulated sites, but **at 10,000 the wait is for sites that have just started or come back**, though the model has no cold code. In the slowest questions half of the cells were complete after 1 s, and the last after 16.
+Why was not traced. One guess is that a newcomer puts requests off until it has the roster, and is awaited meanwhile. The median was 3.5 s [in an earlier build](#cells-that-reopen), and we do not know which change lost that. The shorter roll calls are not ruled out.
