@@ -171,11 +171,16 @@ class OwedAnswersTest {
     Site starved = trial.pact.sites().getLast();
     List<Site> healthy = starveAloneInItsCell(trial, starved);
     Set<String> coordinators = new LinkedHashSet<>();
-    trial.world.network().observe(new FramePurposes((_, to, purpose, _) -> {
-      if (purpose.equals("place")) {
-        coordinators.add(to);
-      }
-    }));
+    trial
+        .world
+        .network()
+        .observe(
+            new FramePurposes(
+                (_, to, purpose, _) -> {
+                  if (purpose.equals("place")) {
+                    coordinators.add(to);
+                  }
+                }));
 
     assertThat(countLosses(trial, healthy, 100)).isZero();
     assertThat(coordinators).isNotEmpty().doesNotContain(starved.name());

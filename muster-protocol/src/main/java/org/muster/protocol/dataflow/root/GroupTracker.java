@@ -106,7 +106,9 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
   /** The aggregator whose seals would cover most of the healthy sites, if there is any. */
   Optional<AggregatorAttempt> best() {
     return widestOf(
-        attempts.values().stream().filter(attempt -> !isSuperseded(attempt) && !isTooLate(attempt, assignment)), this::healthyIn);
+        attempts.values().stream()
+            .filter(attempt -> !isSuperseded(attempt) && !isTooLate(attempt, assignment)),
+        this::healthyIn);
   }
 
   /** The aggregator whose seals would make the widest manifest, if there is any. */
@@ -176,7 +178,8 @@ final class GroupTracker implements Role, Put.Listener<AggregateRequest, Aggrega
     if (best().filter(attempt -> attempt.report.getComplete() && !isAsker(attempt)).isPresent()) {
       return false;
     }
-    return put.isSeeking() || (attempts.values().stream().anyMatch(this::mayGiveMore) && !hasStarvedTooLong());
+    return put.isSeeking()
+        || (attempts.values().stream().anyMatch(this::mayGiveMore) && !hasStarvedTooLong());
   }
 
   /** How many sites have just fallen silent, if the group awaits only those; otherwise 0. */
