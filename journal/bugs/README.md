@@ -293,6 +293,7 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - **Known limit:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Known limit:** [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
 - **Known limit:** [In a few seeds a site waits for an operator who does not come](simulated-sites-wait-without-their-operator.md)
+- **Open:** [On links that keep breaking, a large contribution starts again and again](large-contribution-starts-again-on-a-breaking-link.md)
 - [Newcomers and wiped sites waited for each other when the founders were gone](newcomers-and-wiped-sites-wait-for-each-other.md)
 - [A pact that had been flooded went on saying 429 for as long as a partition lasted](flood-outlasted-itself-behind-a-cut.md)
 - [A burst of questions on an idle pact got no 429, and could end with no answer](burst-on-an-idle-pact-got-no-429.md)
@@ -345,3 +346,4 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 - [Nobody could ask while a pact upgraded](nobody-could-ask-during-an-upgrade.md)
 - [A join's times were sought as if they were addresses](times-were-sought-as-addresses.md)
 - [A look-up over a week built a hash table for each hour](look-up-built-a-table-for-each-hour.md)
+- [Starved peers still got roles, and held up rounds until the deadline](starved-peers-held-up-rounds.md)
