@@ -164,22 +164,17 @@ public final class Dht {
     boolean hasSteppedDown = reputation.hasSteppedDown().test(site);
     boolean isBehind = reputation.isBehind().test(site);
     boolean isSpared = hasSteppedDown && cells.members(cells.cellOf(site)).size() >= LARGE_CELL;
-    boolean hasJustArrived = detector.hasJustArrived(site, WARMING_UP_MILLIS);
-    // To a peer that has just started, all others seem to have.
-    boolean isSenior = overlay.ageMillis() > 2 * WARMING_UP_MILLIS;
     boolean[] drawbacks = {
       reputation.isMute().test(site),
       member.filter(Member::outboundOnly).isPresent(),
       member.filter(Cells::isFast).isEmpty(),
       overlay.links().isStarved(site),
       isSpared && (isBehind || cells.count() <= FEW_CELLS),
-      // With so many roles, some holder has always just started, and would take seconds.
-      hasJustArrived && isSenior && cells.count() > FEW_CELLS,
       // It would have to dial every other cell.
       member.filter(holders::contains).isEmpty(),
       isSpared,
       !site.equals(overlay.self()) && !detector.isLinked(site),
-      hasSteppedDown || isBehind || hasJustArrived
+      hasSteppedDown || isBehind || detector.hasJustArrived(site, WARMING_UP_MILLIS)
     };
     int penalty = 0;
     for (boolean applies : drawbacks) {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.muster.core.roster.Member;
 import org.muster.core.runtime.GroupCommit;
 import org.muster.protocol.membership.RollCallRequests.Candidates;
@@ -30,7 +29,7 @@ final class CellRollCall {
 
   /**
    * The pause after a round in which a large cell had to store records. It lets sites that join at
-   * the same time share a few rounds. A cell whose members have nearly all joined needs none.
+   * the same time share a few rounds.
    */
   private static final long CELL_REST_MILLIS = 2_000;
 
@@ -72,23 +71,17 @@ final class CellRollCall {
     for (Member member : new Cells(overlay.roster(), cell.bits()).members(cell.number())) {
       parties.add(new Candidates(List.of(member).iterator(), request));
     }
-    boolean isLarge = parties.size() >= RollCallRequests.FAIR_SAMPLE;
-    Predicate<AttendanceOrBuilder> isAmple =
-        attendance ->
-            isLarge
-                && AttendanceProof.isWantedBy(request)
-                && attendance.getEstablishedCount() >= ScatterGather.AMPLE_SHARE * parties.size();
     Consumer<Attendance> report =
         attendance -> {
           Attendance signed =
               AttendanceProof.bundle(attendance, AttendanceProof.challengesOf(waiters), request);
           waiters.forEach(waiter -> waiter.responder().reply(signed));
-          if (!isLarge || request.getRecordsCount() == 0 || isAmple.test(attendance)) {
+          if (parties.size() < RollCallRequests.FAIR_SAMPLE || request.getRecordsCount() == 0) {
             finished.run();
           } else {
             overlay.loop().schedule(CELL_REST_MILLIS, finished);
           }
         };
-    requests.gathering(CALL_MEMBER, isAmple, report).start(parties, CELL_PATIENCE);
+    requests.gathering(CALL_MEMBER, report).start(parties, CELL_PATIENCE);
   }
 }

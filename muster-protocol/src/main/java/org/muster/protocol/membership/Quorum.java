@@ -25,7 +25,7 @@ final class Quorum {
   private int answered;
   private int silent;
 
-  Quorum(Roster roster, AttendanceOrBuilder attendance) {
+  Quorum(Roster roster, Attendance attendance) {
     this.roster = roster;
     this.established = new HashSet<>(attendance.getEstablishedList());
     this.newcomers = new HashSet<>(attendance.getNewcomersList());

@@ -36,9 +36,6 @@ final class RollCallCoordinator {
    */
   private static final int DELEGATES_TRIED = 3;
 
-  /** With this share, an {@link AttendanceProof} needs about 120 signatures. */
-  private static final double CLEAR_MAJORITY = 0.6;
-
   private static final long HOPELESS_GAP_MILLIS = 30_000;
   private static final Patience PACT_PATIENCE = new Patience(5_000, Attempt.LONGEST_MILLIS);
 
@@ -97,14 +94,7 @@ final class RollCallCoordinator {
           reportTo(waiters, attendance);
           finished.run();
         };
-    requests.gathering(CellRollCall.CALL_CELL, this::isAmple, report).start(parties, PACT_PATIENCE);
-  }
-
-  /** In a large pact some cell is always slow, and a starting site is missing meanwhile. */
-  private boolean isAmple(AttendanceOrBuilder attendance) {
-    Tally.Builder tally = new Quorum(overlay.roster(), attendance).tallyFor(overlay.self());
-    return !SpotCheck.callsWholeQuorum(overlay.roster())
-        && tally.getAnswered() >= CLEAR_MAJORITY * overlay.roster().members().size();
+    requests.gathering(CellRollCall.CALL_CELL, report).start(parties, PACT_PATIENCE);
   }
 
   private void reportTo(List<Waiter<Tally>> waiters, Attendance attendance) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
@@ -49,10 +48,8 @@ final class RollCallRequests {
   }
 
   ScatterGather gathering(
-      Procedure<RollCallRequest, Attendance> procedure,
-      Predicate<AttendanceOrBuilder> isAmple,
-      Consumer<Attendance> report) {
-    return new ScatterGather(overlay, gossip, procedure, this::noteOverdue, isAmple, report);
+      Procedure<RollCallRequest, Attendance> procedure, Consumer<Attendance> report) {
+    return new ScatterGather(overlay, gossip, procedure, this::noteOverdue, report);
   }
 
   /**

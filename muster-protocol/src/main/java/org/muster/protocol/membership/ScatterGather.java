@@ -4,15 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
 
 /**
  * One level of a roll call. It asks several parties, learns what each knows, and adds up who
- * attended. It ends when all have replied or fallen silent, when the attendance is ample without
- * the last fifth, or when the time allowed for stragglers is over.
+ * attended. It ends when all have replied or fallen silent, or when the time allowed for stragglers
+ * is over.
  */
 final class ScatterGather {
   /** Gives the next site to try for one party. */
@@ -31,14 +30,10 @@ final class ScatterGather {
    */
   private static final long LONGEST_CALL_MILLIS = 30_000;
 
-  /** This share of the cells, each with this share of its members, is a clear majority. */
-  static final double AMPLE_SHARE = 0.8;
-
   private final Overlay overlay;
   private final Gossip gossip;
   private final Procedure<RollCallRequest, Attendance> procedure;
   private final Consumer<String> overdue;
-  private final Predicate<AttendanceOrBuilder> isAmple;
   private final Consumer<Attendance> done;
   private final Attendance.Builder attendance = Attendance.newBuilder();
   private final List<Cancellable> underWay = new ArrayList<>();
@@ -53,13 +48,11 @@ final class ScatterGather {
       Gossip gossip,
       Procedure<RollCallRequest, Attendance> procedure,
       Consumer<String> overdue,
-      Predicate<AttendanceOrBuilder> isAmple,
       Consumer<Attendance> done) {
     this.overlay = overlay;
     this.gossip = gossip;
     this.procedure = procedure;
     this.overdue = overdue;
-    this.isAmple = isAmple;
     this.done = done;
   }
 
@@ -125,9 +118,7 @@ final class ScatterGather {
    */
   private void endIfDue() {
     int awaited = parties - replied - lost;
-    if (!ended
-        && (replied >= repliesPerStraggler * awaited
-            || (replied >= AMPLE_SHARE * parties && isAmple.test(attendance)))) {
+    if (!ended && replied >= repliesPerStraggler * awaited) {
       ended = true;
       underWay.forEach(Cancellable::cancel);
       done.accept(attendance.setDigest(gossip.digest()).build());

@@ -25,8 +25,6 @@ class DhtTest {
               500,
               number -> SeededPact.plainDetails(number).toBuilder().setLinkMegabits(1_000).build())
           .roster();
-  private final World world = new World(1);
-  private final Overlay overlay = overlayOf(roster.members().getLast());
 
   @Test
   void thePartnerTakesTheRolesOfAHolderThatHasSteppedDown() {
@@ -43,27 +41,11 @@ class DhtTest {
     assertThat(chosen(OF_MANY_CELLS, Set.of(0, 1), Set.of(0, 1))).isEqualTo(2);
   }
 
-  @Test
-  void amongManyCellsAHolderThatHasJustStartedIsWorseThanOneThatHasSteppedDown() {
-    overlay.listen();
-    world.runFor(31_000);
-    String first = Dht.of(overlay).owners(OF_MANY_CELLS).iterator().next();
-    overlayOf(roster.find(first).orElseThrow()).listen();
-    overlay.detector().check(first, 0);
-    world.runFor(2_000);
-    assertThat(chosen(OF_MANY_CELLS, Set.of(1), Set.of())).isEqualTo(1);
-
-    world.runFor(15_000);
-    assertThat(chosen(OF_MANY_CELLS, Set.of(1), Set.of())).isZero();
-  }
-
-  private Overlay overlayOf(Member member) {
-    Host host = world.addHost(member.site());
-    var notary = new ModelNotary(member.publicKey());
-    return new Overlay(member.site(), host.loop(), host.transport(), () -> roster, notary);
-  }
-
   private int chosen(Key key, Set<Integer> steppedDown, Set<Integer> behind) {
+    Member self = roster.members().getLast();
+    Host host = new World(1).addHost(self.site());
+    var notary = new ModelNotary(self.publicKey());
+    var overlay = new Overlay(self.site(), host.loop(), host.transport(), () -> roster, notary);
     List<String> owners = ImmutableList.copyOf(Dht.of(overlay).owners(key));
     var reputation =
         new Dht.Reputation(

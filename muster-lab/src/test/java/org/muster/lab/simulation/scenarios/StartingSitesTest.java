@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Terms;
 import org.muster.lab.simulation.model.Shape;
@@ -14,8 +13,7 @@ import org.muster.lab.simulation.pact.Faults.Outage;
 import org.muster.lab.simulation.pact.Reply;
 import org.muster.lab.simulation.pact.Site;
 
-/** A pact of 400, in which one site is "a few in a thousand". The tests share it, to save time. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+/** A pact of 400, in which one site is "a few in a thousand". */
 class StartingSitesTest {
   private static final long COLD_JOB_MILLIS = 3_000;
 
@@ -36,21 +34,6 @@ class StartingSitesTest {
     awaitReady(site);
 
     assertThat(missing(Trial.TERMS)).isEmpty();
-  }
-
-  /** A cell would wait 1.5 s for that member, and then rest for 2. */
-  @Test
-  void aRollCallDoesNotWaitForAMemberWhoseDiskHasStalled() {
-    Site stalled = sites.get(300);
-    stalled.host().loop().stallDisk();
-    trial.pact.admit();
-    trial.world.runFor(1_500);
-    long startedAt = trial.world.now();
-
-    awaitReady(trial.pact.admit());
-
-    assertThat(trial.world.now() - startedAt).isLessThan(3_500);
-    trial.faults.strike(stalled, Outage.CRASH).cancel();
   }
 
   private void awaitReady(Site site) {
