@@ -9,7 +9,7 @@ Both come from starts, of which such a pact has one or two a second.
 - **A new process is slow for about five seconds more.** In a pact of eight under the hunt, a restarted site's first replies took 1.5 s, and 0.2 s six seconds later. On the real machines it then used one or two cores for 20 s.
 
 Its first 24 s cost 26 to 28 s of CPU: the compilers 10.5, the engine 5.7, the main thread 2.8, the loop 1.8, and the collector 1 to 3. Half of the engine's part is loading logs. No one item would halve that, so the protocol was changed.
-**None of these changes has been measured on real machines, and the third and fourth were taken back.**
+**None of these changes has been measured on real machines, and all four were taken back.**
 
 ## The changes, and what each gains
 
@@ -32,7 +32,7 @@ With 40% of the faults of 3,000 sites, the root was allowed to go on without 4 s
 4. Every open query asks a starting site again, and so it began its life with some 30 old requests, ahead of the new ones that waited for it. Those now go 3 s behind a new query's place.
    [An earlier form](pacing-a-crowd.md) put them a whole deadline behind, and starved them in a surge.
 
-The first applies above 64 members, the second above eight cells, and the others above 333 members.
+The first applied above 64 members, the second above eight cells, and the others above 333 members.
 
 ## What the third costs
 

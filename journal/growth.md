@@ -144,7 +144,7 @@ so its p99 is the second slowest. That is 3.7 times the p99 at 300 sites. All of
 
 ## The latest runs
 
-These are of seed 1, once each. 3d56139eb [went on without starting sites](cold-sites.md). The other build is 3afa2f291 with that switched off, which is how the code now behaves.
+These are of seed 1, once each. 3d56139eb [went on without starting sites](cold-sites.md). The other build is 3afa2f291 with that switched off. Both had the shorter roll call and the penalty for starting peers, which were taken back later.
 
 | sites | build | answers | p50, s | p90, s | p99, s | worst, s |
 | --- | --- | --- | --- | --- | --- | --- |

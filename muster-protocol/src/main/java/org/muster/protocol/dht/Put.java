@@ -72,6 +72,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
   private final Set<String> dismissed = new HashSet<>();
   private final Set<String> hasForgotten = new HashSet<>();
   private Predicate<String> isAvoided = _ -> false;
+  private String lastLoss = "none";
   private int appointed;
 
   private boolean lookedAgain;
@@ -182,6 +183,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
 
   /** Takes the item from a holder, and never gives it to that site again. */
   public void dismiss(Holder holder) {
+    lastLoss = "dismissed";
     exclude(holder.site());
     release(holder);
     changed();
@@ -222,14 +224,15 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
           if (appointed++ > 0) {
             LoggerFactory.getLogger(Put.class)
                 .info(
-                    "event={} site={} role={} cell={} to={} attempt={} earlier={}",
+                    "event={} site={} role={} cell={} to={} attempt={} earlier={} last_loss={}",
                     cause,
                     dht.overlay().self(),
                     namespace.name(),
                     key.cell(),
                     site,
                     appointed,
-                    sessions.keySet().stream().map(Holder::site).toList());
+                    sessions.keySet().stream().map(Holder::site).toList(),
+                    lastLoss);
           }
           Holder holder = new Holder(site, loop.random().nextLong(), loop.now());
           sessions.put(
@@ -285,6 +288,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
 
     @Override
     public void replied(R reply) {
+      lastLoss = "resigned";
       release(holder);
       declinedAt.put(holder.site(), loop.now());
       listener.replied(holder, reply);
@@ -293,6 +297,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
 
     @Override
     public void forgotten() {
+      lastLoss = "forgot";
       // The first time may be a lost frame or a restart, so the site may get the item again at
       // once. After that it waits until the other owners have had their turn.
       if (hasForgotten.add(holder.site())) {
@@ -305,6 +310,7 @@ public final class Put<Q extends MessageLite, R extends MessageLite> implements 
 
     @Override
     public void silent() {
+      lastLoss = detector.isAcknowledged(holder.site()) ? "stalled" : "unreachable";
       holder.state = Holder.State.SILENT;
       changed();
     }
