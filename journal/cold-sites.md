@@ -44,6 +44,15 @@ In those runs, silent and warming sites each had the allowance. In 356d94f07 the
 **We took it back all the same, with the fourth, which rests on it** (both are in 4b7b9f7e3). It was the largest gain that we found, but it bought speed with coverage, and just where our own measure is blind.
 A root waits for every site that is ready. The gain must come from making a new process quick, or from a `ready` that means warm.
 
+## The first two, and a start together
+
+At 7f4dbbe1, which had the first two changes, 3,000 sites on one machine did not start. Only 305 had joined after five minutes, and processes ran out of descriptors, as [they once had](starting-together.md).
+At de449547, without them, the same command took 191 s, with at most 11,000 descriptors in a process afterwards. Both times include recording the startup cache.
+
+That is one run of each, and the second also had [the fix for starved peers](bugs/starved-peers-held-up-rounds.md). So the cause is not proved, and we do not know which of the two it was.
+One guess is that a thinner attendance makes each spot check dial more members. Neither change had shortened the wait, so both went (58414df89 and 27943d9b7).
+**`StartingTogetherTest` passed with them**, so it does not guard against all that can stop such a start.
+
 ## A replaced reducer
 
 Both refusals of the steady phase at 71595edc were large shuffles, whose roots replaced five or more reducers within seconds. Each replacement began a round in which all 64 reducers computed their stage again, beside the earlier rounds.
