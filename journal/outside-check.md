@@ -377,3 +377,13 @@ These fault tests were changed after ba52707 by the authors of the code that the
 | `PlanFuzzer` | Fair. The engine no longer gets plans that `PlanChecker` rejects, and peers make that check too. So it would not notice how the engine fails on those |
 | `UpgradeIT` | Stricter: the upgraded peers now really run without the test hooks |
 | `JoiningIT`, `ManyMachinesIT`, `checks/lists --faults` | As strict |
+
+## 3,000 sites on one machine, under harsh faults
+
+An independent checker, which compares rows with PostgreSQL's, passed twice on 60 sites. **It failed on 3,000**, at de449547, with 50 sites to a process on 32 cores.
+Within a minute it paused 250 sites, killed 200, cut off 150, and wiped, set back or stopped 150 more, while every site took in logs.
+
+None of its 24 questions got an answer, though 15 were owed one, and seven replies came late. In the six minutes after the faults, two processes did not get ready again, and no answer covered all living sites.
+The machine's load average stayed near 1,000, and the checker itself was held up for 29 s. It found no wrong row or manifest, but had just one answer to look at.
+
+A site has a hundredth of a core there. We did not find what kept the machine full once the faults had ended, or whether 3acf31bf does better.
