@@ -35,7 +35,6 @@ public final class Overlay {
   private final Relays relays;
   private final Calls calls;
   private final FirstDials firstDials;
-  private final long createdAt;
   private @Nullable Roster neighboursRoster;
   private List<String> neighbours = List.of();
   private boolean listening;
@@ -47,7 +46,6 @@ public final class Overlay {
     this.notary = notary;
     this.self = self;
     this.loop = loop;
-    this.createdAt = loop.now();
     this.roster = roster;
     this.relays = new Relays(self, roster);
     this.calls =
@@ -91,10 +89,6 @@ public final class Overlay {
 
   public Loop loop() {
     return loop;
-  }
-
-  public long ageMillis() {
-    return loop.now() - createdAt;
   }
 
   public Roster roster() {
