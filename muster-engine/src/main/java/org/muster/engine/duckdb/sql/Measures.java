@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.muster.core.plan.Literal;
@@ -124,7 +125,7 @@ final class Measures {
         measure.getFunction() == Measure.Function.STRING_AGG
             ? ", "
                 + Literals.quote(measure.getSeparator())
-                + orderBy(measure.getOrderByList(), input)
+                + orderBy(measure.getOrderByList(), input::column)
             : "";
     String call =
         function + "(" + distinct + operand(measure, input) + joining + ")" + filter + over;
@@ -179,7 +180,7 @@ final class Measures {
                 .map(Measures::spread)
                 .map(Value::packed)
                 .collect(Collectors.joining(", "));
-        String order = orderBy(call.getMeasure().getOrderByList(), input);
+        String order = orderBy(call.getMeasure().getOrderByList(), input::column);
         yield Value.unpack(
             call.getFunction().name() + "(" + arguments + order + ")" + over, call.getType());
       }
@@ -187,11 +188,11 @@ final class Measures {
     };
   }
 
-  static String orderBy(List<SortKey> keys, Select input) {
+  static String orderBy(List<SortKey> keys, IntFunction<Value> columns) {
     List<String> terms = new ArrayList<>();
     for (SortKey key : keys) {
       String direction = " " + direction(key);
-      input.column(key.getColumn()).parts().forEach(part -> terms.add(part + direction));
+      columns.apply(key.getColumn()).parts().forEach(part -> terms.add(part + direction));
     }
     return terms.isEmpty() ? "" : " ORDER BY " + String.join(", ", terms);
   }
@@ -224,7 +225,7 @@ final class Measures {
     List<String> partition = Value.partsOf(input.columns(call.getPartitionByList()));
     return " OVER ("
         + (partition.isEmpty() ? "" : "PARTITION BY " + String.join(", ", partition))
-        + orderBy(call.getOrderByList(), input)
+        + orderBy(call.getOrderByList(), input::column)
         + (call.getRows() ? " ROWS" : " RANGE")
         + " BETWEEN "
         + bound(call.getLower(), "PRECEDING", call, input)

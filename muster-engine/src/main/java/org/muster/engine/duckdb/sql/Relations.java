@@ -196,9 +196,20 @@ final class Relations {
     checkPlan(sort.getOffset() >= 0 && sort.getLimit() >= 0, "a negative limit");
     return names.close(
         input,
-        Measures.orderBy(sort.getKeysList(), input)
+        Measures.orderBy(sort.getKeysList(), position -> sortKey(input.column(position)))
             + (sort.hasLimit() ? " LIMIT " + sort.getLimit() : "")
             + (sort.getOffset() > 0 ? " OFFSET " + sort.getOffset() : ""));
+  }
+
+  /**
+   * Hides where an integer comes from. DuckDB 1.5.6 pushes a top-N's bound down to the scan through
+   * casts between integers, reads it there in the wrong type, and skips rows that belong in the
+   * answer. See journal/bugs/largest-flows-wrong-after-a-cast.md.
+   */
+  private static Value sortKey(Value column) {
+    return column.kind() == Type.Kind.INTEGER || column.kind() == Type.Kind.BIGINT
+        ? new Value(column.type(), "greatest(" + column.sql() + ")")
+        : column;
   }
 
   private Select union(Union union) {
