@@ -102,12 +102,14 @@ class LocalQuestionsIT {
   }
 
   @Test
-  void theSqlPortGivesEveryRowAndStaysLocalAfterARollback() throws SQLException {
+  void theSqlPortGivesEveryRowAndDoesNotAskThePactAfterARollback() throws SQLException {
     try (Connection connection = connect(pact.site(0).token());
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.execute("SET muster.local = on");
       connection.rollback();
+      assertThatThrownBy(() -> statement.executeQuery(ALL)).hasMessageContaining("muster.local");
+      statement.execute("SET muster.local = on");
       ResultSet rows = statement.executeQuery(ALL);
       int inOrder = 0;
       while (rows.next() && rows.getInt(1) == inOrder) {

@@ -105,7 +105,7 @@ class ScopedQuestionsIT {
   }
 
   @Test
-  void theSqlPortKeepsItsSitesAfterARollback() throws SQLException {
+  void theSqlPortAsksNoOtherSitesAfterARollback() throws SQLException {
     try (Connection connection = RunningPact.connect(pact.site(0), pact.site(0).token());
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
@@ -113,6 +113,9 @@ class ScopedQuestionsIT {
           .hasMessageContaining("lists nothing");
       statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");
       connection.rollback();
+      assertThatThrownBy(() -> statement.executeQuery("SELECT * FROM sites"))
+          .hasMessageContaining("muster.kinds, muster.regions");
+      statement.execute("SET muster.kinds = 'hospital, isp'; SET muster.regions = na");
       ResultSet rows =
           statement.executeQuery("SELECT string_agg(site, ',' ORDER BY site) FROM sites");
       assertThat(rows.next()).isTrue();

@@ -202,6 +202,8 @@ class PostgresServerTest {
         "SET min_covrage = 1",
         "SET muster_min_coverage = 1",
         "SET mustr.min_coverage = 1",
+        "SET mustr.local = on",
+        "SET master.kinds = 'isp'",
         "SET \"muster.min-coverage\" = 1",
         "SET muster.require_sites = 'a' 'b'",
         "SET LOCAL muster.min_coverage = 1",
@@ -247,27 +249,79 @@ class PostgresServerTest {
         "SET % = 1; SHOW nothing"
       })
   void noRollbackLowersTheCoverage(String requests) throws IOException {
-    psql("")
-        .run((requests + "|SELECT * FROM flows").replace("%", "muster.min_coverage").split("\\|"));
-    assertThat(pact.asked.getLast().terms().getMinCoverage()).isOne();
+    String output =
+        psql("")
+            .run(
+                (requests + "|SELECT * FROM flows")
+                    .replace("%", "muster.min_coverage")
+                    .split("\\|"));
+    assertThat(pact.asked)
+        .hasSize(output.contains("MU004") ? 0 : 1)
+        .allMatch(asked -> asked.terms().getMinCoverage() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "local = on",
+        "sites = a",
+        "kinds = isp",
+        "regions = eu",
+        "min_coverage = 1",
+        "require_sites = a",
+        "max_lag = '1s'",
+        "as_of = '2001-01-01'"
+      })
+  void aTermThatWasRolledBackMustBeGivenAgain(String term) throws IOException {
+    String ask = "SELECT * FROM flows";
+    String reset = "RESET muster." + term.substring(0, term.indexOf(' '));
+
+    assertThat(
+            psql("")
+                .run(
+                    "BEGIN",
+                    "SET muster." + term,
+                    "ROLLBACK",
+                    ask,
+                    "SELECT 1",
+                    "BEGIN",
+                    ask,
+                    reset,
+                    "ROLLBACK",
+                    ask))
+        .containsSubsequence("MU004", "(1 row)", "MU004", "(3 rows)");
+    assertThat(pact.asked).hasSize(1);
   }
 
   @Test
-  void aRollbackKeepsEveryDemandAndUndoesTheRest() throws IOException {
+  void aTransactionThatWentOnAfterAnErrorCommitsItsSettings() throws IOException {
+    String ask = "SELECT * FROM flows";
+    psql("").run("BEGIN", "SET muster.as_of = '2001-01-01'", "SHOW nothing", ask, "COMMIT", ask);
+
+    assertThat(pact.asked)
+        .extracting(Question::asOfMillis)
+        .containsExactly(978307200000L, 978307200000L);
+  }
+
+  @Test
+  void aCommitKeepsASettingButNotALocalOne() throws IOException {
     psql("")
         .run(
-            "SET muster.require_sites = 'a'; SET muster.max_lag = '1s'",
-            "BEGIN; SET muster.require_sites = 'b'; RESET muster.max_lag",
-            "SET muster.as_of = '2001-01-01'; ROLLBACK",
-            "SELECT * FROM flows",
             "BEGIN; SET muster.min_coverage = 0.5; SET LOCAL muster.min_coverage = 1; COMMIT",
             "SELECT * FROM flows");
 
-    Question afterRollback = pact.asked.getFirst();
-    assertThat(afterRollback.terms().getRequireSitesList()).containsExactly("a", "b");
-    assertThat(afterRollback.terms().getMaxLagMillis()).isEqualTo(1_000);
-    assertThat(Instant.ofEpochMilli(afterRollback.asOfMillis())).isAfter("2002-01-01T00:00:00Z");
     assertThat(pact.asked.getLast().terms().getMinCoverage()).isEqualTo(0.5);
+  }
+
+  @Test
+  void anAnswerThatIsShownBecomesTheLastOne() throws IOException {
+    String missing = "SELECT site FROM muster_manifest() WHERE NOT covered";
+
+    assertThat(psql("").run("SELECT * FROM muster_answer('answer-1')", missing))
+        .doesNotContain("ERROR");
+    assertThat(
+            psql("").run("SELECT * FROM flows", "SELECT * FROM muster_answer('answer-2')", missing))
+        .containsSubsequence("MU002", "MU002");
   }
 
   @ParameterizedTest

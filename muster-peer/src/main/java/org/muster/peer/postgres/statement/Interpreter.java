@@ -48,8 +48,14 @@ public final class Interpreter {
       return catalogue.query(session.setConfiguration(statement, true));
     }
     session.noteQuery();
+    Result result = query(statement, lists);
+    session.noteSuccess();
+    return result;
+  }
+
+  private Result query(SqlText statement, List<AttachedList> lists) throws SqlError {
     if (isBareAnswer(statement)) {
-      return storedAnswer(statement);
+      return pact.show(Call.in(statement, ANSWER).id());
     } else if (isBare(statement, BudgetRows.NAME)) {
       return budgetsAt(Call.in(statement, BudgetRows.NAME).id());
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
@@ -67,7 +73,8 @@ public final class Interpreter {
     } else if (SessionCommands.setsConfiguration(statement)) {
       return catalogue.query(session.setConfiguration(statement, false)).fields();
     } else if (isBareAnswer(statement)) {
-      return storedAnswer(statement).fields();
+      return AnswerRows.of(pact.fetch(Call.in(statement, ANSWER).id()), List.of(), List.of())
+          .fields();
     } else if (isBare(statement, BudgetRows.NAME)) {
       return BudgetRows.FIELDS;
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
@@ -174,12 +181,6 @@ public final class Interpreter {
     } catch (IllegalArgumentException unknown) {
       throw new SqlError(State.INVALID_VALUE, String.valueOf(unknown.getMessage()));
     }
-  }
-
-  private Result storedAnswer(SqlText statement) throws SqlError {
-    Call call = Call.in(statement, ANSWER);
-
-    return AnswerRows.of(pact.fetch(call.id()), List.of(), List.of());
   }
 
   /** A call of a function whose one optional argument is an answer's ID. */

@@ -143,10 +143,11 @@ final class PactQuestions {
   }
 
   Result ask(SqlText statement, List<AttachedList> lists) throws SqlError {
-    CoverageColumns coverage = new CoverageColumns(unqualified(statement));
-    String sql = coverage.question().toString();
     // After a refusal, an older answer's manifest must not pass for this question's.
     lastAnswerId = null;
+    settings.checkCertain();
+    CoverageColumns coverage = new CoverageColumns(unqualified(statement));
+    String sql = coverage.question().toString();
     if (settings.isLocal() && !analyst.rights().contains(Caller.Right.LOCAL)) {
       throw new SqlError(State.NOT_AUTHORIZED, Caller.MAY_NOT_ASK_LOCALLY);
     }
@@ -214,6 +215,12 @@ final class PactQuestions {
       case Computed.PeerFault(String why) ->
           throw new SqlError(State.OVERLOADED, "This peer could not compute the question: " + why);
     };
+  }
+
+  /** Gives a stored answer's rows, and makes it this connection's last answer. */
+  Result show(Optional<String> id) throws SqlError {
+    id.ifPresent(given -> lastAnswerId = given);
+    return AnswerRows.of(fetch(id), List.of(), List.of());
   }
 
   private static List<ResultColumn> fieldsOf(Plan plan) {

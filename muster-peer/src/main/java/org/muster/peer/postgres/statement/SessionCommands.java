@@ -96,6 +96,11 @@ final class SessionCommands {
     unusedLocalTerm = null;
   }
 
+  /** Notes that such a statement has given its rows. */
+  void noteSuccess() {
+    transaction.resume();
+  }
+
   void noteError() {
     unusedLocalTerm = null;
     transaction.fail();

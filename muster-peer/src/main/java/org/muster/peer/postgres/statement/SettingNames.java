@@ -19,7 +19,8 @@ final class SettingNames {
   private static final ImmutableSet<String> OF_POSTGRES = read("unused-settings.txt");
 
   private static final Pattern LIKE_A_TERM =
-      Pattern.compile("muster|coverage|require.*site|max.?lag|\\bas.?of|statement.?timeout");
+      Pattern.compile(
+          "muster|coverage|require.*site|max.?lag|\\bas.?of|statement.?timeout|\\.(local|sites|kinds|regions)$");
 
   private SettingNames() {}
 

@@ -3,13 +3,18 @@ package org.muster.peer.postgres.statement;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Terms;
 import org.muster.core.schema.Timestamps;
@@ -90,6 +95,9 @@ public final class Settings {
   /** The session's settings, with what SET LOCAL has changed. */
   private Map<String, String> inForce = new TreeMap<>(DEFAULTS);
 
+  private final Set<String> doubtfulInSession = new TreeSet<>();
+  private Set<String> doubtfulInForce = new TreeSet<>();
+
   /** It includes the values that this transaction has replaced, since savepoints keep them. */
   private long charactersHeld;
 
@@ -111,27 +119,33 @@ public final class Settings {
       throw new SqlError(State.OVER_LIMIT, "This connection has too many settings.");
     }
     charactersHeld = characters;
-    inForce.put(key, value);
-    if (!forTransaction) {
-      session.put(key, value);
-    }
+    assign(key, value, forTransaction);
   }
 
   void reset(String name, boolean forTransaction) throws SqlError {
     String key = knownKey(name);
-    inForce.compute(key, (_, _) -> atStart.get(key));
+    assign(key, atStart.get(key), forTransaction);
+  }
+
+  private void assign(String key, @Nullable String value, boolean forTransaction) {
+    inForce.compute(key, (_, _) -> value);
+    doubtfulInForce.remove(key);
     if (!forTransaction) {
-      session.compute(key, (_, _) -> atStart.get(key));
+      session.compute(key, (_, _) -> value);
+      doubtfulInSession.remove(key);
     }
   }
 
   void resetAll() {
     session = new TreeMap<>(atStart);
     inForce = new TreeMap<>(atStart);
+    doubtfulInSession.clear();
+    doubtfulInForce.clear();
   }
 
   void endTransaction() {
     inForce = new TreeMap<>(session);
+    doubtfulInForce = new TreeSet<>(doubtfulInSession);
     charactersHeld =
         session.entrySet().stream()
             .mapToLong(setting -> setting.getKey().length() + setting.getValue().length())
@@ -142,46 +156,36 @@ public final class Settings {
     return new Saved(ImmutableMap.copyOf(session), ImmutableMap.copyOf(inForce));
   }
 
-  /**
-   * Undoes what was set since, except that a stricter demand for coverage stays. Drivers begin
-   * transactions unasked and roll back after a refusal, and the next try must not accept less.
-   */
+  /** Undoes what was set since. */
   void rollBackTo(Saved saved) {
-    session = withStricterDemands(saved.session(), session);
-    inForce = withStricterDemands(saved.inForce(), inForce);
+    doubtChangesSince(saved);
+    session = new TreeMap<>(saved.session());
+    inForce = new TreeMap<>(saved.inForce());
   }
 
-  private static Map<String, String> withStricterDemands(
-      Map<String, String> earlier, Map<String, String> later) {
-    Map<String, String> merged = new TreeMap<>(earlier);
-    merged.merge(
-        MIN_COVERAGE,
-        later.getOrDefault(MIN_COVERAGE, "0"),
-        (before, after) -> share(after) > share(before) ? after : before);
-    merged.merge(
-        MAX_LAG,
-        later.getOrDefault(MAX_LAG, ""),
-        (before, after) ->
-            before.isEmpty() || (!after.isEmpty() && millis(after) < millis(before))
-                ? after
-                : before);
-    merged.merge(
-        REQUIRE_SITES,
-        later.getOrDefault(REQUIRE_SITES, ""),
-        (before, after) ->
-            sites(before).containsAll(sites(after))
-                ? before
-                : String.join(",", sites(before + "," + after)));
-    // Nor may the next try go to sites that were not meant to see it.
-    merged.merge(
-        LOCAL, later.getOrDefault(LOCAL, "off"), (before, after) -> isOn(after) ? after : before);
-    for (String list : OF_AUDIENCE) {
-      merged.merge(
-          list,
-          later.getOrDefault(list, ""),
-          (before, after) -> sites(after).isEmpty() ? before : after);
+  /**
+   * Notes that the client may believe in either value of each term that has changed. Drivers and
+   * pools begin and end transactions unasked, so nobody can tell which of the two it expects.
+   */
+  void doubtChangesSince(Saved saved) {
+    doubtfulInSession.addAll(changedTerms(saved.session(), session));
+    doubtfulInForce.addAll(changedTerms(saved.inForce(), inForce));
+  }
+
+  private static Set<String> changedTerms(Map<String, String> before, Map<String, String> after) {
+    return Sets.filter(
+        Maps.difference(before, after).entriesDiffering().keySet(), Settings::isTerm);
+  }
+
+  /** Throws unless the client knows all the terms on which a question would be asked. */
+  void checkCertain() throws SqlError {
+    if (!doubtfulInForce.isEmpty()) {
+      throw new SqlError(
+              State.SETTING_IN_DOUBT,
+              "A transaction that changed %s failed or was rolled back, so it is not clear which value you mean."
+                  .formatted(String.join(", ", doubtfulInForce)))
+          .withHint("SET or RESET it again. To change it for one transaction, use SET LOCAL.");
     }
-    return merged;
   }
 
   /** Whether the setting is one of the terms on which questions are asked. */

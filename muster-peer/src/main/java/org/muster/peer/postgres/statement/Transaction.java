@@ -38,19 +38,21 @@ final class Transaction {
     isOpen = true;
   }
 
-  /** Notes an error, which turns a COMMIT into a rollback, as in PostgreSQL. */
   void fail() {
     hasFailed = true;
   }
 
-  /** PostgreSQL refuses a SET after an error. Here it is accepted, so COMMIT must keep it. */
+  /** Notes that a statement has succeeded, which shows the client that the transaction goes on. */
   void resume() {
     hasFailed = false;
   }
 
   void end(boolean commit) {
-    if (!commit || hasFailed) {
+    if (!commit || (hasFailed && !isOpen)) {
       settings.rollBackTo(atStart);
+    } else if (hasFailed) {
+      // PostgreSQL would roll back.
+      settings.doubtChangesSince(atStart);
     }
     settings.endTransaction();
     atStart = settings.save();

@@ -9,6 +9,7 @@ public final class SqlError extends Exception {
     REFUSED("MU001"),
     ANSWER_UNAVAILABLE("MU002"),
     TOO_EXPENSIVE("MU003"),
+    SETTING_IN_DOUBT("MU004"),
     OVERLOADED("53000"),
     TOO_MANY_CONNECTIONS("53300"),
     OVER_LIMIT("54000"),
