@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ final class StandingQuestion {
   private static final long FIRST_RETRY_MILLIS = 1_000;
   private static final long SAVE_RETRY_MILLIS = 1_000;
   private static final long LONGEST_RETRY_MILLIS = Duration.ofMinutes(5).toMillis();
-  private static final long OLDEST_REPEATED_MILLIS = Duration.ofHours(1).toMillis();
+
   private static final long KEPT_AFTER_EXPIRY_MILLIS = Duration.ofDays(7).toMillis();
 
   /** A standing question's file. */
@@ -71,7 +72,9 @@ final class StandingQuestion {
   private final Services services;
   private final State state;
   private final Saving saving;
+  private final Backlog backlog;
   private Settings settings;
+  private double allowedLoad = 1;
   private boolean isDeleted;
 
   private long lastSaveMillis;
@@ -84,6 +87,7 @@ final class StandingQuestion {
     this.settings = stored.settings();
     this.state = stored.state();
     this.saving = new Saving(services);
+    this.backlog = new Backlog(state, this::reportSkipped);
   }
 
   /** Takes up a question that was on the disk when the peer started. */
@@ -122,8 +126,10 @@ final class StandingQuestion {
 
   private void extend(State extended, Settings chosen) {
     extended.expiresAtMillis = now() + chosen.lifetimeMillis();
+    if (extended.hasExpired || extended.nextAsOfMillis == 0 || extended.nextAsOfMillis > now()) {
+      extended.nextAsOfMillis = now();
+    }
     extended.hasExpired = false;
-    extended.nextAsOfMillis = now();
   }
 
   synchronized void delete() throws IOException {
@@ -136,6 +142,7 @@ final class StandingQuestion {
   synchronized void expireIfDue() {
     if (!state.hasExpired && now() >= state.expiresAtMillis) {
       state.hasExpired = true;
+      backlog.abandon();
       state.outbox.add(events().expired());
       save();
     }
@@ -171,6 +178,7 @@ final class StandingQuestion {
   }
 
   synchronized boolean isTickDue(double mostLoad) {
+    allowedLoad = mostLoad;
     long interval = intervalMillis(mostLoad);
     if (isBrieflyOverloaded()) {
       interval = Math.min(interval, OVERLOAD_RETRY_MILLIS);
@@ -219,10 +227,15 @@ final class StandingQuestion {
   }
 
   private synchronized Tick beginTick() {
+    OptionalLong missed = backlog.next(now(), intervalMillis(allowedLoad), settings.everyMillis());
     state.tickedAtMillis = now();
-    boolean repeats = !hasElapsed(OLDEST_REPEATED_MILLIS, state.unreportedAsOfMillis);
     return new Tick(
-        settings, state.reported, repeats ? state.unreportedAsOfMillis : savedAsOf(), repeats);
+        settings, state.reported, missed.orElseGet(this::savedAsOf), missed.isPresent());
+  }
+
+  private void reportSkipped(long fromMillis) {
+    state.hasReportedOutage = true;
+    state.outbox.add(events().skipped(fromMillis));
   }
 
   /** The present. If the disk has just begun to refuse that, the time that it was given before. */
@@ -233,7 +246,7 @@ final class StandingQuestion {
     save();
     return isOnDisk
             && saving.outcome() == Saving.Outcome.UNSAVED
-            && !hasElapsed(OLDEST_REPEATED_MILLIS, planned)
+            && !hasElapsed(Backlog.OLDEST_MILLIS, planned)
         ? planned
         : state.nextAsOfMillis;
   }
@@ -287,6 +300,7 @@ final class StandingQuestion {
 
   private synchronized void endTick(Tick tick, Pact.Result result) {
     state.nextAsOfMillis = state.tickedAtMillis + settings.everyMillis();
+    backlog.noteTickEnded(now());
     // A tick that was turned away cost nothing, which says nothing about the next one.
     if (result.verdict() instanceof Verdict.Overloaded) {
       state.overloadsInARow++;
@@ -297,7 +311,7 @@ final class StandingQuestion {
     // A repeat that can never succeed must not hold up the present ticks.
     if (result.verdict() instanceof Verdict.Failed
         || result.verdict() instanceof Verdict.TurnedAway) {
-      state.unreportedAsOfMillis = 0;
+      backlog.abandon();
     }
     switch (result.verdict()) {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
@@ -320,9 +334,11 @@ final class StandingQuestion {
     Answer draft = tick.draft;
     ReportedRows.News news = tick.news;
     // An answer that is unsuitable would be so again.
-    state.unreportedAsOfMillis = 0;
     if (tick.isRepeat) {
+      backlog.advance(now(), intervalMillis(allowedLoad));
       tickSoon();
+    } else {
+      state.unreportedAsOfMillis = 0;
     }
     if (draft == null || news == null) {
       fail(tick, events().unanswered("invalid_query", tick.objection));

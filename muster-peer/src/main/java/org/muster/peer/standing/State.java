@@ -42,8 +42,9 @@ final class State {
   boolean hasReportedOutage;
 
   /**
-   * The {@code as_of} of a tick that found news and has not yet recorded its event, or 0. That tick
-   * is repeated, because its rows may have left the question's window by the next one.
+   * The {@code as_of} of the oldest tick that was missed, or that found news and has not yet
+   * recorded its event; or 0. That tick is repeated, because its rows may have left the question's
+   * window by the next one.
    */
   long unreportedAsOfMillis;
 

@@ -30,8 +30,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome.Refusal;
+import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
@@ -183,7 +187,7 @@ class StandingQuestionTest {
     restart();
     pass(2);
 
-    assertThat(pact.asOfs).containsExactly(crashedAt, crashedAt, now);
+    assertThat(pact.asOfs).containsExactly(crashedAt, crashedAt, crashedAt + MINUTE);
     assertThat(values("answer")).containsExactly("answer-1");
   }
 
@@ -372,6 +376,47 @@ class StandingQuestionTest {
     pass(2);
 
     assertThat(values("answer")).contains("answer-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newsThatCameAndWentWhileThePeerWasDownOrStalledIsReported(boolean wasDown) throws Exception {
+    pass(1);
+    pact.rowsAsOf.put(now + 7 * MINUTE, SCAN);
+    now += 20 * MINUTE;
+    if (wasDown) {
+      restart();
+      question.tick();
+      restart();
+    }
+    catchUp();
+
+    assertThat(values("type")).containsExactly("rows");
+    assertThat(pact.asOfs).hasSize(21).isSorted().endsWith(now);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"45, 31", "90, 1"})
+  void ticksThatAreNotMadeUpAreReportedAsSkipped(int minutesDown, int firstSkipped)
+      throws Exception {
+    pass(1);
+    long from = now + firstSkipped * MINUTE;
+    now += minutesDown * MINUTE;
+    restart();
+    catchUp();
+
+    assertThat(values("type")).containsExactly("unanswered", "recovered");
+    assertThat(values("from")).startsWith(Timestamps.format(from));
+    assertThat(values("until")).startsWith(Timestamps.format(now));
+  }
+
+  private void catchUp() throws InterruptedException {
+    while (question.isTickDue(1)) {
+      question.tick();
+    }
+    while (question.isDeliveryDue()) {
+      question.deliver();
+    }
   }
 
   @Test
