@@ -2,6 +2,8 @@ package org.muster.core.masking;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.net.InetAddresses;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -34,6 +36,12 @@ final class AddressesInText {
     // IPv6 goes first, because one of its forms ends in an IPv4 address.
     String partly = replace(text, IPV6_CANDIDATE, match -> ipv6(match, replacement));
     return replace(partly, IPV4, match -> ipv4(match, replacement));
+  }
+
+  static List<IpAddress> in(String text) {
+    List<IpAddress> found = new ArrayList<>();
+    var _ = replace(text, address -> Optional.of(address).filter(found::add));
+    return found;
   }
 
   private static String replace(

@@ -88,6 +88,17 @@ public final class Pseudonyms {
     };
   }
 
+  /** Whether a value is a pseudonym, a network of them, or a text that names one. */
+  public static boolean occurIn(@Nullable Object value) {
+    return switch (value) {
+      case IpAddress address -> RANGE.contains(address);
+      case IpNetwork network -> RANGE.contains(network.address());
+      case String text ->
+          text.contains(":") && AddressesInText.in(text).stream().anyMatch(RANGE::contains);
+      case null, default -> false;
+    };
+  }
+
   /** Returns whether the site masks any address at all. */
   public boolean masks() {
     return blocks.length > 0;

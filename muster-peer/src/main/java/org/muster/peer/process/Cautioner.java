@@ -26,7 +26,10 @@ final class Cautioner {
   private volatile @Nullable Query explained;
 
   void read(Questions.Question question, QueryTree tree, List<Member> asked) {
-    ofText = DoubtfulTests.in(tree, asked).toBuilder().addAllWarnings(question.warnings()).build();
+    ofText =
+        DoubtfulTests.in(tree, asked, question.lists(), question.isLocal()).toBuilder()
+            .addAllWarnings(question.warnings())
+            .build();
   }
 
   /** Adds the times that the plan reads. */

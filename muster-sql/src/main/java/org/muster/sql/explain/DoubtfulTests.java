@@ -18,6 +18,7 @@ import org.muster.core.roster.Member;
 import org.muster.core.schema.Direction;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.IpNetwork;
+import org.muster.sql.lists.AttachedList;
 import org.muster.sql.tree.Node;
 import org.muster.sql.tree.QueryTree;
 import org.muster.sql.tree.SqlType;
@@ -29,14 +30,16 @@ public final class DoubtfulTests {
   private static final int MOST_NAMED_SITES = 50;
 
   private final List<Member> members;
-  private final Origins origins = new Origins();
+  private final Origins origins = new Origins(Origins::maskedInLogs);
+  private final BroughtPseudonyms brought;
   private final MaskingEffects masking = new MaskingEffects(origins);
   private final Set<Node> visited = Sets.newIdentityHashSet();
   private final Map<String, Set<String>> domains = new HashMap<>();
   private final Set<String> mistakes = new LinkedHashSet<>();
   private final Set<String> namedSites = new LinkedHashSet<>();
 
-  private DoubtfulTests(List<Member> members) {
+  private DoubtfulTests(List<Member> members, List<AttachedList> lists) {
+    this.brought = new BroughtPseudonyms(lists);
     this.members = members;
   }
 
@@ -46,12 +49,14 @@ public final class DoubtfulTests {
    * @param query as it was bound, since a rewrite may drop a test or add one
    * @param members those that are asked
    */
-  public static Cautions in(QueryTree query, List<Member> members) {
-    DoubtfulTests tests = new DoubtfulTests(members);
+  public static Cautions in(
+      QueryTree query, List<Member> members, List<AttachedList> lists, boolean isLocal) {
+    DoubtfulTests tests = new DoubtfulTests(members, lists);
     tests.visit(query.root());
     return Cautions.newBuilder()
         .addAllWarnings(
             tests.mistakes.stream().map(text -> Warnings.of("never_matches", text)).toList())
+        .addAllWarnings(tests.brought.warnings(isLocal))
         .addAllNamedSites(Iterables.limit(tests.namedSites, MOST_NAMED_SITES))
         .setMasking(tests.masking.worst())
         .build();
@@ -68,6 +73,7 @@ public final class DoubtfulTests {
     origins.add(node);
     List<Comparison> comparisons = Comparison.allIn(node);
     masking.inspect(node, comparisons);
+    brought.inspect(node, comparisons);
     for (Comparison test : comparisons) {
       if (test.isEquality() && test.subjects().size() == 1) {
         test.constants()

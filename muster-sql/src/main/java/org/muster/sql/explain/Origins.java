@@ -1,11 +1,14 @@
 package org.muster.sql.explain;
 
+import com.google.common.collect.Maps;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.Column;
 import org.muster.core.schema.Schema;
@@ -25,8 +28,27 @@ final class Origins {
   private final Map<Term, Origin> copies = new HashMap<>();
   private final Set<Term> masked = new HashSet<>();
 
+  private final Function<Node, Collection<Variable>> maskedSources;
+
+  /**
+   * @param maskedSources those of a node's outputs in which pseudonyms enter the question
+   */
+  Origins(Function<Node, Collection<Variable>> maskedSources) {
+    this.maskedSources = maskedSources;
+  }
+
+  /** The stored columns that a node reads, and that sites mask. */
+  static Set<Variable> maskedInLogs(Node node) {
+    return node instanceof Node.Scan scan
+        ? Maps.filterValues(
+                scan.columns(), at -> Pseudonyms.appliesTo(Schema.columns(scan.table()).get(at)))
+            .keySet()
+        : Set.of();
+  }
+
   /** Learns a node's outputs. Those of its inputs must be known. */
   void add(Node node) {
+    masked.addAll(maskedSources.apply(node));
     switch (node) {
       case Node.Scan scan -> scan.columns().forEach((variable, at) -> read(variable, scan, at));
       case Node.Project project -> project.assignments().forEach(this::define);
@@ -63,9 +85,6 @@ final class Origins {
   private void read(Variable variable, Node.Scan scan, int position) {
     Column column = Schema.columns(scan.table()).get(position);
     copies.put(variable, new Origin(column.getName(), List.of(scan)));
-    if (Pseudonyms.appliesTo(column)) {
-      masked.add(variable);
-    }
   }
 
   private void define(Variable variable, Term value) {

@@ -6,10 +6,12 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListEncoding.ListColumn;
 import org.muster.core.plan.ListReference;
@@ -20,12 +22,17 @@ import org.muster.sql.tree.Constant;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.ValueText;
 
-/** A table that the asker supplies, in the form in which it travels. */
+/**
+ * A table that the asker supplies, in the form in which it travels.
+ *
+ * @param pseudonymous the positions of the columns that hold a masked host's pseudonym
+ */
 public record AttachedList(
     ListReference reference,
     ByteString content,
     List<String> columnNames,
-    List<SqlType> columnTypes) {
+    List<SqlType> columnTypes,
+    Set<Integer> pseudonymous) {
   public static final int MOST_COLUMNS = 100;
 
   /** A column as a client describes it. Its type is named as in PostgreSQL. */
@@ -42,6 +49,7 @@ public record AttachedList(
     ListReference.Builder reference = ListReference.newBuilder().setName(name).setRows(rows.size());
     List<SqlType> types = new ArrayList<>();
     List<ListColumn> encoded = new ArrayList<>();
+    Set<Integer> pseudonymous = new HashSet<>();
     for (int position = 0; position < columns.size(); position++) {
       Column column = columns.get(position);
       SqlType declared = typeNamed(column.type());
@@ -55,6 +63,9 @@ public record AttachedList(
             "In row %d of \"%s\", column \"%s\": %s."
                 .formatted(values.size() + 1, name, column.name(), invalid.getMessage()),
             invalid);
+      }
+      if (values.stream().anyMatch(value -> Pseudonyms.occurIn(value.value()))) {
+        pseudonymous.add(position);
       }
       SqlType type = typeOf(values, declared);
       types.add(type);
@@ -71,7 +82,8 @@ public record AttachedList(
         reference.build(),
         content,
         columns.stream().map(Column::name).toList(),
-        List.copyOf(types));
+        List.copyOf(types),
+        Set.copyOf(pseudonymous));
   }
 
   String name() {

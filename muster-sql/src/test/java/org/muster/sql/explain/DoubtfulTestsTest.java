@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +14,9 @@ import org.muster.core.query.Cautions;
 import org.muster.core.roster.Member;
 import org.muster.sql.Planner;
 import org.muster.sql.cost.CostEstimator;
+import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
+import org.muster.sql.lists.NetworkDirectory;
 import org.muster.sql.tree.QueryTree;
 
 class DoubtfulTestsTest {
@@ -101,11 +104,55 @@ class DoubtfulTestsTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      true  | 1 | SELECT count(*) FROM flows WHERE src_ip IN (SELECT own FROM found)
+      true  | 1 | SELECT count(*) FROM flows JOIN found ON strpos(note, host(src_ip)) > 0
+      true  | 1 | SELECT count(*) FROM flows WHERE src_ip = 'e358::1'
+      true  | 1 | SELECT count(*) FROM flows WHERE src_ip = ANY ('{192.0.2.1,e358::1}'::inet[])
+      true  | 1 | SELECT count(*) FROM flows WHERE host(src_ip) = 'e358::1'
+      true  | 1 | SELECT count(*) FROM firewall, (VALUES ('e358::/64'::cidr)) v (n) WHERE src_ip <<= n
+      true  | 0 | SELECT count(*) FROM flows WHERE src_ip = '10.0.0.1'
+      false | 0 | SELECT count(*) FROM flows WHERE src_ip = 'e358::1'
+      false | 1 | SELECT count(*) FROM found WHERE own <<= '10.0.0.0/8'
+      false | 1 | SELECT subnet(own, 24) FROM found GROUP BY 1
+      false | 1 | SELECT count(*) FROM flows WHERE dst_ip IN (SELECT own FROM found)
+      false | 0 | SELECT own, note FROM found WHERE other <<= '192.0.2.0/24'
+      """)
+  void pseudonymsThatAQuestionBringsAreWarnedOfWhateverItsSitesMask(
+      boolean isLocal, int warnings, String sql) {
+    AttachedList found =
+        AttachedList.of(
+            "found",
+            List.of(
+                new AttachedList.Column("own", "inet"),
+                new AttachedList.Column("other", "inet"),
+                new AttachedList.Column("note", "text")),
+            List.of(Arrays.asList("e358::1", "192.0.2.1", "from e358::1")));
+
+    assertThat(cautionsOf(sql, List.of(found), isLocal).getWarningsList())
+        .hasSize(warnings)
+        .allMatch(warning -> warning.getCode().equals("masked"));
+  }
+
   private static Cautions cautionsOf(String sql) {
+    return cautionsOf(sql, List.of(), false);
+  }
+
+  private static Cautions cautionsOf(String sql, List<AttachedList> lists, boolean isLocal) {
     List<QueryTree> trees = new ArrayList<>();
     var _ =
         new Planner()
-            .planLocally(sql, Attachments.none(), Instant.EPOCH, CostEstimator.TYPICAL, trees::add);
-    return DoubtfulTests.in(trees.getFirst(), List.of(CLINIC));
+            .planLocally(
+                sql,
+                new Attachments(lists, NetworkDirectory.NONE),
+                Instant.EPOCH,
+                CostEstimator.TYPICAL,
+                trees::add);
+    return DoubtfulTests.in(trees.getFirst(), List.of(CLINIC), lists, isLocal);
   }
 }
