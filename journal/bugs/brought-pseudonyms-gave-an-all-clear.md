@@ -12,4 +12,4 @@ It goes by the values, since pseudonyms have a range of their own. Going by the 
 
 **Test.** `DoubtfulTestsTest.pseudonymsThatAQuestionBringsAreWarnedOfWhateverItsSitesMask`.
 
-**Cost.** Each value of a list is looked at once more. A local question does not resolve pseudonyms: `muster unmask` gives the address to ask about.
+**Cost.** Each value of a list is looked at once more. A local question does not resolve pseudonyms: `GET /v1/pseudonyms/ADDRESS` gives the address to ask about.

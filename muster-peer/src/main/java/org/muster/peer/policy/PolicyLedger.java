@@ -130,11 +130,17 @@ public final class PolicyLedger implements AutoCloseable {
     log.close();
   }
 
-  /** Logs that one of this site's own analysts has read its logs. That costs nothing. */
-  public void recordLocal(Query query) {
-    // A site must be able to look at its logs even while its disk is full.
-    if (log.hasRoom()) {
-      log.add(new AuditEntry(now(), asked(query), Outcome.LOCAL, null, null, null, null, null));
+  /**
+   * Logs that one of this site's own analysts is about to read its logs, and tells {@code mayRun}
+   * whether the entry is safe. A site must be able to look at its logs even while its disk is full,
+   * so it is then enough that the entry waits in memory.
+   */
+  public void recordLocal(Query query, Consumer<Boolean> mayRun) {
+    if (log.canQueue()) {
+      String packedSql = LoggedSql.packedIfCut(query.getSql()).orElse(null);
+      log.add(opening(query, Outcome.LOCAL, null, packedSql), _ -> mayRun.accept(true));
+    } else {
+      mayRun.accept(false);
     }
   }
 
@@ -256,10 +262,15 @@ public final class PolicyLedger implements AutoCloseable {
       charge(query, cost);
       keys(cost).forEach((key, amount) -> total.merge(key, amount, Long::sum));
     }
-    log.add(
-        new AuditEntry(
-            now(), asked(query), Outcome.STARTED, null, total, null, null, null, packedSql),
-        done);
+    log.add(opening(query, Outcome.STARTED, total, packedSql), done);
+  }
+
+  private AuditEntry opening(
+      Query query,
+      Outcome outcome,
+      @Nullable Map<String, Long> charged,
+      @Nullable String packedSql) {
+    return new AuditEntry(now(), asked(query), outcome, null, charged, null, null, null, packedSql);
   }
 
   /** Logs that a question ended without rows, and what it was charged since its last entry. */

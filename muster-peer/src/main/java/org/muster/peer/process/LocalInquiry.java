@@ -5,6 +5,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,7 +42,7 @@ final class LocalInquiry implements Lanes.Work {
    * What all the local questions of a site use.
    *
    * @param hasLostLogs is read on the loop
-   * @param audit is told of each query, on the loop
+   * @param audit is told of each query on the loop, and says there whether it may run
    */
   record Site(
       String name,
@@ -52,7 +53,7 @@ final class LocalInquiry implements Lanes.Work {
       NetworkDirectory networks,
       Supplier<SiteStatistics> statistics,
       BooleanSupplier hasLostLogs,
-      Consumer<Query> audit) {
+      BiConsumer<Query, Consumer<Boolean>> audit) {
     CompletableFuture<Verdict> ask(Question question) {
       return new LocalInquiry(this, question).start();
     }
@@ -118,7 +119,7 @@ final class LocalInquiry implements Lanes.Work {
               .setCautions(cautioner.about(plan, question.asOfMillis()))
               .addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList())
               .build();
-      site.loop().execute(() -> compute(planned));
+      site.loop().execute(() -> logAndCompute(planned));
     } catch (InvalidQueryException problem) {
       verdict.complete(new Verdict.Invalid(problem));
     } catch (PlannerBusyException busy) {
@@ -137,10 +138,25 @@ final class LocalInquiry implements Lanes.Work {
                 .setCautions(planned.getCautions().toBuilder().addWarnings(RECOVERING))
                 .build()
             : planned;
-    site.audit().accept(asked);
+
     CompletableFuture<Computed<OwnRows>> work = site.engine().readOwnLogs(asked);
     var _ = work.thenAccept(computed -> verdict.complete(verdictOf(asked, computed)));
     var _ = verdict.whenComplete((_, _) -> work.cancel(false));
+  }
+
+  private void logAndCompute(Query planned) {
+    site.audit()
+        .accept(
+            planned,
+            isLogged -> {
+              if (!isLogged) {
+                verdict.complete(
+                    new Verdict.Overloaded(
+                        "This site's audit log cannot take the question. Make room on its disk."));
+              } else if (!verdict.isDone()) {
+                compute(planned);
+              }
+            });
   }
 
   private static Verdict verdictOf(Query asked, Computed<OwnRows> computed) {

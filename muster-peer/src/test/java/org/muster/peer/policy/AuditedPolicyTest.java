@@ -43,6 +43,7 @@ import org.muster.core.runtime.Scope;
 import org.muster.peer.audit.AuditEntry;
 import org.muster.peer.audit.AuditEntry.Outcome;
 import org.muster.peer.audit.AuditFiles;
+import org.muster.peer.audit.PackedSql;
 import org.muster.peer.policy.Policy.Allowance;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.testkit.world.Host;
@@ -434,6 +435,34 @@ class AuditedPolicyTest {
     world.runFor(1_000);
 
     assertThat(allowed).containsExactly(false);
+  }
+
+  @Test
+  void aLocalQuestionIsOnTheDiskWholeBeforeItRuns() {
+    String sql = "SELECT 1 WHERE 1 NOT IN (" + "0, ".repeat(9_000) + "2) AND 'the end' <> ''";
+    Query query = question("hospital").toBuilder().setSql(sql).build();
+
+    List<AuditEntry> logged =
+        world.await(1_000, done -> ledger.recordLocal(query, _ -> done.accept(onDisk())));
+
+    assertThat(logged).extracting(AuditEntry::packedSql).containsExactly(PackedSql.pack(sql));
+  }
+
+  @Test
+  void whileTheLogFailsJustThoseLocalQuestionsRunThatItWillHave() throws IOException {
+    world.runFor(500);
+    Path away = Files.move(state.resolve("audit"), state.resolve("elsewhere"));
+    Path obstacle = Files.writeString(state.resolve("audit"), "a file in the folder's place");
+    Query query = question("hospital").toBuilder().setSql("x".repeat(10_000)).build();
+    int run = 0;
+    while (world.<Boolean>await(2_000, done -> ledger.recordLocal(query, done))) {
+      assertThat(++run).isLessThan(1_000);
+    }
+    Files.delete(obstacle);
+    Files.move(away, obstacle);
+    world.runFor(2_000);
+
+    assertThat(onDisk()).hasSize(run).hasSizeGreaterThan(100);
   }
 
   @Test
