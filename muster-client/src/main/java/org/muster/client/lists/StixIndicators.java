@@ -5,25 +5,41 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.schema.Timestamps;
 
 /** Reads the addresses and networks of a STIX 2 bundle's indicators and observables. */
 final class StixIndicators {
+  private static final String STRING = "'(?:[^'\\\\]++|\\\\.)*+'";
+  private static final String OPERANDS =
+      "\\s*+\\(?+\\s*+" + STRING + "(?:\\s*+,\\s*+" + STRING + ")*+";
+  private static final Pattern STIX_PATTERN = Pattern.compile("[\\s(]*+\\[");
+  private static final Pattern DENIAL = Pattern.compile("(?:!=|\\bNOT\\s*+[=A-Z]++)" + OPERANDS);
+  private static final Pattern QUOTED = Pattern.compile(STRING);
+
+  /**
+   * A test of any object's value by an operator that asserts it. A version such as 1.2.3.4 is no
+   * value.
+   */
   private static final Pattern COMPARISON =
-      Pattern.compile(
-          "(?:ipv[46]-addr:|(?:src|dst)_ref\\.)value\\s*+(?:=|ISSUBSET|IN)\\s*+('[^']*+'|\\([^()]*+\\))");
+      Pattern.compile("[:.]value\\s*+(?:=|ISSUBSET|IN)" + OPERANDS);
+
   private static final Pattern NARROWED = Pattern.compile("\\b(?:AND|FOLLOWEDBY|REPEATS|START)\\b");
-  private static final Splitter VALUES =
-      Splitter.on(CharMatcher.anyOf("(),'").or(CharMatcher.whitespace())).omitEmptyStrings();
+  private static final int MOST_SHOWN = 5;
 
   private StixIndicators() {}
 
@@ -35,11 +51,16 @@ final class StixIndicators {
     List<String> addresses = new ArrayList<>();
     int skipped = 0;
     int narrowed = 0;
-    for (Entry entry : objectsOf(text)) {
+    List<String> untaken = new ArrayList<>();
+    for (Entry entry : latestVersions(objectsOf(text))) {
+      List<String> asserted = entry.revoked() ? List.of() : entry.values().toList();
       List<String> found =
-          entry.revoked()
-              ? List.of()
-              : entry.values().filter(value -> IndicatorText.addressIn(value).isPresent()).toList();
+          asserted.stream().flatMap(value -> IndicatorText.addressIn(value).stream()).toList();
+      Stream.concat(
+              asserted.stream().filter(value -> IndicatorText.addressIn(value).isEmpty()),
+              entry.revoked() ? Stream.empty() : entry.otherTexts())
+          .filter(IndicatorText::mentionsAddress)
+          .forEach(value -> untaken.add(Ascii.truncate(value, 60, "...")));
       addresses.addAll(found);
       skipped += found.isEmpty() && entry.type().equals("indicator") ? 1 : 0;
       narrowed += !found.isEmpty() && NARROWED.matcher(entry.pattern()).find() ? 1 : 0;
@@ -50,6 +71,11 @@ final class StixIndicators {
     if (skipped > 0) {
       notes.add("Indicators that are revoked or name no address are left out: " + skipped + ".");
     }
+    if (!untaken.isEmpty()) {
+      notes.add(
+          "Other texts that mention an address are left out: %d, such as %s"
+              .formatted(untaken.size(), String.join("; ", Iterables.limit(untaken, MOST_SHOWN))));
+    }
     if (narrowed > 0) {
       notes.add(
           "Patterns of which only the addresses are read, and not the further conditions: "
@@ -57,6 +83,24 @@ final class StixIndicators {
               + ".");
     }
     return new IndicatorFile(plain.table(), skipped, List.copyOf(notes));
+  }
+
+  /** A revocation is final, whatever its date. Objects with one ID and one date all count. */
+  private static List<Entry> latestVersions(List<Entry> all) {
+    Comparator<Entry> byVersion =
+        Comparator.comparing(Entry::revoked).thenComparing(Entry::modifiedAt);
+    Map<String, Entry> latest =
+        all.stream()
+            .collect(Collectors.toMap(Entry::id, entry -> entry, BinaryOperator.maxBy(byVersion)));
+    return all.stream()
+        .filter(
+            entry -> {
+              Entry last = latest.getOrDefault(entry.id(), entry);
+              return entry.id().isEmpty()
+                  || entry.equals(last)
+                  || byVersion.compare(entry, last) == 0;
+            })
+        .toList();
   }
 
   private static List<Entry> objectsOf(String text) {
@@ -78,20 +122,56 @@ final class StixIndicators {
   private record Bundle(@Nullable List<Entry> objects) {}
 
   /** Other kinds of object may have any JSON as their value. */
-  private record Entry(String type, String pattern, @Nullable Object value, boolean revoked) {
+  private record Entry(
+      String type,
+      String id,
+      String modified,
+      String pattern,
+      @Nullable Object value,
+      boolean revoked,
+      @Nullable JsonNode objects) {
     @SuppressWarnings("UnusedMethod") // Jackson calls it.
     Entry {
       type = Strings.nullToEmpty(type);
+      id = Strings.nullToEmpty(id);
+      modified = Strings.nullToEmpty(modified);
       pattern = Strings.nullToEmpty(pattern);
     }
 
+    long modifiedAt() {
+      return modified.isEmpty() || id.isEmpty() ? 0 : Timestamps.parse(modified);
+    }
+
     Stream<String> values() {
-      return type.matches("ipv[46]-addr")
-          ? Stream.of(String.valueOf(value))
-          : COMPARISON
-              .matcher(pattern)
-              .results()
-              .flatMap(match -> VALUES.splitToStream(match.group(1)));
+      if (isAddress(type)) {
+        return Stream.of(String.valueOf(value));
+      } else if (objects != null && !objects.isEmpty()) {
+        // STIX 2.0 keeps its observables inside observed-data.
+        return objects
+            .valueStream()
+            .filter(inner -> isAddress(inner.path("type").asText()))
+            .map(inner -> inner.path("value").asText());
+      }
+      return COMPARISON.matcher(pattern).results().flatMap(match -> stringsIn(match.group()));
+    }
+
+    /** The other strings of a pattern, or all of one that is in another language than STIX's. */
+    Stream<String> otherTexts() {
+      String rest = COMPARISON.matcher(pattern).replaceAll("");
+      return STIX_PATTERN.matcher(pattern).lookingAt()
+          ? stringsIn(DENIAL.matcher(rest).replaceAll(""))
+          : Stream.of(rest);
+    }
+
+    private static Stream<String> stringsIn(String text) {
+      return QUOTED
+          .matcher(text)
+          .results()
+          .map(quoted -> quoted.group().substring(1, quoted.group().length() - 1).strip());
+    }
+
+    private static boolean isAddress(String type) {
+      return type.matches("ipv[46]-addr");
     }
   }
 }
