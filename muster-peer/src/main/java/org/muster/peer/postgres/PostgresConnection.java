@@ -1,8 +1,8 @@
 package org.muster.peer.postgres;
 
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -142,7 +142,7 @@ final class PostgresConnection {
 
   private void logIn(int version, Map<String, String> parameters, ConnectionLimit.Place place)
       throws IOException, SqlError {
-    DataInputStream input = new DataInputStream(new BufferedInputStream(channel.getInputStream()));
+    DataInputStream input = new DataInputStream(channel.getInputStream());
     Outgoing output = new Outgoing(channel.getOutputStream());
     List<String> extensions = new ArrayList<>(parameters.keySet());
     extensions.removeIf(name -> !name.startsWith("_pq_."));
@@ -169,7 +169,13 @@ final class PostgresConnection {
       output.setting(setting.getKey(), setting.getValue());
     }
     output.ready(false);
-    QueryProtocol conversation = new QueryProtocol(session, output, memory);
+    try (InputStream requests = ReadAhead.of(input, session::abandon)) {
+      converse(new DataInputStream(requests), new QueryProtocol(session, output, memory), token);
+    }
+  }
+
+  private void converse(DataInputStream input, QueryProtocol conversation, String token)
+      throws IOException, SqlError {
     for (Incoming message = Incoming.read(input, conversation::makeRoom);
         message.type() != 'X';
         message = Incoming.read(input, conversation::makeRoom)) {

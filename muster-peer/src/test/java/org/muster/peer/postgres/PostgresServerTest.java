@@ -940,6 +940,33 @@ class PostgresServerTest {
     assertThat(pact.asked).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hangingUpCancelsTheQuestion(boolean saysGoodbye) throws Exception {
+    try (RawClient client = new RawClient(server.port(), "secret")) {
+      client.send('Q', "SELECT slow\0");
+      pact.asked.take();
+      if (saysGoodbye) {
+        client.send('X', "");
+      }
+    }
+
+    assertThat(pact.slow.handle((_, _) -> pact.slow.isCancelled()))
+        .succeedsWithin(Duration.ofSeconds(10))
+        .isEqualTo(true);
+  }
+
+  @Test
+  void abandonedQueriesOfTheCatalogueHoldUpNobody() throws IOException {
+    for (int count = 0; count < 20; count++) {
+      try (RawClient client = new RawClient(server.port(), "secret")) {
+        client.send('Q', "SELECT max(md5(relname || i)) FROM pg_class, range(10000000000) r(i)\0");
+      }
+    }
+
+    assertThat(psql("").run("SELECT 1", "SELECT count(*) FROM pg_class")).doesNotContain("ERROR");
+  }
+
   @Test
   void aCancelReachesThePactAndTheConnectionLivesOn() throws Exception {
     try (var connection = connect("secret", "");

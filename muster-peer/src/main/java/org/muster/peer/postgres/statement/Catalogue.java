@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.muster.core.schema.Schema;
 import org.muster.peer.postgres.wire.ResultColumn;
@@ -57,11 +59,13 @@ final class Catalogue {
           "pg_extension",
           "pg_trigger");
 
+  private final PactQuestions questions;
   private final Settings settings;
   private final String user;
   private final String database;
 
-  Catalogue(Settings settings, String user, String database) {
+  Catalogue(PactQuestions questions, Settings settings, String user, String database) {
+    this.questions = questions;
     this.settings = settings;
     this.user = user;
     this.database = database;
@@ -121,13 +125,30 @@ final class Catalogue {
       // process.
       return Result.select(
           List.of(new ResultColumn(UNLOCK, ValueType.TEXT)), List.of(Arrays.asList("")));
+    } else if (statement.size() == 2 && statement.toString().strip().equalsIgnoreCase("select 1")) {
+      // And this before each use.
+      return Result.select(
+          List.of(new ResultColumn("?column?", ValueType.INTEGER)), List.of(Arrays.asList("1")));
     }
     Map<String, String> shown = new TreeMap<>(settings.all());
     shown.putAll(Settings.FIXED);
     String sql = CatalogueDialect.translate(statement, settings);
+    CatalogueDatabase.Reply reply =
+        questions
+            .await(
+                CatalogueProcess.query(
+                        CatalogueContents.script(database, user, shown, statement), sql)
+                    .completeOnTimeout(
+                        Optional.empty(),
+                        settings.terms().getDeadlineMillis(),
+                        TimeUnit.MILLISECONDS))
+            .orElseThrow(
+                () ->
+                    new SqlError(
+                        SqlError.State.OVERLOADED,
+                        "The catalogue could not answer by the deadline."));
     try {
-      return CatalogueProcess.query(
-          CatalogueContents.script(database, user, shown, statement), sql);
+      return CatalogueProcess.resultOf(reply);
     } catch (SqlError beyondDuckDb) {
       if (!isSurelyEmpty(statement)) {
         throw beyondDuckDb;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,11 +45,16 @@ final class CatalogueProcess {
     var _ = thread.scheduleWithFixedDelay(this::endIfIdle, 10, 10, TimeUnit.SECONDS);
   }
 
-  /** The script makes the tables that the query reads. */
-  static Result query(String script, String sql) throws SqlError {
+  /**
+   * The script makes the tables that the query reads. Completing the result drops a query that
+   * still waits.
+   */
+  static CompletableFuture<Optional<Reply>> query(String script, String sql) {
     Request request = new Request(script, sql);
-    Reply reply =
-        CompletableFuture.supplyAsync(() -> INSTANCE.ask(request), INSTANCE.thread).join();
+    return CompletableFuture.supplyAsync(() -> Optional.of(INSTANCE.ask(request)), INSTANCE.thread);
+  }
+
+  static Result resultOf(Reply reply) throws SqlError {
     if (reply.trouble() != null) {
       throw new SqlError(State.UNSUPPORTED, "Muster's catalogue cannot answer this query.")
           .withDetail(reply.trouble())

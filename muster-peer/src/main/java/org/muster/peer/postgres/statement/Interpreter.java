@@ -37,7 +37,7 @@ public final class Interpreter {
     this.budgets = budgets;
     this.session = new SessionCommands(settings);
     this.pact = new PactQuestions(questions, local, settings, analyst);
-    this.catalogue = new Catalogue(settings, analyst.name(), database);
+    this.catalogue = new Catalogue(pact, settings, analyst.name(), database);
   }
 
   public Result run(SqlText given, List<AttachedList> lists) throws SqlError {
@@ -156,6 +156,11 @@ public final class Interpreter {
 
   public boolean inTransaction() {
     return session.inTransaction();
+  }
+
+  /** Stops the question that is under way, and all later ones. It may be called from any thread. */
+  public void abandon() {
+    pact.abandon();
   }
 
   /** Stops the question that is under way, if there is one. It may be called from any thread. */

@@ -50,6 +50,7 @@ final class PactQuestions {
   private volatile CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
   private @Nullable String lastAnswerId;
   private boolean isPreparing;
+  private volatile boolean isAbandoned;
 
   PactQuestions(Questions questions, LocalPlans local, Settings settings, Caller analyst) {
     this.questions = questions;
@@ -127,7 +128,7 @@ final class PactQuestions {
         planning
             .orTimeout(settings.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((_, _) -> interruption.request());
-    underWay = planning;
+    begin(planning);
     isPreparing = true;
     try {
       return interruption.call(work);
@@ -258,8 +259,21 @@ final class PactQuestions {
     underWay.cancel(false);
   }
 
-  private <T> T await(CompletableFuture<T> work) throws SqlError {
+  void abandon() {
+    isAbandoned = true;
+    cancel();
+  }
+
+  private void begin(CompletableFuture<?> work) {
     underWay = work;
+    if (isAbandoned) {
+      cancel();
+    }
+  }
+
+  /** Waits for the work, unless the client cancels it or hangs up. */
+  <T> T await(CompletableFuture<T> work) throws SqlError {
+    begin(work);
     try {
       return work.join();
     } catch (CancellationException cancelled) {
