@@ -8,6 +8,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.Listing;
 import org.muster.cli.options.PeerOptions;
@@ -38,6 +40,12 @@ public final class StandingCommand {
     private @Nullable String webhook;
 
     @Option(
+        names = "--no-webhook",
+        description =
+            "Stop posting events, even those that wait. Otherwise an earlier webhook stays.")
+    private boolean dropsWebhook;
+
+    @Option(
         names = "--expires-in",
         paramLabel = "<time>",
         defaultValue = "7d",
@@ -64,6 +72,7 @@ public final class StandingCommand {
               .put("every_ms", every.toMillis())
               .put("expires_in_ms", lifetime.toMillis())
               .put("webhook", webhook)
+              .put("keep_webhook", !dropsWebhook)
               .put("webhook_secret", System.getenv("MUSTER_WEBHOOK_SECRET"))
               .put("only_new", onlyNew);
       keyColumns.forEach(body.putArray("key_columns")::add);
@@ -96,10 +105,16 @@ public final class StandingCommand {
                 interval(status),
                 status.at("/last_tick/as_of").asText(),
                 status.path("expires_at").asText(),
-                (status.path("problem").asText("")
-                        + " "
-                        + status.path("webhook_problem").asText(""))
-                    .strip()));
+                problems(status)));
+  }
+
+  private static String problems(JsonNode status) {
+    return Stream.concat(
+            Stream.of(status.path("problem"), status.path("webhook_problem")),
+            status.at("/last_tick/warnings").findValues("message").stream())
+        .filter(JsonNode::isTextual)
+        .map(JsonNode::asText)
+        .collect(Collectors.joining(" "));
   }
 
   @Command(description = "List a standing question's latest events, newest first.")

@@ -71,6 +71,9 @@ class StandingQuestionsIT {
     assertThat(muster(peer, "standing", "start", "scans", "--every=1s", "--webhook", url).exit())
         .isZero();
 
+    // Starting it again must keep its webhook.
+    assertThat(muster(peer, "standing", "start", "scans", "--every=1s").exit()).isZero();
+
     plantScan(2, "198.51.100.1");
     plantScan(2, "192.0.2.1");
     await().atMost(Duration.ofMinutes(1)).until(() -> !received.isEmpty());

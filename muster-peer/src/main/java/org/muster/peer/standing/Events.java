@@ -47,6 +47,7 @@ record Events(String site, String question, long nowMillis, @Nullable String las
             .put("appeared_count", news.appeared().size())
             .put("changed_count", news.changed().size());
     event.set("columns", JSON.valueToTree(answer.columns()));
+    event.set("warnings", JSON.valueToTree(answer.warnings()));
     list(news.appeared(), event.putArray("appeared"));
     list(news.changed(), event.putArray("changed"));
     return event;

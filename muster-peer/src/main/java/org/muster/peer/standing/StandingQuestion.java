@@ -1,4 +1,5 @@
 package org.muster.peer.standing;
+import java.util.List;
 
 import static org.muster.peer.saved.JsonFiles.JSON;
 
@@ -360,7 +361,8 @@ final class StandingQuestion {
             id == null ? "unchanged" : "reported",
             draft.rows().size(),
             draft.manifest().covered().size(),
-            draft.manifest().members());
+            draft.manifest().members(),
+            draft.warnings());
     save();
   }
 
@@ -373,7 +375,8 @@ final class StandingQuestion {
             "unanswered",
             0,
             event.path("reached").asInt(),
-            event.path("members").asInt());
+            event.path("members").asInt(),
+            List.of());
     if (!state.hasReportedOutage && !isBrieflyOverloaded()) {
       state.hasReportedOutage = true;
       state.outbox.add(event);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.client.Answer;
 
 /** All that changes in a standing question, and that a restart must not lose. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -19,8 +20,15 @@ final class State {
    *
    * @param outcome "reported", "unchanged" or "unanswered"
    * @param covered for a refusal, the sites that were reached
+   * @param warnings those of its answer. Earlier releases saved none
    */
-  record Tick(String asOf, String outcome, int rows, int covered, int members) {}
+  record Tick(
+      String asOf,
+      String outcome,
+      int rows,
+      int covered,
+      int members,
+      @Nullable List<Answer.Warning> warnings) {}
 
   long expiresAtMillis;
   boolean hasExpired;

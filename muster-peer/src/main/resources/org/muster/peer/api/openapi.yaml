@@ -1101,14 +1101,7 @@ components:
               sha256: {type: string}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         rows: {type: array, maxItems: 100000, items: {type: array}}
-        warnings:
-          type: array
-          items:
-            type: object
-            required: [code, message]
-            properties:
-              code: {type: string, description: "Such as `never_matches`, `withheld`, `partial_window`, `gaps` or `masked`."}
-              message: {type: string}
+        warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
         manifest:
           type: object
           description: Every member is in exactly one of the lists.
@@ -1179,10 +1172,17 @@ components:
             rows: {type: integer}
             covered: {type: integer}
             members: {type: integer}
+            warnings: {type: [array, "null"], items: {$ref: "#/components/schemas/Warning"}}
         last_answer: {type: [string, "null"], description: The ID that was last reported.}
         undelivered: {type: integer, description: Events that wait for the webhook.}
         webhook_problem: {type: [string, "null"]}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
+    Warning:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, description: "Such as `never_matches`, `withheld`, `partial_window`, `gaps` or `masked`."}
+        message: {type: string}
     Event:
       description: What a standing question posts to its webhook.
       type: object
@@ -1204,7 +1204,10 @@ components:
         changed_count: {type: integer}
         covered: {type: integer}
         members: {type: integer}
-        code: {type: string, description: The error that a client would have got.}
+        warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
+        code: {type: string, description: "The error that a client would have got, or `skipped`."}
+        from: {type: string, format: date-time, description: The start of the time that was skipped.}
+        until: {type: string, format: date-time}
         message: {type: string}
         reached: {type: integer}
         missing: {$ref: "#/components/schemas/Missing"}

@@ -68,6 +68,7 @@ class StandingQuestionTest {
     final Map<Long, String> rowsAsOf = new HashMap<>();
 
     String rows = "";
+    String warnings = "";
     @Nullable Verdict failure;
     boolean crashesWhileStoring;
     double budgetShare;
@@ -100,7 +101,8 @@ class StandingQuestionTest {
 
     private ByteString answer(String id) {
       return ByteString.copyFromUtf8(
-          SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows)));
+          SampleAnswers.json(id, rowsAsOf.getOrDefault(asOfs.getLast(), rows))
+              .replaceFirst("}\\s*$", ", \"warnings\": [" + warnings + "]}"));
     }
   }
 
@@ -408,6 +410,18 @@ class StandingQuestionTest {
     assertThat(values("type")).containsExactly("unanswered", "recovered");
     assertThat(values("from")).startsWith(Timestamps.format(from));
     assertThat(values("until")).startsWith(Timestamps.format(now));
+  }
+
+  @Test
+  void theWarningsOfAnAnswerAreShownEvenIfItHasNoNews() throws Exception {
+    pact.warnings = "{\"code\": \"never_matches\", \"message\": \"No.\"}";
+    pass(1);
+    restart();
+    assertThat(status().at("/last_tick/warnings/0/code").asText()).isEqualTo("never_matches");
+
+    pact.rows = SCAN;
+    pass(1);
+    assertThat(posted.getFirst().at("/warnings/0/code").asText()).isEqualTo("never_matches");
   }
 
   private void catchUp() throws InterruptedException {
