@@ -212,7 +212,8 @@ public final class LocalEngine implements Engine {
 
   private <T> Cancellable queue(
       Query query, Task.Calculation<T> calculation, Consumer<Computed<T>> done) {
-    Computed<T> ifShed = new Computed.PeerFault<>("too much work is waiting");
+    Computed<T> ifShed =
+        new Computed.PeerFault<>("too much work is waiting, or its memory is full");
     return queue(query, new Task<>(loop, site, calculation, ifShed, done));
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.runtime.Loop;
 import org.muster.engine.duckdb.Workspace;
 import org.muster.engine.lanes.JobMemory;
@@ -50,6 +51,8 @@ final class Task<T> implements Workers.Work {
       deliver(new Computed.Value<>(computeInEnoughMemory(workspace)));
     } catch (QueryException e) {
       deliver(new Computed.QueryFault<>(String.valueOf(e.getMessage()), e.reason()));
+    } catch (NoRoomException e) {
+      shed();
     } catch (CancellationException e) {
       // Either nobody wants the result any more, or the task will run again in another lane.
       throw e;

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListReference;
 import org.muster.core.plan.Plan;
@@ -83,7 +84,7 @@ public final class Planner {
    * Plans one statement, in which {@code now()} means {@code asOf}, in as many passes as pay.
    *
    * @throws InvalidQueryException if the statement is wrong or unsupported
-   * @throws PlannerBusyException if other statements leave no room for it just now
+   * @throws NoRoomException if other statements leave no room for it just now
    */
   public Pass firstPass(
       String sql,
@@ -143,7 +144,7 @@ public final class Planner {
    *
    * @param values the text of each parameter, or nothing for NULL
    * @throws InvalidQueryException if the statement is wrong or unsupported
-   * @throws PlannerBusyException if other statements leave no room for it just now
+   * @throws NoRoomException if other statements leave no room for it just now
    */
   public Map<Integer, SqlType> parameterTypes(
       String sql, Attachments attachments, Instant asOf, Map<Integer, Optional<String>> values) {

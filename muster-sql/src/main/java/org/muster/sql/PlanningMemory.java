@@ -3,6 +3,7 @@ package org.muster.sql;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
+import org.muster.core.memory.NoRoomException;
 import org.muster.sql.syntax.Rejection;
 
 /**
@@ -38,7 +39,8 @@ final class PlanningMemory {
       taken.add(more);
       if (taken.roomOnHeap() < 0
           || taken.held() > (bytes > SMALL_BYTES ? mostBytes : mostBytes * 3 / 2)) {
-        throw new PlannerBusyException();
+        throw new NoRoomException(
+            "Too many long statements are being planned at this peer. Ask again soon.");
       }
     }
 

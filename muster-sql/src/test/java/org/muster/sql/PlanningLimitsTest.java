@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.memory.MemoryAccount;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.sql.explain.EngineChoice;
 
@@ -123,7 +124,7 @@ final class PlanningLimitsTest {
     try (PlanningMemory.Share other = memory.share()) {
       other.add(8 << 20);
       assertThatThrownBy(() -> planner.plan(sql, Instant.EPOCH))
-          .isInstanceOf(PlannerBusyException.class);
+          .isInstanceOf(NoRoomException.class);
       assertThat(planner.plan("SELECT 1", Instant.EPOCH).getColumnsList()).hasSize(1);
     }
     assertThat(planner.plan(sql, Instant.EPOCH)).isEqualTo(planner.plan(sql, Instant.EPOCH));

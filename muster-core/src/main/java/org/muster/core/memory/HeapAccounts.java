@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -92,6 +93,14 @@ public final class HeapAccounts {
     parts.add(MemoryShare.counted("pool", poolBytes, borrowed()));
     parts.add(MemoryShare.of("uncounted", uncountedBytes, List.of()));
     return MemoryShare.of("heap", bytes, parts);
+  }
+
+  /** What each use holds, as fields for the log. */
+  @Override
+  public String toString() {
+    return Stream.of(branches)
+        .map(each -> Ascii.toLowerCase(each.use.name()) + "_mb=" + (each.held.get() >> 20))
+        .collect(Collectors.joining(" ", "heap_mb=" + (bytes >> 20) + " ", ""));
   }
 
   /** Negative if it has borrowed, and bytes that could not wait have overdrawn the pool. */

@@ -2,9 +2,11 @@ package org.muster.core.runtime;
 
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.memory.HeapAlarm;
+import org.muster.core.memory.NoRoomException;
 
 /**
- * Lets another thread stop one piece of work.
+ * Lets another thread, or the {@link HeapAlarm}, stop one piece of work.
  *
  * <p>The work finds its interruption through its thread, so any loop whose length depends on a
  * query can call {@link #check} without being handed anything. {@link Thread#interrupt} is not used
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Interruption {
   private static final ScopedValue<Interruption> CURRENT = ScopedValue.newInstance();
 
-  /** The interruption of work that nothing can stop. */
-  private static final Interruption NEVER = new Interruption();
+  /** Some loops check at every row, and a look at the heap reads the clock. */
+  private static final int CHECKS_FOR_A_LOOK = 8;
 
   /** A registration made by {@link #watch}. Closing it removes the registration. */
   public interface Watch extends AutoCloseable {
@@ -22,8 +24,22 @@ public final class Interruption {
     void close();
   }
 
+  private final HeapAlarm alarm;
+  private final int ringsAtStart;
   private volatile boolean requested;
   private @Nullable Runnable stopNativeCall;
+
+  /** Only the working thread touches it. */
+  private int checks;
+
+  public Interruption() {
+    this(HeapAlarm.OF_THIS_PROCESS);
+  }
+
+  Interruption(HeapAlarm alarm) {
+    this.alarm = alarm;
+    ringsAtStart = alarm.rings();
+  }
 
   /** Runs work that this interruption can stop, on the calling thread. */
   public void run(Runnable work) {
@@ -46,10 +62,26 @@ public final class Interruption {
     }
   }
 
-  /** Throws {@link CancellationException} if the calling thread's work has been asked to stop. */
+  /**
+   * Throws {@link CancellationException} if the calling thread's work has been asked to stop, and
+   * {@link NoRoomException} if the heap has been nearly full since that work began.
+   */
   public static void check() {
-    if (CURRENT.orElse(NEVER).requested) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().throwIfStopped();
+    }
+  }
+
+  private void throwIfStopped() {
+    if (requested) {
       throw new CancellationException();
+    }
+    if (++checks % CHECKS_FOR_A_LOOK == 0) {
+      alarm.look();
+    }
+    if (alarm.rings() != ringsAtStart) {
+      throw new NoRoomException(
+          "This peer's memory is nearly full. Ask again soon, simplify the question, or ask another peer.");
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSites;
 import org.muster.peer.http.Exchange;
@@ -62,6 +63,8 @@ public final class Replies {
           exchange.reply(new HttpException(409, "conflict", String.valueOf(refused.getMessage())));
       case RejectedExecutionException _ ->
           exchange.reply(new HttpException(429, "overloaded", "The peer is busy. Try again soon."));
+      case NoRoomException full ->
+          exchange.reply(new HttpException(429, "overloaded", String.valueOf(full.getMessage())));
       case CancellationException _ ->
           exchange.reply(new HttpException(409, "cancelled", "The query was cancelled."));
       case IOException disk ->

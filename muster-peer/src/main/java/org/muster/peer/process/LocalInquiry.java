@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -24,7 +25,6 @@ import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.sql.InvalidQueryException;
-import org.muster.sql.PlannerBusyException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.lists.Attachments;
@@ -121,8 +121,8 @@ final class LocalInquiry implements Lanes.Work {
       site.loop().execute(() -> compute(planned));
     } catch (InvalidQueryException problem) {
       verdict.complete(new Verdict.Invalid(problem));
-    } catch (PlannerBusyException busy) {
-      shed();
+    } catch (NoRoomException busy) {
+      verdict.complete(new Verdict.Overloaded(String.valueOf(busy.getMessage())));
     } catch (CancellationException stopped) {
       throw stopped;
     } catch (RuntimeException | StackOverflowError bug) {

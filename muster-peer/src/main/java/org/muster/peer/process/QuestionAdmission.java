@@ -3,6 +3,7 @@ package org.muster.peer.process;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.LookUps;
 import org.muster.core.query.Outcome;
@@ -12,7 +13,6 @@ import org.muster.core.runtime.Scope;
 import org.muster.engine.lanes.Lanes;
 import org.muster.protocol.ProtocolStack;
 import org.muster.sql.InvalidQueryException;
-import org.muster.sql.PlannerBusyException;
 
 /**
  * Lets a new question in, or turns it away before it is planned. A look-up can pass a full queue,
@@ -81,7 +81,7 @@ final class QuestionAdmission {
       try {
         boolean isLookUp = LookUps.isLookUp(planner.get());
         loop.execute(() -> end(isLookUp));
-      } catch (InvalidQueryException | PlannerBusyException unplanned) {
+      } catch (InvalidQueryException | NoRoomException unplanned) {
         shed();
       }
     }

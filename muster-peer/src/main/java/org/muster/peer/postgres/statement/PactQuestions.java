@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Query;
@@ -31,7 +32,6 @@ import org.muster.peer.postgres.wire.ValueType;
 import org.muster.protocol.dataflow.engine.Computed;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.Planner;
-import org.muster.sql.PlannerBusyException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.explain.TooExpensive;
 import org.muster.sql.lists.AnswerReferences;
@@ -106,11 +106,7 @@ final class PactQuestions {
   }
 
   private <T> T planning(Function<Instant, T> work) throws SqlError {
-    try {
-      return byDeadline(() -> work.apply(Instant.ofEpochMilli(settings.asOfMillis())));
-    } catch (PlannerBusyException busy) {
-      throw new SqlError(State.OVERLOADED, String.valueOf(busy.getMessage()));
-    }
+    return byDeadline(() -> work.apply(Instant.ofEpochMilli(settings.asOfMillis())));
   }
 
   /**
@@ -131,6 +127,8 @@ final class PactQuestions {
     isPreparing = true;
     try {
       return interruption.call(work);
+    } catch (NoRoomException busy) {
+      throw new SqlError(State.OVERLOADED, String.valueOf(busy.getMessage()));
     } catch (CancellationException stopped) {
       throw planning.isCancelled()
           ? new SqlError(State.CANCELLED, "The question was cancelled.")
