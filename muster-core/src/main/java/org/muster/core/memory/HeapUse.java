@@ -8,6 +8,8 @@ public enum HeapUse {
   /** Attached lists, as they are read, kept and indexed. */
   LISTS(1, 1 / 9.0),
   PLANNING(2, 1 / 4.0),
+  /** The texts, lists and plans of open questions, at their askers and in their roles. */
+  QUESTIONS(0, 1 / 4.0),
   /** Rows that have come in, or wait to go out. */
   ROWS_IN_TRANSIT(3, 1 / 10.0),
   ANSWERS(3, 1 / 10.0),

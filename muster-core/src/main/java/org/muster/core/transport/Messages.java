@@ -27,6 +27,7 @@ public final class Messages {
   static final int MAX_FIELDS = 1 << 20;
 
   private static final int MAX_DEPTH = 100;
+  private static final long BYTES_OF_A_FIELD = 50;
 
   /** A field of this size is shared between a message and its bytes, instead of being copied. */
   private static final int SHARED_FIELD_BYTES = 64 << 10;
@@ -95,6 +96,17 @@ public final class Messages {
       }
     } catch (IOException e) {
       throw new InvalidProtocolBufferException(e);
+    }
+  }
+
+  /** About how much of the heap a message takes, with a copy or two of its bytes. */
+  public static long bytesOnHeap(Message message) {
+    try {
+      ByteString bytes = message.toByteString();
+      return 3L * bytes.size()
+          + BYTES_OF_A_FIELD * count(message.getDescriptorForType(), bytes.newCodedInput(), 0, 0);
+    } catch (IOException tooManyFields) {
+      return 3L * message.getSerializedSize() + BYTES_OF_A_FIELD * MAX_FIELDS;
     }
   }
 

@@ -51,6 +51,8 @@ final class Aggregation {
   /** Arrays that one range has made larger than this would only slow down the next. */
   private static final long MOST_REUSED_BYTES = 8 << 20;
 
+  private static final long MOST_IDLE_BYTES = 64 << 10;
+
   /** Most places of a larger array stay empty, and a hash table takes less room. */
   private static final int MOST_DENSE_VALUES = 1 << 19;
 
@@ -99,6 +101,7 @@ final class Aggregation {
   private GroupNumbers.Hashed hashed;
   private Totals totals;
   private long reservedBytes;
+  private long reusedBytes;
   private int partitionBits;
   private boolean hasSplitBySource;
 
@@ -229,6 +232,9 @@ final class Aggregation {
             return room;
           }
         }
+        if (end == end()) {
+          freeArrays();
+        }
         return endOfData();
       }
     };
@@ -294,9 +300,17 @@ final class Aggregation {
         : 0;
   }
 
+  /** The arrays are counted only while a range is made, and a job may have many aggregations. */
+  void freeArrays() {
+    if (reusedBytes > MOST_IDLE_BYTES) {
+      startAfresh();
+    }
+  }
+
   private void startAfresh() {
     hashed = new GroupNumbers.Hashed(new KeyTable(keyFields), new KeySort());
-    totals = combiner.totals(0);
+    totals = combiner.totals();
+    reusedBytes = 0;
   }
 
   /** Says whether the groups were few enough. However it ends, nothing is left of its rows. */
@@ -309,10 +323,11 @@ final class Aggregation {
       if (numbers instanceof GroupNumbers.Hashed && hasRanges() && to - from <= CODES_IN_RANGE) {
         hashed.table().expectCodes(from, to);
       }
-      totals.makeRoom(numbers.count());
+      if (!makeRoom(numbers, partition)) {
+        return false;
+      }
       while (input.hasNext()) {
-        add(within(partition, input.next()), numbers);
-        if (!hasRoom(numbers, partition)) {
+        if (!add(within(partition, input.next()), numbers, partition)) {
           return false;
         }
       }
@@ -331,6 +346,7 @@ final class Aggregation {
       return true;
     } finally {
       resources.releaseHeap(reservedBytes);
+      reusedBytes = Math.max(reusedBytes, reservedBytes);
       reservedBytes = 0;
       if (!isReusable) {
         startAfresh();
@@ -363,7 +379,8 @@ final class Aggregation {
                 .filter(
                     count ->
                         keys.mayVisit(count)
-                            && (count <= CODES_IN_RANGE
+                            && ((count <= CODES_IN_RANGE
+                                    && totals.bytesWithRoomFor(count) <= MOST_BYTES)
                                 || (long) count * types.size() <= MOST_DENSE_VALUES))
                 .isPresent()
         ? dense.within(bounds)
@@ -385,14 +402,17 @@ final class Aggregation {
     return page.narrowTo(places, count);
   }
 
-  private void add(Page page, GroupNumbers numbers) {
+  /** Says whether there was room. */
+  private boolean add(Page page, GroupNumbers numbers, Partition partition) {
     if (page.size() == 0) {
-      return;
+      return true;
     }
     numbers.number(keys.evaluate(page), page.size(), groups);
     // A hash table knows by itself which groups have rows.
     if (numbers instanceof GroupNumbers.Dense || types.size() > partCount()) {
-      totals.makeRoom(numbers.count());
+      if (!makeRoom(numbers, partition)) {
+        return false;
+      }
       List<Vector> fields = new ArrayList<>(unreadKeys.size() + types.size());
       for (int i = 0; i < unreadKeys.size(); i++) {
         fields.add(unreadKeys.get(i));
@@ -400,6 +420,15 @@ final class Aggregation {
       Scalar.addFields(arguments, page, fields);
       totals.add(groups, page.size(), new Rows(fields));
     }
+    return hasRoom(numbers, partition);
+  }
+
+  private boolean makeRoom(GroupNumbers numbers, Partition partition) {
+    boolean isGranted = hasRoom(numbers, partition);
+    if (isGranted) {
+      totals.makeRoom(numbers.count());
+    }
+    return isGranted;
   }
 
   /** Throws {@link Fallback} if it has none, and a smaller partition would not help. */
@@ -410,7 +439,9 @@ final class Aggregation {
       return false;
     }
     long bytes =
-        totals.bytes() + numbers.bytes() + (long) Long.BYTES * types.size() * numbers.count();
+        totals.bytesWithRoomFor(numbers.count())
+            + numbers.bytes()
+            + (long) Long.BYTES * types.size() * numbers.count();
     if (bytes <= reservedBytes) {
       return true;
     }

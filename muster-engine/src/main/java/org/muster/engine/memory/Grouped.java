@@ -62,6 +62,11 @@ final class Grouped implements Pipeline.Computed {
 
   /** Keeps further ranges while there is room, until it has more than so many groups. */
   void keep(long groups) {
+    keepRanges(groups);
+    aggregation.freeArrays();
+  }
+
+  private void keepRanges(long groups) {
     List<Field> fields = Field.of(types);
     while (!isCounted() && !isFull && kept.count() <= groups) {
       int to = aggregation.endOfRange(keptUntil);

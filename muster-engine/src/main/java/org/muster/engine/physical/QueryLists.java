@@ -5,13 +5,23 @@ import static org.muster.engine.rows.QueryException.checkPlan;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.muster.core.memory.MemoryAccount;
 import org.muster.core.plan.Call;
 import org.muster.core.plan.Expression;
 import org.muster.core.plan.ListEncoding;
+import org.muster.core.plan.ListReference;
 import org.muster.core.plan.ListScan;
 import org.muster.core.plan.Literal;
 import org.muster.core.plan.Relation;
@@ -20,6 +30,7 @@ import org.muster.core.plan.Type;
 import org.muster.core.query.Query;
 import org.muster.engine.memory.expressions.Constants;
 import org.muster.engine.rows.Field;
+import org.muster.engine.rows.Heap;
 import org.muster.engine.rows.QueryException;
 import org.muster.engine.rows.RowSink;
 import org.muster.engine.rows.Rows;
@@ -28,9 +39,10 @@ import org.muster.engine.rows.operators.NetworkIndex;
 
 /**
  * The rows of one query's attached lists, and of the relations that depend on nothing but a list.
- * They are shared with other queries, so nothing may change them.
+ * They are shared with other queries, so nothing may change them. The job counts those that it
+ * uses, since it holds them whether or not the cache does.
  */
-public record QueryLists(Query query, ListCache cache) {
+public final class QueryLists {
   public static final QueryLists NONE =
       new QueryLists(Query.getDefaultInstance(), new ListCache(MemoryAccount.alone(0)));
 
@@ -38,6 +50,7 @@ public record QueryLists(Query query, ListCache cache) {
   private static final long MOST_COMPUTED_BYTES = 32 << 20;
 
   private static final int LONGEST_KEY_BYTES = 8 << 10;
+  private static final int INDEX_BYTES_PER_ROW = 128;
 
   /** A list's rows, with an index of one column. */
   public record Indexed(Rows rows, NetworkIndex index) {}
@@ -45,6 +58,17 @@ public record QueryLists(Query query, ListCache cache) {
   private record RowsKey(Relation relation) {}
 
   private record IndexKey(Relation relation, int column) {}
+
+  private final Query query;
+  private final ListCache cache;
+  private final Map<Record, Object> held = new HashMap<>();
+  private final Set<ListReference> scanned = new HashSet<>();
+
+  /** For one job. */
+  public QueryLists(Query query, ListCache cache) {
+    this.query = query;
+    this.cache = cache;
+  }
 
   /**
    * Whether the relation has the same rows at every site and in every query, and is worth keeping.
@@ -62,21 +86,39 @@ public record QueryLists(Query query, ListCache cache) {
   }
 
   /**
-   * The rows of a relation that {@link #canKeep} accepts, unless they are too large.
+   * The rows of a relation that {@link #canKeep} accepts, unless they are too large or find no
+   * room.
    *
    * @param compute gives the rows to a sink. It is not used for a plain scan of a list
    */
-  public Optional<Rows> rows(Relation relation, Consumer<RowSink> compute) {
-    return cache.get(new RowsKey(relation), Rows.class, () -> make(relation, compute), Rows::bytes);
+  public Optional<Rows> rows(Relation relation, Place place, Consumer<RowSink> compute) {
+    return hold(
+        new RowsKey(relation),
+        Rows.class,
+        () -> make(relation, 0, place, compute),
+        Rows::bytes,
+        bytes ->
+            relation.hasList()
+                ? insistOn(relation.getList(), bytes, place)
+                : place.reserveSpareHeap(bytes, 0));
   }
 
-  /** The same, with an index. Rows and index are kept together, since rows have no fixed order. */
-  public Optional<Indexed> indexed(Relation relation, int column, Consumer<RowSink> compute) {
-    return cache.get(
+  /** Neither engine can do without a list's own rows. Its first scan does not wait for the pool. */
+  private boolean insistOn(ListScan scan, long bytes, Place place) {
+    if (!scanned.add(scan.getList())) {
+      place.workspace().insistOnHeap(bytes);
+    }
+    return true;
+  }
+
+  /** As {@link #rows}, with an index. The two are kept together, since rows have no fixed order. */
+  public Optional<Indexed> indexed(
+      Relation relation, int column, Place place, Consumer<RowSink> compute) {
+    return hold(
         new IndexKey(relation, column),
         Indexed.class,
         () ->
-            make(relation, compute)
+            make(relation, INDEX_BYTES_PER_ROW, place, compute)
                 .map(
                     rows -> {
                       int[] fields = Field.positions(typesOf(relation), List.of(column));
@@ -84,24 +126,50 @@ public record QueryLists(Query query, ListCache cache) {
                           rows,
                           new NetworkIndex(Arrays.stream(fields).mapToObj(rows::vector).toList()));
                     }),
-        made -> made.rows.bytes() + made.index.bytes());
+        made -> made.rows.bytes() + made.index.bytes(),
+        bytes -> place.reserveSpareHeap(bytes, 0));
   }
 
-  private Optional<Rows> make(Relation relation, Consumer<RowSink> compute) {
+  private <T> Optional<T> hold(
+      Record key,
+      Class<T> type,
+      Supplier<Optional<T>> maker,
+      ToLongFunction<T> bytes,
+      LongPredicate reserve) {
+    if (!held.containsKey(key)) {
+      cache
+          .get(key, type, maker, bytes)
+          .filter(value -> reserve.test(bytes.applyAsLong(value)))
+          .ifPresent(value -> held.put(key, value));
+    }
+    return Optional.ofNullable(held.get(key)).map(type::cast);
+  }
+
+  private Optional<Rows> make(
+      Relation relation, int moreBytesPerRow, Heap heap, Consumer<RowSink> compute) {
     Rows all = Rows.empty(Field.of(typesOf(relation)));
     if (relation.hasList()) {
       decode(relation.getList(), all);
     } else {
+      AtomicBoolean isWhole = new AtomicBoolean(true);
+      AtomicLong reserved = new AtomicLong();
       compute.accept(
           run -> {
-            if (all.bytes() <= MOST_COMPUTED_BYTES) {
+            // Vectors grow by doubling.
+            long bytes = 2 * run.usedBytes() + (long) moreBytesPerRow * run.size();
+            if (isWhole.get() && all.bytes() <= MOST_COMPUTED_BYTES && heap.reserveHeap(bytes, 1)) {
+              reserved.addAndGet(bytes);
               all.append(run);
+            } else {
+              isWhole.set(false);
             }
           });
-      if (all.bytes() > MOST_COMPUTED_BYTES) {
+      heap.releaseHeap(reserved.get());
+      if (!isWhole.get() || all.bytes() > MOST_COMPUTED_BYTES) {
         return Optional.empty();
       }
     }
+
     // After this, reading a vector no longer changes it.
     all.vectors()
         .forEach(vector -> vector.reserve(vector.values().length == 0 ? 0 : vector.size()));

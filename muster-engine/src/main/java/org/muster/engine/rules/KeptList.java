@@ -32,7 +32,7 @@ record KeptList(Operator maker) implements Operator {
     return executor
         .place()
         .lists()
-        .rows(step.relation(), sink -> make(step, executor, sink))
+        .rows(step.relation(), executor.place(), sink -> make(step, executor, sink))
         .map(rows -> executor.ofRows(step.types(), new SharedRows(rows)))
         .orElseGet(() -> maker.run(step, executor));
   }

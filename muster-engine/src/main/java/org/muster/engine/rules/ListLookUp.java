@@ -76,7 +76,11 @@ record ListLookUp(ListJoin join, Step keyed, KeptList maker, Operator otherwise)
         executor
             .place()
             .lists()
-            .indexed(keyed.relation(), column, sink -> maker.make(keyed, executor, sink));
+            .indexed(
+                keyed.relation(),
+                column,
+                executor.place(),
+                sink -> maker.make(keyed, executor, sink));
     if (kept.isEmpty()) {
       return otherwise.run(step, executor);
     }

@@ -101,11 +101,17 @@ record MergeAggregate(List<Integer> columnOrder, Operator otherwise) implements 
         SortedGrouping.of(aggregate, input.types(), columnOrder).orElseThrow();
     Rows groups = Rows.empty(Field.of(grouping.resultTypes()));
     int bytesPerRow = SORTING_BYTES_PER_ROW + 3 * Long.BYTES * groups.vectors().size();
-    if (Iterators.size(input.rows().read()) != 1 || !heap.reserveHeap(input.count(), bytesPerRow)) {
+    if (Iterators.size(input.rows().read()) != 1) {
       return Optional.empty();
     }
-    grouping.group(input.rows().read().next(), groups);
-    heap.releaseHeap(input.count() * bytesPerRow - groups.bytes());
+    Rows rows = input.rows().read().next();
+    long bytes = (long) rows.size() * bytesPerRow + grouping.bytesFor(rows.size());
+    if (!heap.reserveHeap(bytes, 1)) {
+      return Optional.empty();
+    }
+
+    grouping.group(rows, groups);
+    heap.releaseHeap(bytes - groups.bytes());
     return Optional.of(HeldRows.of(groups));
   }
 }

@@ -58,6 +58,9 @@ final class SiteOutput implements SortingSink {
 
   Batch finish() {
     whole.flush();
-    return packer.finish();
+    Batch batch = packer.finish();
+    // Its buffers would stay until the other exchanges are finished too.
+    packer = new ExternalSort(number, exchange, budget);
+    return batch;
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import org.muster.core.memory.HeapUse;
 import org.muster.core.query.Outcome;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.admission.Admission;
@@ -25,6 +26,7 @@ import org.muster.protocol.dataflow.reducer.Reducer;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters;
 import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.HeldQueries;
 import org.muster.protocol.dataflow.role.HeldRoles;
 import org.muster.protocol.dataflow.role.Stragglers;
 import org.muster.protocol.dataflow.root.Roots;
@@ -85,6 +87,7 @@ public final class Dataflow {
             new Transfers(overlay.self(), overlay.loop(), dht, engine, limits),
             lists,
             new QuerySignatures(overlay, overlay.notary(), engine.planVersion()),
+            new HeldQueries(limits.accounts().open(HeapUse.QUESTIONS)),
             new Attestations(overlay, overlay.notary()),
             new Appointments(overlay),
             new FailureReports(overlay),

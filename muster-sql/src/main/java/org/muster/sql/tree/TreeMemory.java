@@ -32,9 +32,14 @@ public final class TreeMemory {
     add(BYTES_OF_A_TERM * count);
   }
 
+  /** For a text that the planner makes up, and that the statement's length does not bound. */
+  public static void addCharacters(long count) {
+    add(BYTES_OF_A_CHARACTER * count);
+  }
+
   /** The tree shares a text among its uses, but a plan's bytes hold a copy for each. */
   static void addToPlan(String text) {
-    add(BYTES_OF_A_CHARACTER * text.length());
+    addCharacters(text.length());
   }
 
   private static void add(long bytes) {

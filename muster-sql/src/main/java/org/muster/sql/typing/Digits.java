@@ -13,6 +13,7 @@ import org.muster.sql.tree.Folding;
 import org.muster.sql.tree.SqlType;
 import org.muster.sql.tree.Term;
 import org.muster.sql.tree.Terms;
+import org.muster.sql.tree.TreeMemory;
 
 /**
  * Quotients, variances, roots and logarithms of numerics. They are bound as doubles, which are
@@ -136,6 +137,7 @@ public final class Digits {
   }
 
   public static Constant of(BigDecimal number) {
+    TreeMemory.addCharacters(number.precision() + Math.abs((long) number.scale()));
     return new Constant(SqlType.DIGITS, number.toPlainString());
   }
 

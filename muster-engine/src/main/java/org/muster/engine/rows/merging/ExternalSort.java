@@ -48,7 +48,9 @@ public final class ExternalSort implements RowSink {
   /** Neither changes the run nor keeps it. */
   @Override
   public void accept(Rows run) {
-    Optional<int[]> picks = order.sortIfNeeded(run, sortedBy);
+    // A job may have many exchanges, so none keeps the room in which it has sorted a long run.
+    Optional<int[]> picks =
+        (run.size() > BatchWriter.PAGE_ROWS ? new RowOrder() : order).sortIfNeeded(run, sortedBy);
     if (picks.isEmpty()) {
       acceptSorted(run);
       return;

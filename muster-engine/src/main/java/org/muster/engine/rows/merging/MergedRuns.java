@@ -10,6 +10,7 @@ import org.muster.core.plan.Exchange;
 import org.muster.core.plan.Type;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.Heap;
+import org.muster.engine.rows.HeapPeak;
 import org.muster.engine.rows.Rows;
 import org.muster.engine.rows.operators.SortedGrouping;
 import org.muster.engine.rows.ordering.OrderCheck;
@@ -32,6 +33,7 @@ public final class MergedRuns extends AbstractIterator<Rows> {
   private final KeyRanges ranges;
   private final Rows range;
   private final Rows sorted;
+  private final HeapPeak totals;
 
   public MergedRuns(int number, Exchange exchange, Batches batches, Heap heap) {
     grouping = groupingOf(number, exchange);
@@ -45,6 +47,7 @@ public final class MergedRuns extends AbstractIterator<Rows> {
     ranges = new KeyRanges(ROWS_IN_A_RANGE, heap);
     range = ranges.add(batches.readEach(), batches.fields(), sortedBy, false);
     sorted = Rows.empty(batches.fields());
+    totals = new HeapPeak(heap);
   }
 
   /** Whether the runs will have one row for each key of the exchange's merge. */
@@ -59,6 +62,7 @@ public final class MergedRuns extends AbstractIterator<Rows> {
     }
     sorted.clear();
     if (grouping.isPresent()) {
+      totals.reach(grouping.get().bytesFor(range.size()));
       grouping.get().group(range, sorted);
     } else {
       sorted.append(range, order.sort(range, sortedBy), 0, range.size());

@@ -48,8 +48,8 @@ public final class Combiner {
     return resultTypes;
   }
 
-  public Totals totals(int groups) {
-    return new Totals(steps, further, groups);
+  public Totals totals() {
+    return new Totals(steps, further);
   }
 
   private boolean add(Measure measure, List<Type> inputTypes) {

@@ -38,7 +38,7 @@ public final class SortedGrouping {
   private SortedGrouping(
       Combiner combiner, int[] keys, int[] sortedBy, List<DistinctCount> distinctCounts) {
     this.combiner = combiner;
-    totals = combiner.totals(0);
+    totals = combiner.totals();
     this.keys = keys;
     this.sortedBy = sortedBy;
     this.distinctCounts = distinctCounts;
@@ -86,6 +86,11 @@ public final class SortedGrouping {
 
   public List<Type> resultTypes() {
     return combiner.resultTypes();
+  }
+
+  /** What to reserve for its totals before it groups so many rows. */
+  public long bytesFor(int rows) {
+    return totals.bytesWithRoomFor(rows > everyGroup.length ? rows + everyGroup.length / 4 : rows);
   }
 
   /** Appends a row for each group. So no rows give none, even if the aggregate has no keys. */

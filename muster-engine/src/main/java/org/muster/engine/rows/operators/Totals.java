@@ -44,12 +44,13 @@ public final class Totals {
   private final List<Further> further;
   private final Accumulator[] accumulators;
 
+  private final long bytesPerGroup;
   private long[] rowCounts = {};
 
   /** Whether the rows that are being added have yet to be counted. */
   private boolean uncounted;
 
-  Totals(List<Step> steps, List<Further> further, int groups) {
+  Totals(List<Step> steps, List<Further> further) {
     this.further = further;
 
     accumulators = new Accumulator[further.size()];
@@ -58,12 +59,23 @@ public final class Totals {
     for (int measure = 0; measure < totals.length; measure++) {
       totals[measure] = new Total(steps.get(measure));
     }
-    makeRoom(groups);
+    long empty = bytes();
+    makeRoom(1);
+    bytesPerGroup = bytes() - empty;
+  }
+
+  /** What to reserve before making room for so many groups. */
+  public long bytesWithRoomFor(int groups) {
+    return bytes() + bytesPerGroup * (capacityFor(groups) - rowCounts.length);
+  }
+
+  private int capacityFor(int groups) {
+    return groups > rowCounts.length ? Math.max(groups, 2 * rowCounts.length) : rowCounts.length;
   }
 
   public void makeRoom(int groups) {
     if (groups > rowCounts.length) {
-      rowCounts = Arrays.copyOf(rowCounts, Math.max(groups, 2 * rowCounts.length));
+      rowCounts = Arrays.copyOf(rowCounts, capacityFor(groups));
       for (Total total : totals) {
         total.resize(rowCounts.length);
       }
@@ -74,7 +86,7 @@ public final class Totals {
   }
 
   /** With the values of DISTINCT measures. */
-  public long bytes() {
+  private long bytes() {
     long bytes = (long) rowCounts.length * Long.BYTES * (1 + 2 * totals.length);
     for (Total total : totals) {
       bytes += total.firstOccurrences == null ? 0 : total.firstOccurrences.bytes();

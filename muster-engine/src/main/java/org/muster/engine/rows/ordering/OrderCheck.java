@@ -7,7 +7,7 @@ import org.muster.engine.rows.Rows;
 public final class OrderCheck {
   private final int[] fields;
   private final boolean strictly;
-  private final RowKey key;
+
   private @Nullable RowKey last;
   private boolean holds = true;
 
@@ -17,7 +17,6 @@ public final class OrderCheck {
   public OrderCheck(int[] fields, boolean strictly) {
     this.fields = fields;
     this.strictly = strictly;
-    key = new RowKey(fields, false);
   }
 
   /** Whether the order still holds with this page, which must have rows. */
@@ -28,6 +27,8 @@ public final class OrderCheck {
 
   /** The same, for a page that is known to be in order within itself. */
   public boolean holdsWithSorted(Rows page) {
+    // Kept in a field, this would keep the whole page on the heap.
+    RowKey key = new RowKey(fields, false);
     holds = holds && (last == null || key.at(page, 0).compareWith(last) >= (strictly ? 1 : 0));
     last = holds ? key.at(page, page.size() - 1).copy() : null;
     return holds;

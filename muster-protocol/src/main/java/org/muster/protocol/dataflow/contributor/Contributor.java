@@ -3,6 +3,7 @@ package org.muster.protocol.dataflow.contributor;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.role.Context;
 import org.muster.protocol.dataflow.role.Counters.Counter;
+import org.muster.protocol.dataflow.role.HeldQueries;
 import org.muster.protocol.dataflow.transfer.Transfers;
 import org.muster.protocol.dataflow.trust.Appointments;
 import org.muster.protocol.dataflow.wire.Appointment;
@@ -58,7 +60,7 @@ public final class Contributor {
     final Query query;
     final List<Waiter> waiting = new ArrayList<>();
 
-    /** The run, and the leases on its lists. */
+    /** The run, the room for its query, and the leases on its lists. */
     final Scope work = new Scope();
 
     ContributionRun.@Nullable Result result;
@@ -196,13 +198,16 @@ public final class Contributor {
       SessionResponder<ContributeRequest, ContributeReply> responder) {
     ByteString key = request.getQuery().getSignature();
     Entry known = entries.get(key);
+    Optional<Query> admitted = context.queries().admit(query);
     if (known == null
-        && !FairShare.hasRoom(MOST_QUERIES, size(), () -> underWayFor(query.getAskingSite()))) {
+        && (admitted.isEmpty()
+            || !FairShare.hasRoom(
+                MOST_QUERIES, size(), () -> underWayFor(query.getAskingSite())))) {
       responder.reply(absent(Reason.OVERLOADED));
       return;
     }
     Cancellable lease = context.lists().hold(query, responder.caller());
-    Entry entry = known == null ? start(key, query, isUrgent(request)) : known;
+    Entry entry = known == null ? start(key, admitted.orElseThrow(), isUrgent(request)) : known;
     entry.work.add(lease);
     Consumer<ContributionRun.Result> deliver =
         result -> new Delivery(context, entry.query, result, request, responder).start(queue);
@@ -227,6 +232,7 @@ public final class Contributor {
 
   private Entry start(ByteString key, Query query, boolean isUrgent) {
     Entry entry = new Entry(query);
+    entry.work.add(context.queries().hold(query));
     entries.put(key, entry, Timetable.longestWork(query));
     ContributionRun run =
         new ContributionRun(
@@ -252,7 +258,9 @@ public final class Contributor {
     entry.waiting.clear();
     entry.work.cancel();
     entries.remove(key, entry);
-    long onHeap = Transfers.bytesOnHeap(contribution.getRows().getBundle());
+    long onHeap =
+        Transfers.bytesOnHeap(contribution.getRows().getBundle())
+            + HeldQueries.countedBytesOf(entry.query);
     // A second root asks again after a failure or a refusal, and must cost the site nothing more.
     if ((!contribution.hasAbsent() || contribution.getAbsent() == Reason.DECLINED)
         && onHeap <= Math.max(0, kept.spareRoom())

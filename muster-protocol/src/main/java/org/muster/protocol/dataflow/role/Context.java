@@ -27,6 +27,7 @@ public record Context(
     Transfers transfers,
     ListStore lists,
     QuerySignatures signatures,
+    HeldQueries queries,
     Attestations attestations,
     Appointments appointments,
     FailureReports failures,

@@ -50,12 +50,14 @@ public final class HeldRoles {
         context.signatures().open(signed, root, reply.apply(UNABLE), reply.apply(OUTDATED));
     Appointments appointments = context.appointments();
     Optional<Query> admitted =
-        opened.filter(
-            query ->
-                appointments.agreesOnCells(query)
-                    && appointments.isRoot(root.caller(), query, signed, appointment)
-                    && FairShare.hasRoom(
-                        MOST_ROLES, size(), () -> askers.count(query.getAskingSite())));
+        opened
+            .filter(
+                query ->
+                    appointments.agreesOnCells(query)
+                        && appointments.isRoot(root.caller(), query, signed, appointment)
+                        && FairShare.hasRoom(
+                            MOST_ROLES, size(), () -> askers.count(query.getAskingSite())))
+            .flatMap(context.queries()::admit);
     if (opened.isPresent() && admitted.isEmpty()) {
       root.reply(reply.apply(UNABLE));
     }
@@ -67,6 +69,7 @@ public final class HeldRoles {
     String asker = job.query().getAskingSite();
     askers.add(asker);
     job.own(() -> askers.remove(asker));
+    job.own(context.queries().hold(job.query()));
     job.own(context.lists().hold(job.query(), root.caller()));
     job.own(context.loop().schedule(Timetable.longestWork(job.query()), job::cancel));
     root.onAbandoned(job::cancel);

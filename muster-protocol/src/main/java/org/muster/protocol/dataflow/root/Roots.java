@@ -2,11 +2,13 @@ package org.muster.protocol.dataflow.root;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.muster.core.query.Outcome;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Query;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.dataflow.engine.Archive;
 import org.muster.protocol.dataflow.role.Context;
@@ -77,6 +79,7 @@ public final class Roots {
       Query query, RunRequest request, SessionResponder<RunRequest, Outcome> responder) {
 
     String asker = query.getAskingSite();
+    Optional<Query> admitted = context.queries().admit(query);
     if (!responder.caller().equals(asker)) {
       responder.reply(UNSOUND_QUERY);
 
@@ -89,13 +92,14 @@ public final class Roots {
       // The asking peer is the last resort, so it cannot pass its own query on.
       responder.reply(Root.RESIGNATION);
 
-    } else if (!FairShare.hasRoom(MOST_ROOTS, size(), () -> rootsByKey.column(asker).size())) {
+    } else if (admitted.isEmpty()
+        || !FairShare.hasRoom(MOST_ROOTS, size(), () -> rootsByKey.column(asker).size())) {
       context.counters().add(Counter.QUERIES_TURNED_AWAY, 1);
       responder.reply(OVERLOADED);
     } else {
       long place =
           Precedence.at(context.loop().wallClock(), request.getRemainingMillis(), query.getPlan());
-      start(Precedence.assign(query, place), request, responder);
+      start(Precedence.assign(admitted.get(), place), request, responder);
     }
   }
 
@@ -103,6 +107,7 @@ public final class Roots {
       Query query, RunRequest request, SessionResponder<RunRequest, Outcome> responder) {
     long key = query.getKey();
     Scope answer = new Scope();
+    Cancellable room = context.queries().hold(query);
 
     Root root =
         new Root(
@@ -112,6 +117,7 @@ public final class Roots {
             request,
             outcome -> {
               if (outcome.getRefusal().getResigned()) {
+                room.cancel();
                 rootsByKey.remove(key, query.getAskingSite());
                 responder.reply(outcome);
               } else {
@@ -125,6 +131,7 @@ public final class Roots {
     responder.onEnded(
         () -> {
           answer.cancel();
+          room.cancel();
           rootsByKey.row(key).remove(query.getAskingSite(), root);
           if (!root.hasEnded()) {
             root.cancel();
