@@ -4,12 +4,15 @@ import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.databind.InjectableValues;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Addressees.Sites;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSites;
+import org.muster.core.runtime.Interruption;
 
 /**
  * An answer, as docs/api.md describes it.
@@ -122,9 +125,17 @@ public record Answer(
   }
 
   public static Answer parse(String json) throws IOException {
+    Reader stoppable =
+        new StringReader(json) {
+          @Override
+          public int read(char[] into, int offset, int length) throws IOException {
+            Interruption.check();
+            return super.read(into, offset, length);
+          }
+        };
     return Json.MAPPER
         .readerFor(Answer.class)
         .with(new InjectableValues.Std().addValue("json", json))
-        .readValue(json);
+        .readValue(stoppable);
   }
 }

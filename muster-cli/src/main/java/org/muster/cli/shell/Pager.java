@@ -15,8 +15,11 @@ import org.jline.terminal.Terminal;
 record Pager(Terminal terminal) {
   private static final int LINES_KEPT_FREE = 4;
 
+  /** A serial console may have no size. */
   boolean isScreen() {
-    return !terminal.getType().startsWith(Terminal.TYPE_DUMB);
+    return !terminal.getType().startsWith(Terminal.TYPE_DUMB)
+        && terminal.getHeight() > LINES_KEPT_FREE
+        && terminal.getWidth() > 0;
   }
 
   /** Shows the text. The caption is above it while it is paged, and below it afterwards. */

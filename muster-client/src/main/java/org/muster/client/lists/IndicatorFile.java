@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.lists.FileRecords.Line;
 import org.muster.core.files.TextInput;
 import org.muster.core.plan.ListEncoding;
+import org.muster.core.runtime.Interruption;
 
 /**
  * A file of indicators, read as a table. docs/lists.md gives the rules.
@@ -70,6 +71,7 @@ public record IndicatorFile(ListTable table, int skipped, List<String> notes) {
     List<Line> kept = new ArrayList<>();
     int skipped = 0;
     for (Line line : records) {
+      Interruption.check();
       checkArgument(
           line.fields().size() <= width, "Line %s has more fields than the first.", line.number());
       Optional<List<@Nullable String>> row = rowOf(line, width, key);

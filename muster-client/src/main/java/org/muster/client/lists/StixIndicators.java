@@ -4,11 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -77,8 +82,20 @@ final class StixIndicators {
 
   private record Bundle(@Nullable List<Entry> objects) {}
 
-  /** Other kinds of object may have any JSON as their value. */
-  private record Entry(String type, String pattern, @Nullable Object value, boolean revoked) {
+  /** Other kinds of object may have any JSON as their value, whose tree could fill the heap. */
+  static final class TextOnly extends JsonDeserializer<String> {
+    @Override
+    public String deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return parser.skipChildren().getValueAsString("");
+    }
+  }
+
+  private record Entry(
+      String type,
+      String pattern,
+      @JsonDeserialize(using = TextOnly.class) @Nullable String value,
+      boolean revoked) {
     @SuppressWarnings("UnusedMethod") // Jackson calls it.
     Entry {
       type = Strings.nullToEmpty(type);

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.IpAddress;
 
 /**
@@ -31,6 +32,7 @@ final class AddressesInText {
    * replacement for it.
    */
   static String replace(String text, Function<IpAddress, Optional<IpAddress>> replacement) {
+    Interruption.check();
     // IPv6 goes first, because one of its forms ends in an IPv4 address.
     String partly = replace(text, IPV6_CANDIDATE, match -> ipv6(match, replacement));
     return replace(partly, IPV4, match -> ipv4(match, replacement));
@@ -42,6 +44,7 @@ final class AddressesInText {
     Matcher match = pattern.matcher(text);
     int copied = 0;
     for (int from = 0; match.find(from); from = Math.max(copied, match.start() + 1)) {
+      Interruption.check();
       Optional<Found> found = reader.apply(match);
       if (found.isPresent()) {
         result.append(text, copied, match.start()).append(found.get().replacement);
@@ -68,7 +71,9 @@ final class AddressesInText {
   private static Optional<Found> ipv6(
       Matcher match, Function<IpAddress, Optional<IpAddress>> replacement) {
     String candidate = match.group();
-    for (int length = candidate.length(); length > 1; length--) {
+    // No address has three colons in a row.
+    int triple = candidate.indexOf(":::");
+    for (int length = triple < 0 ? candidate.length() : triple + 2; length > 1; length--) {
       String beginning = candidate.substring(0, length);
       if ((length == candidate.length() || SEPARATOR.matches(candidate.charAt(length)))
           && InetAddresses.isInetAddress(beginning)) {

@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Outcome;
@@ -57,7 +59,8 @@ public final class ApiRehearsal implements Questions {
   }
 
   @Override
-  public CompletableFuture<Optional<ByteString>> fetch(String id) {
+  public <T> CompletableFuture<Optional<T>> fetch(
+      String id, Executor threads, Function<ByteString, T> reader) {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 }

@@ -1,6 +1,7 @@
 package org.muster.peer.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,6 +14,11 @@ public final class BlockingCalls {
   /** The handler of one call. It may block, and returns the reply. */
   public interface Endpoint {
     JsonNode serve(Call call) throws HttpException, IOException;
+  }
+
+  /** The same, for a reply whose JSON is too long to be held as a tree. */
+  public interface TextEndpoint {
+    ByteString serve(Call call) throws HttpException, IOException;
   }
 
   private final Routes routes;
@@ -35,7 +41,15 @@ public final class BlockingCalls {
     routes.add(name, Right.ADMINISTER, call -> submit(call, endpoint));
   }
 
+  public void addText(String name, TextEndpoint endpoint) {
+    routes.add(name, Right.ASK, call -> submitText(call, endpoint));
+  }
+
   private void submit(Call call, Endpoint endpoint) {
+    submitText(call, _ -> ByteString.copyFromUtf8(endpoint.serve(call).toString()));
+  }
+
+  private void submitText(Call call, TextEndpoint endpoint) {
     try {
       threads.execute(() -> serve(call, endpoint));
     } catch (RejectedExecutionException full) {
@@ -43,9 +57,9 @@ public final class BlockingCalls {
     }
   }
 
-  private static void serve(Call call, Endpoint endpoint) {
+  private static void serve(Call call, TextEndpoint endpoint) {
     try {
-      call.exchange().reply(endpoint.serve(call));
+      call.exchange().replyJson(endpoint.serve(call));
     } catch (HttpException | IOException | RuntimeException trouble) {
       Replies.report(call.exchange(), trouble);
     }

@@ -2,7 +2,6 @@ package org.muster.peer.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.base.Enums;
 import com.google.protobuf.ByteString;
 import java.io.BufferedWriter;
@@ -12,7 +11,9 @@ import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.client.export.Export;
@@ -48,8 +49,10 @@ public final class ExportCalls {
   }
 
   private interface Source {
-    CompletableFuture<ByteString> answer() throws HttpException;
+    CompletableFuture<File> export(Function<ByteString, File> writer) throws HttpException;
   }
+
+  private record File(String name, ByteString content) {}
 
   private ExportCalls() {}
 
@@ -57,7 +60,7 @@ public final class ExportCalls {
     routes.add(
         "GET /v1/exports/{id}",
         Right.ASK,
-        call -> export(call, () -> QueryCalls.answerNamedBy(call, questions), threads));
+        call -> export(call, writer -> QueryCalls.answerNamedBy(call, questions, threads, writer)));
     // A local answer is stored nowhere, so its client sends it back.
     routes.add(
         "POST /v1/exports",
@@ -65,7 +68,10 @@ public final class ExportCalls {
         MOST_BYTES,
         call ->
             export(
-                call, () -> CompletableFuture.supplyAsync(() -> bodyOf(call), threads), threads));
+                call,
+                writer ->
+                    CompletableFuture.completedFuture(call)
+                        .thenApplyAsync(writer.compose(ExportCalls::bodyOf), threads)));
   }
 
   private static ByteString bodyOf(Call call) {
@@ -76,7 +82,7 @@ public final class ExportCalls {
     }
   }
 
-  private static void export(Call call, Source source, Executor threads) throws HttpException {
+  private static void export(Call call, Source source) throws HttpException {
     Exchange exchange = call.exchange();
     Export format =
         Enums.getIfPresent(
@@ -86,33 +92,45 @@ public final class ExportCalls {
     String column = exchange.parameter("column").orElse(null);
     Replies.whenDone(
         exchange,
-        source.answer(),
-        json -> threads.execute(() -> reply(exchange, json, format, column)));
+        source.export(json -> fileOf(json, format, column)),
+        file -> exchange.replyWithFile(file.name, format.mediaType(), file.content));
   }
 
-  private static void reply(
-      Exchange exchange, ByteString json, Export format, @Nullable String column) {
+  private static File fileOf(ByteString json, Export format, @Nullable String column) {
+    try {
+      return write(json, format, column);
+    } catch (HttpException error) {
+      throw new CompletionException(error);
+    }
+  }
+
+  private static File write(ByteString json, Export format, @Nullable String column)
+      throws HttpException {
     try {
       checkSize(json.size());
-      Answer answer = Answer.parse(json.toStringUtf8());
-      BoundedFile file = new BoundedFile();
-      format.write(answer, column, new BufferedWriter(new OutputStreamWriter(file, UTF_8)));
-      exchange.replyWithFile(
-          format.fileName(answer), format.mediaType(), file.bytes.toByteString());
+      long bytes = ReadingRoom.bytesOfTree(json);
+      if (!ReadingRoom.couldHold(bytes)) {
+        throw tooLarge("This peer has too little memory to export so many values.");
+      }
+      return ReadingRoom.read(
+          bytes,
+          () -> {
+            Answer answer = Answer.parse(json.toStringUtf8());
+            BoundedFile file = new BoundedFile();
+            format.write(answer, column, new BufferedWriter(new OutputStreamWriter(file, UTF_8)));
+            return new File(format.fileName(answer), file.bytes.toByteString());
+          });
     } catch (TooLarge _) {
-      exchange.reply(
-          new HttpException(
-              413,
-              "too_large",
-              "A peer exports %d MB at most. `muster export` has no such limit."
-                  .formatted(MOST_BYTES >> 20)));
-    } catch (JacksonException malformed) {
-      exchange.reply(HttpException.badRequest("The body must be an answer, as the peer gave it."));
+      throw tooLarge("A peer exports %d MB at most.".formatted(MOST_BYTES >> 20));
+    } catch (IOException malformed) {
+      throw HttpException.badRequest("The body must be an answer, as the peer gave it.");
     } catch (IllegalArgumentException unfit) {
-      exchange.reply(HttpException.badRequest(String.valueOf(unfit.getMessage())));
-    } catch (IOException | RuntimeException bug) {
-      exchange.fail(bug);
+      throw HttpException.badRequest(String.valueOf(unfit.getMessage()));
     }
+  }
+
+  private static HttpException tooLarge(String why) {
+    return new HttpException(413, "too_large", why + " `muster export` has no such limit.");
   }
 
   private static void checkSize(long bytes) throws TooLarge {

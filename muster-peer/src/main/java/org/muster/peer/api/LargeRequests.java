@@ -4,8 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.muster.core.memory.HeapAccounts;
-import org.muster.core.memory.HeapUse;
-import org.muster.core.memory.MemoryAccount;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.ListEncoding;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
@@ -20,9 +19,6 @@ public record LargeRequests(Executor threads) {
 
   /** The most values in a list that this peer can read. */
   static final long MOST_VALUES = HeapAccounts.OF_THIS_PROCESS.fitted(ListEncoding.MOST_VALUES);
-
-  /** A body takes about this many times its length while it is read. */
-  private static final int HEAP_BYTES_OF_A_BYTE = 10;
 
   private static final long SHORT_BYTES = 32 << 10;
 
@@ -49,16 +45,18 @@ public record LargeRequests(Executor threads) {
     try {
       threads.execute(
           () -> {
-            MemoryAccount reading = HeapAccounts.OF_THIS_PROCESS.open(HeapUse.LISTS);
-            reading.set(HEAP_BYTES_OF_A_BYTE * exchange.bodyLength());
             try {
-              endpoint.serve(call);
-            } catch (HttpException error) {
-              exchange.reply(error);
+              var _ =
+                  ReadingRoom.read(
+                      ReadingRoom.BYTES_OF_A_BYTE * exchange.bodyLength(),
+                      () -> {
+                        endpoint.serve(call);
+                        return true;
+                      });
+            } catch (HttpException | NoRoomException error) {
+              Replies.report(exchange, error);
             } catch (IOException | RuntimeException bug) {
               exchange.fail(bug);
-            } finally {
-              reading.set(0);
             }
           });
     } catch (RejectedExecutionException full) {

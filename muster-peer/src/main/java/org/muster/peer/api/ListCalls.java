@@ -22,11 +22,6 @@ public final class ListCalls {
   private static final CharMatcher SEPARATOR =
       CharMatcher.whitespace().or(CharMatcher.anyOf(",;")).or(CharMatcher.javaIsoControl());
 
-  /** A file takes about ten times its size while it is read, so longer ones take turns. */
-  private static final int SHORT_FILE_BYTES = 1 << 20;
-
-  private static final Object TURN_OF_A_LONG_FILE = new Object();
-
   private ListCalls() {}
 
   public static void addTo(Routes routes, LargeRequests large) {
@@ -34,17 +29,7 @@ public final class ListCalls {
         "POST /v1/lists",
         Right.ASK,
         LargeRequests.MAX_BYTES,
-        call -> large.serveInTurn(call, ListCalls::parseInTurn));
-  }
-
-  private static void parseInTurn(Routes.Call call) throws HttpException, IOException {
-    if (call.exchange().bodyLength() <= SHORT_FILE_BYTES) {
-      parse(call);
-      return;
-    }
-    synchronized (TURN_OF_A_LONG_FILE) {
-      parse(call);
-    }
+        call -> large.serveInTurn(call, ListCalls::parse));
   }
 
   private static void parse(Routes.Call call) throws HttpException, IOException {

@@ -16,6 +16,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.memory.HeapAccounts;
 import org.muster.core.plan.ListEncoding;
+import org.muster.core.runtime.Interruption;
 import org.muster.sql.lists.AttachedList;
 import org.muster.sql.lists.Attachments;
 
@@ -135,6 +136,7 @@ final class ListReader {
         checkArgument(++values <= LargeRequests.MOST_VALUES, TOO_MANY_VALUES, name);
         row.add(parser.currentToken() == JsonToken.VALUE_NULL ? null : parser.getText());
       }
+      Interruption.check();
       rows.add(row);
       checkArgument(
           rows.size() <= ListEncoding.MOST_ROWS, "\"%s\" has more than 100,000 rows.", name);

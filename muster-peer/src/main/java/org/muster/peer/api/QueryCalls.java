@@ -7,11 +7,13 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Questions.Question;
@@ -142,11 +144,18 @@ public final class QueryCalls {
   }
 
   private void fetch(Call call) throws HttpException {
-    whenDone(call.exchange(), answerNamedBy(call, questions), call.exchange()::replyJson);
+    whenDone(
+        call.exchange(),
+        answerNamedBy(call, questions, Thread::startVirtualThread, json -> json),
+        call.exchange()::replyJson);
   }
 
-  /** Fetches the answer whose ID ends the call's path. The future fails with the error to reply. */
-  static CompletableFuture<ByteString> answerNamedBy(Call call, Questions questions)
+  /**
+   * Fetches and reads the answer whose ID ends the call's path. The future fails with the error to
+   * reply.
+   */
+  static <T> CompletableFuture<T> answerNamedBy(
+      Call call, Questions questions, Executor threads, Function<ByteString, T> reader)
       throws HttpException {
     if (!questions.isAnswerId(call.parameter())) {
       throw new HttpException(
@@ -155,15 +164,15 @@ public final class QueryCalls {
     String absent =
         "No copy of this answer can be reached just now. Check the ID, and try again or at another"
             + " peer.";
-    return questions
-        .fetch(call.parameter())
-        .thenCompose(
-            answer ->
-                answer
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(
-                        () ->
-                            CompletableFuture.failedFuture(
-                                new HttpException(503, "unavailable", absent))));
+    CompletableFuture<Optional<T>> fetched = questions.fetch(call.parameter(), threads, reader);
+    call.exchange().whenAbandoned(() -> fetched.cancel(false));
+    return fetched.thenCompose(
+        answer ->
+            answer
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(
+                    () ->
+                        CompletableFuture.failedFuture(
+                            new HttpException(503, "unavailable", absent))));
   }
 }

@@ -5,12 +5,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.query.Progress;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
+import org.muster.core.transport.Messages;
 import org.muster.sql.lists.AttachedList;
 
 /** Asks the pact, on behalf of this site's analysts. Thread-safe; no method blocks. */
@@ -48,6 +51,11 @@ public interface Questions {
 
     public Question(String analyst, String sql, long asOfMillis, Terms terms) {
       this(analyst, sql, asOfMillis, terms, List.of(), false);
+    }
+
+    /** About what its text and terms take on the heap. */
+    public long bytesBesideLists() {
+      return 2L * sql.length() + Messages.bytesOnHeap(terms);
     }
 
     /** The same question, once so much of its time has gone. */
@@ -100,6 +108,11 @@ public interface Questions {
   /** Whether the text has the form of an answer's ID. */
   boolean isAnswerId(String text);
 
-  /** Fetches an answer's JSON. The result is empty if no copy can be reached at present. */
-  CompletableFuture<Optional<ByteString>> fetch(String id);
+  /**
+   * Fetches an answer, and has its JSON read on one of those threads. The text has room only until
+   * the reader returns, so it must not be queued. The result is empty if no copy can be reached at
+   * present. Cancelling it gives up the wait for room.
+   */
+  <T> CompletableFuture<Optional<T>> fetch(
+      String id, Executor threads, Function<ByteString, T> reader);
 }

@@ -9,7 +9,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +73,9 @@ final class QueryLog implements Questions {
   }
 
   @Override
-  public CompletableFuture<Optional<ByteString>> fetch(String id) {
-    return questions.fetch(id);
+  public <T> CompletableFuture<Optional<T>> fetch(
+      String id, Executor threads, Function<ByteString, T> reader) {
+    return questions.fetch(id, threads, reader);
   }
 
   /** Returns the very future that it was given, so that cancelling it still cancels the query. */

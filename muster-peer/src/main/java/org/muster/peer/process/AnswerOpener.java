@@ -3,6 +3,7 @@ package org.muster.peer.process;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.muster.core.query.PackedAnswer;
 import org.muster.core.runtime.Loop;
@@ -31,6 +32,7 @@ record AnswerOpener(Loop loop, ProtocolStack stack, SharedResources resources) {
       return;
     }
     Scope room = new Scope();
+    AtomicBoolean hasStarted = new AtomicBoolean();
     Runnable work =
         () -> {
           if (!result.isDone()) {
@@ -39,6 +41,7 @@ record AnswerOpener(Loop loop, ProtocolStack stack, SharedResources resources) {
         };
     Runnable start =
         () -> {
+          hasStarted.set(true);
           var _ =
               CompletableFuture.completedFuture(null)
                   .thenRunAsync(work, threads)
@@ -51,5 +54,15 @@ record AnswerOpener(Loop loop, ProtocolStack stack, SharedResources resources) {
                       });
         };
     room.add(stack.makeRoomToOpen(answer, start));
+    if (!hasStarted.get()) {
+      var _ =
+          result.whenCompleteAsync(
+              (_, _) -> {
+                if (!hasStarted.get()) {
+                  room.cancel();
+                }
+              },
+              loop::execute);
+    }
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.query.Audience;
 import org.muster.core.query.Outcome.Refusal;
@@ -22,8 +23,10 @@ import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.peer.api.AnswerBasis;
 import org.muster.peer.api.AnswerTable;
+import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.RecentTables;
 import org.muster.peer.api.Verdict;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.lists.AnswerReferences;
@@ -50,12 +53,13 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
       return ask.apply(question);
     }
     Stopwatch taken = Stopwatch.createStarted();
+    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     CompletableFuture<Question> whole = CompletableFuture.completedFuture(question);
     // One more than a question may have is enough for it to be turned down.
     for (String id : Iterables.limit(ids, ListEncoding.MOST_LISTS + 1)) {
-      whole = whole.thenCompose(partial -> attach(id, partial));
+      whole = whole.thenCompose(partial -> attach(id, partial, verdict));
     }
-    CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+
     var _ =
         whole
             .orTimeout(question.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
@@ -72,35 +76,37 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
     return verdict;
   }
 
-  private CompletableFuture<Question> attach(String id, Question question) {
+  private CompletableFuture<Question> attach(
+      String id, Question question, CompletableFuture<Verdict> verdict) {
     if (!pact.isAnswerId(id)) {
       throw new InvalidQueryException("'" + id + "' is not an answer's ID.");
     }
-    return fetch(id)
-        .thenComposeAsync(
+    return fetch(id, verdict)
+        .thenCompose(
             table -> {
               checkReaders(table, question);
               Question attached = question.reading(table);
               Attachments.check(attached.lists());
+              OpenQuestions.OF_THIS_PROCESS.hold(List.of(table.list()), 0, verdict);
               Map<String, AnswerBasis> chain = new LinkedHashMap<>();
-              return follow(table.basis(), question.terms(), chain)
+              return follow(table.basis(), question.terms(), chain, verdict)
                   .thenApply(_ -> attached.warning(AnswerBasis.warnings(id, chain.values())));
-            },
-            threads);
+            });
   }
 
-  private CompletableFuture<AnswerTable> fetch(String id) {
-    return pact.fetch(id)
-        .thenApplyAsync(
-            json ->
-                AnswerTable.of(
-                    json.orElseThrow(() -> new CompletionException(new TimeoutException()))),
-            threads);
+  private CompletableFuture<AnswerTable> fetch(String id, CompletableFuture<Verdict> verdict) {
+    CompletableFuture<Optional<AnswerTable>> fetched = pact.fetch(id, threads, RecentTables::read);
+    var _ = verdict.whenComplete((_, _) -> fetched.cancel(false));
+    return fetched.thenApply(
+        table -> table.orElseThrow(() -> new CompletionException(new TimeoutException())));
   }
 
   /** Goes back through a chain, since one lenient question in it must not hide what is missing. */
   private CompletableFuture<?> follow(
-      AnswerBasis basis, Terms terms, Map<String, AnswerBasis> chain) {
+      AnswerBasis basis,
+      Terms terms,
+      Map<String, AnswerBasis> chain,
+      CompletableFuture<Verdict> verdict) {
     Optional<Refusal> refusal = basis.refusalUnder(terms);
     if (refusal.isPresent()) {
       return CompletableFuture.failedFuture(new UnmetTerms(refusal.get()));
@@ -108,15 +114,16 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
     chain.put(basis.id(), basis);
     CompletableFuture<?> all = CompletableFuture.completedFuture(basis);
     for (String id : basis.partialSources()) {
-      all = all.thenCompose(_ -> follow(id, terms, chain));
+      all = all.thenCompose(_ -> follow(id, terms, chain, verdict));
     }
     return all;
   }
 
-  private CompletableFuture<?> follow(String id, Terms terms, Map<String, AnswerBasis> chain) {
+  private CompletableFuture<?> follow(
+      String id, Terms terms, Map<String, AnswerBasis> chain, CompletableFuture<Verdict> verdict) {
     return chain.containsKey(id)
         ? CompletableFuture.completedFuture(id)
-        : fetch(id).thenCompose(table -> follow(table.basis(), terms, chain));
+        : fetch(id, verdict).thenCompose(table -> follow(table.basis(), terms, chain, verdict));
   }
 
   /** The question's text holds the ID, so every site that is asked could fetch that answer. */
@@ -138,6 +145,8 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
       case IllegalArgumentException tooMany ->
           verdict.complete(
               new Verdict.Invalid(new InvalidQueryException(String.valueOf(tooMany.getMessage()))));
+      case NoRoomException full ->
+          verdict.complete(new Verdict.Overloaded(String.valueOf(full.getMessage())));
       case TimeoutException _ ->
           verdict.complete(
               new Verdict.Failed(

@@ -1,6 +1,7 @@
 package org.muster.peer.process;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,9 +22,11 @@ import org.muster.engine.LocalEngine;
 import org.muster.engine.OwnRows;
 import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.LocalAnswer;
+import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.role.HeldQueries;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
@@ -118,6 +121,7 @@ final class LocalInquiry implements Lanes.Work {
               .setCautions(cautioner.about(plan, question.asOfMillis()))
               .addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList())
               .build();
+      OpenQuestions.OF_THIS_PROCESS.hold(List.of(), HeldQueries.countedBytesOf(planned), verdict);
       site.loop().execute(() -> compute(planned));
     } catch (InvalidQueryException problem) {
       verdict.complete(new Verdict.Invalid(problem));

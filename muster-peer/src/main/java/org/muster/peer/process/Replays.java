@@ -60,16 +60,22 @@ record Replays(
     Exchange exchange = call.exchange();
     Replies.whenDone(
         exchange,
-        questions.fetch(call.parameter()).thenComposeAsync(this::replay, resources.replayThreads),
+        questions
+            .fetch(call.parameter(), resources.replayThreads, this::replay)
+            .thenCompose(
+                replayed ->
+                    replayed.orElseGet(
+                        () ->
+                            refuse(
+                                503,
+                                "unavailable",
+                                "No copy of this answer can be reached just now."))),
         exchange::reply);
   }
 
-  private CompletableFuture<JsonNode> replay(Optional<ByteString> text) {
-    if (text.isEmpty()) {
-      return refuse(503, "unavailable", "No copy of this answer can be reached just now.");
-    }
+  private CompletableFuture<JsonNode> replay(ByteString text) {
     try {
-      SignedAnswer answer = SignedAnswer.parse(text.get());
+      SignedAnswer answer = SignedAnswer.parse(text);
       for (CoveredSite snapshot : answer.manifest().getCoveredList()) {
         if (snapshot.getSite().equals(site)) {
           LoggedRelease logged =

@@ -3,9 +3,13 @@ package org.muster.peer.process;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.Progress;
+import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Verdict;
 import org.muster.sql.InvalidQueryException;
@@ -16,13 +20,12 @@ record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers ea
     implements Questions {
   @Override
   public CompletableFuture<Verdict> ask(Question question) {
-    return earlier.attachAndAsk(question, question.isLocal() ? site::ask : pact::ask);
+    return inRoom(question, question.isLocal() ? site::ask : pact::ask);
   }
 
   @Override
   public CompletableFuture<Verdict> ask(Question question, Consumer<Progress> watcher) {
-    return earlier.attachAndAsk(
-        question, question.isLocal() ? site::ask : whole -> pact.ask(whole, watcher));
+    return inRoom(question, question.isLocal() ? site::ask : whole -> pact.ask(whole, watcher));
   }
 
   @Override
@@ -34,7 +37,7 @@ record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers ea
               : "A standing question cannot read an earlier answer. Export that, and attach the file.";
       return CompletableFuture.completedFuture(new Verdict.Invalid(new InvalidQueryException(why)));
     }
-    return pact.askAndStoreIf(question, test);
+    return inRoom(question, whole -> pact.askAndStoreIf(whole, test));
   }
 
   @Override
@@ -43,7 +46,26 @@ record RoutedQuestions(LocalInquiry.Site site, Questions pact, EarlierAnswers ea
   }
 
   @Override
-  public CompletableFuture<Optional<ByteString>> fetch(String id) {
-    return pact.fetch(id);
+  public <T> CompletableFuture<Optional<T>> fetch(
+      String id, Executor threads, Function<ByteString, T> reader) {
+    return pact.fetch(id, threads, reader);
+  }
+
+  private CompletableFuture<Verdict> inRoom(
+      Question question, Function<Question, CompletableFuture<Verdict>> ask) {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    try {
+      OpenQuestions.OF_THIS_PROCESS.hold(question.lists(), question.bytesBesideLists(), ended);
+      CompletableFuture<Verdict> verdict = earlier.attachAndAsk(question, ask);
+      var _ = verdict.whenComplete((_, _) -> ended.complete(true));
+      return verdict;
+    } catch (NoRoomException full) {
+      ended.complete(true);
+      return CompletableFuture.completedFuture(
+          new Verdict.Overloaded(String.valueOf(full.getMessage())));
+    } catch (RuntimeException bug) {
+      ended.complete(true);
+      throw bug;
+    }
   }
 }

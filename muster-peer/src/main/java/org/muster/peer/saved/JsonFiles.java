@@ -83,6 +83,10 @@ public final class JsonFiles<T> {
     return readFile(fileOf(name));
   }
 
+  ByteString text(String name) throws IOException {
+    return contentOf(fileOf(name));
+  }
+
   /** Returns once the record is on disk. */
   public void write(String name, T record) throws IOException {
     disk.write(fileOf(name), ByteString.copyFrom(JSON.writeValueAsBytes(record)));
@@ -97,8 +101,11 @@ public final class JsonFiles<T> {
   }
 
   private T readFile(String file) throws IOException {
-    ByteString content = disk.read(file).orElseThrow(() -> new IOException(file + " has gone."));
-    return JSON.readValue(content.newInput(), type);
+    return JSON.readValue(contentOf(file).newInput(), type);
+  }
+
+  private ByteString contentOf(String file) throws IOException {
+    return disk.read(file).orElseThrow(() -> new IOException(file + " has gone."));
   }
 
   /** A name may hold characters that a file's name cannot. */

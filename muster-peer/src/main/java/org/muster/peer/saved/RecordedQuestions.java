@@ -3,7 +3,9 @@ package org.muster.peer.saved;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.muster.core.query.Progress;
 import org.muster.peer.api.Questions;
@@ -40,8 +42,9 @@ public final class RecordedQuestions implements Questions {
   }
 
   @Override
-  public CompletableFuture<Optional<ByteString>> fetch(String id) {
-    return questions.fetch(id);
+  public <T> CompletableFuture<Optional<T>> fetch(
+      String id, Executor threads, Function<ByteString, T> reader) {
+    return questions.fetch(id, threads, reader);
   }
 
   private CompletableFuture<Verdict> record(Question question, CompletableFuture<Verdict> pending) {

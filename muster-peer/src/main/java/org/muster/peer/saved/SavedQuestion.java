@@ -24,14 +24,14 @@ public record SavedQuestion(
     @JsonDeserialize(using = QuestionBodyReader.class) ObjectNode question) {
 
   /** Returns the same question, with {@code now()} meaning this instant. */
-  public SavedQuestion asOf(long millis) {
+  SavedQuestion asOf(long millis) {
     ObjectNode dated = question.objectNode().setAll(question);
     dated.put("as_of", Timestamps.format(millis));
     return new SavedQuestion(name, description, savedBy, savedAt, dated);
   }
 
   /** Reads the question as if this analyst had just sent it. */
-  public Question askedBy(String analyst) throws HttpException, IOException {
+  Question askedBy(String analyst) throws HttpException, IOException {
     byte[] body = JsonFiles.JSON.writeValueAsBytes(question);
     return QuestionReader.read(analyst, new ByteArrayInputStream(body));
   }

@@ -7,13 +7,13 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.BlockingCalls;
 import org.muster.peer.api.LargeRequests;
+import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.api.Routes;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.HttpException;
@@ -44,10 +44,15 @@ public final class SavedQuestionCalls {
       Routes routes, SavedQuestions saved, Dependants dependants, Executor threads) {
     SavedQuestionCalls calls = new SavedQuestionCalls(saved, dependants);
     BlockingCalls table = new BlockingCalls(routes, threads);
+    table.addText("GET /v1/saved-questions", _ -> saved.list());
+    table.addText("GET /v1/saved-questions/{name}", call -> saved.text(call.name()));
     table.add(
-        "GET /v1/saved-questions", _ -> JSON.valueToTree(Map.of("saved_questions", saved.list())));
-    table.add("GET /v1/saved-questions/{name}", call -> JSON.valueToTree(saved.read(call.name())));
-    table.add("PUT /v1/saved-questions/{name}", LargeRequests.MAX_BYTES, calls::save);
+        "PUT /v1/saved-questions/{name}",
+        LargeRequests.MAX_BYTES,
+        call ->
+            ReadingRoom.read(
+                ReadingRoom.BYTES_OF_A_BYTE * call.exchange().bodyLength(),
+                () -> calls.save(call)));
     table.add("DELETE /v1/saved-questions/{name}", calls::delete);
   }
 

@@ -1,11 +1,19 @@
 package org.muster.peer.saved;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.muster.core.memory.HeapAccounts;
+import org.muster.core.memory.HeapUse;
+import org.muster.core.memory.MemoryAccount;
 import org.muster.core.runtime.Disk;
 import org.muster.peer.api.Caller;
+import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.http.HttpException;
 
 /** The site's saved questions. Thread-safe, and methods block. */
@@ -19,39 +27,75 @@ public final class SavedQuestions {
   private static final int MOST_BRIEF_CHARACTERS = 32_000;
 
   private final JsonFiles<SavedQuestion> records;
-  private final SortedMap<String, SavedQuestion> briefs = new TreeMap<>();
+  private final MemoryAccount account;
+
+  /**
+   * The JSON of each question without its lists. As a tree, it could take fifteen times as much.
+   */
+  private final SortedMap<String, ByteString> briefs = new TreeMap<>();
 
   public SavedQuestions(Disk disk) throws IOException {
-    records = new JsonFiles<>(disk, SavedQuestion.class);
-    records.forEach(saved -> briefs.put(saved.name(), saved.withoutTables()));
+    this(disk, HeapAccounts.OF_THIS_PROCESS.open(HeapUse.QUESTIONS));
   }
 
-  /** Returns all questions by name, without their attached lists. */
-  synchronized List<SavedQuestion> list() {
-    return List.copyOf(briefs.values());
+  SavedQuestions(Disk disk, MemoryAccount account) throws IOException {
+    this.account = account;
+    records = new JsonFiles<>(disk, SavedQuestion.class);
+    records.forEach(saved -> keep(saved.name(), briefOf(saved)));
+  }
+
+  /** All questions by name, without their lists, as a reply that copies no long text. */
+  synchronized ByteString list() {
+    ByteString comma = ByteString.copyFromUtf8(",");
+    return ByteString.copyFromUtf8("{\"saved_questions\":[")
+        .concat(
+            ByteString.copyFrom(
+                briefs.values().stream()
+                    .flatMap(brief -> Stream.of(comma, brief))
+                    .skip(1)
+                    .toList()))
+        .concat(ByteString.copyFromUtf8("]}"));
   }
 
   /** Returns the question without its attached lists, or throws a 404. */
   public synchronized SavedQuestion brief(String name) throws HttpException {
-    SavedQuestion brief = briefs.get(name);
+    ByteString brief = briefs.get(name);
     if (brief == null) {
       throw new HttpException(404, "not_found", "No question is saved as '" + name + "'.");
     }
-    return brief;
+    try {
+      return JsonFiles.JSON.readValue(brief.newInput(), SavedQuestion.class);
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
   }
 
-  /** Returns the whole question, or throws a 404. */
-  public synchronized SavedQuestion read(String name) throws HttpException, IOException {
+  /** Returns the JSON of the whole question, or throws a 404. */
+  synchronized ByteString text(String name) throws HttpException, IOException {
+    return records.text(brief(name).name());
+  }
+
+  /** Reads the whole question, in its turn among large lists, as if it were asked at that time. */
+  public Question askedBy(String analyst, String name, long asOfMillis)
+      throws HttpException, IOException {
+    return ReadingRoom.read(
+        ReadingRoom.BYTES_OF_A_BYTE * size(name),
+        () -> read(name).asOf(asOfMillis).askedBy(analyst));
+  }
+
+  private synchronized long size(String name) throws HttpException {
+    return records.size(brief(name).name());
+  }
+
+  synchronized SavedQuestion read(String name) throws HttpException, IOException {
     return records.read(brief(name).name());
   }
 
   synchronized void save(Caller caller, SavedQuestion saved) throws HttpException, IOException {
-    SavedQuestion earlier = briefs.get(saved.name());
-    if (earlier != null) {
-      earlier.checkMayChange(caller);
+    if (briefs.containsKey(saved.name())) {
+      brief(saved.name()).checkMayChange(caller);
     }
-    SavedQuestion brief = saved.withoutTables();
-    if (brief.question().toString().length() > MOST_BRIEF_CHARACTERS) {
+    if (saved.withoutTables().question().toString().length() > MOST_BRIEF_CHARACTERS) {
       throw HttpException.badRequest(
           "A saved question may have %d characters. Attach long lists as tables."
               .formatted(MOST_BRIEF_CHARACTERS));
@@ -66,12 +110,31 @@ public final class SavedQuestions {
           "A site keeps %d saved questions, or %d MB of them. Delete some first."
               .formatted(MOST_QUESTIONS, MOST_BYTES >> 20));
     }
+    ByteString brief = briefOf(saved);
+    if (account.held() + brief.size() - bytesOfBrief(saved.name()) > account.limit()) {
+      throw new HttpException(
+          507, "storage", "This peer has no memory for more saved questions. Delete some first.");
+    }
     records.write(saved.name(), saved);
-    briefs.put(saved.name(), brief);
+    keep(saved.name(), brief);
   }
 
   synchronized void delete(String name) throws IOException {
     records.delete(name);
+    account.add(-bytesOfBrief(name));
     briefs.remove(name);
+  }
+
+  private void keep(String name, ByteString brief) {
+    account.add(brief.size() - bytesOfBrief(name));
+    briefs.put(name, brief);
+  }
+
+  private long bytesOfBrief(String name) {
+    return briefs.getOrDefault(name, ByteString.EMPTY).size();
+  }
+
+  private static ByteString briefOf(SavedQuestion saved) {
+    return ByteString.copyFromUtf8(JsonFiles.JSON.valueToTree(saved.withoutTables()).toString());
   }
 }

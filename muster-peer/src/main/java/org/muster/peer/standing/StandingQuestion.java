@@ -13,10 +13,12 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
@@ -210,8 +212,11 @@ final class StandingQuestion {
     try {
       String name = tick.terms.name();
       String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
-      Question question = services.saved().read(name).asOf(tick.asOf).askedBy(asker);
+      Question question = services.saved().askedBy(asker, name, tick.asOf);
       endTick(tick, services.pact().ask(question, json -> tick.isWorthStoring(question, json)));
+    } catch (NoRoomException full) {
+      endTick(
+          tick, new Pact.Result(new Verdict.Overloaded(String.valueOf(full.getMessage())), 0, 0));
     } catch (HttpException | IOException | ExecutionException | RuntimeException trouble) {
       LOG.warn("A standing question could not be asked", trouble);
       fail(tick, events().unanswered("internal", "The peer failed; its log says why."));
@@ -263,7 +268,9 @@ final class StandingQuestion {
         return false;
       }
       try {
-        Answer answer = Answer.parse(json.toStringUtf8());
+        Answer answer =
+            ReadingRoom.read(
+                ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
         Set<Integer> grouped =
             GroupedColumns.of(answer.sql(), question.lists(), Instant.ofEpochMilli(asOf));
         ReportedRows.News found = reported.compare(answer, grouped, terms, now());

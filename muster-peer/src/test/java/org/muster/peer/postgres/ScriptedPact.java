@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.muster.core.query.Progress;
 import org.muster.peer.api.Questions;
@@ -72,7 +74,12 @@ final class ScriptedPact implements Questions {
   }
 
   @Override
-  public CompletableFuture<Optional<ByteString>> fetch(String id) {
+  public <T> CompletableFuture<Optional<T>> fetch(
+      String id, Executor threads, Function<ByteString, T> reader) {
+    return textOf(id).thenApply(text -> text.map(reader));
+  }
+
+  private CompletableFuture<Optional<ByteString>> textOf(String id) {
     if (id.equals("answer-of-text")) {
       String json = ANSWER.toStringUtf8().replace("bigint", "text");
       return CompletableFuture.completedFuture(Optional.of(ByteString.copyFromUtf8(json)));

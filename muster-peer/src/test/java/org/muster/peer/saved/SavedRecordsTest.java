@@ -3,6 +3,7 @@ package org.muster.peer.saved;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.muster.core.memory.MemoryAccount;
 import org.muster.core.query.Terms;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.Caller.Right;
@@ -34,10 +36,23 @@ class SavedRecordsTest {
     assertThatThrownBy(() -> saved.save(bob, question("bob", "SELECT 2")))
         .hasMessageContaining("belongs to alice");
     assertThat(saved.read("../scans")).isEqualTo(question("alice", "SELECT 1"));
-    assertThat(saved.list().getFirst().question().has("tables")).isFalse();
+    assertThat(listed(saved).required(0).required("question").has("tables")).isFalse();
 
     saved.save(new Caller("root", Set.of(Right.ADMINISTER)), question("root", "SELECT 3"));
-    assertThat(saved.list()).map(SavedQuestion::savedBy).containsExactly("root");
+    assertThat(listed(saved).findValuesAsText("saved_by")).containsExactly("root");
+  }
+
+  @Test
+  void questionsAreKeptOnlyWithinTheirAccount() throws Exception {
+    MemoryAccount account = MemoryAccount.alone(1_000);
+    SavedQuestions saved = new SavedQuestions(new FileDisk(folder), account);
+    saved.save(ALICE, question("alice", "SELECT 1"));
+
+    assertThatThrownBy(() -> saved.save(ALICE, question("alice", "-".repeat(1_000))))
+        .hasMessageContaining("no memory for more");
+    assertThat(listed(saved).findValuesAsText("sql")).containsExactly("SELECT 1");
+    saved.delete("../scans");
+    assertThat(account.held()).isZero();
   }
 
   @Test
@@ -66,5 +81,9 @@ class SavedRecordsTest {
     ObjectNode body = JsonFiles.JSON.createObjectNode().put("sql", sql);
     body.putRawValue("tables", new RawValue("{\"a\":{\"rows\":[[0.10,1e3,null,\"\\\"\"]]}}"));
     return new SavedQuestion("../scans", "", analyst, "2027-01-04T13:00:00.000Z", body);
+  }
+
+  private static JsonNode listed(SavedQuestions saved) throws IOException {
+    return JsonFiles.JSON.readTree(saved.list().newInput()).required("saved_questions");
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListEncoding.ListColumn;
 import org.muster.core.plan.ListReference;
+import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.sql.syntax.Rejection;
@@ -48,6 +49,7 @@ public record AttachedList(
       List<Constant> values = new ArrayList<>();
       try {
         for (List<@Nullable String> row : rows) {
+          Interruption.check();
           values.add(parse(row.get(position), declared));
         }
       } catch (Rejection invalid) {

@@ -2,6 +2,7 @@ package org.muster.peer.postgres.statement;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,12 @@ import org.muster.core.plan.Plan;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Query;
 import org.muster.core.runtime.Interruption;
-import org.muster.peer.api.AnswerTable;
 import org.muster.peer.api.Caller;
 import org.muster.peer.api.LocalAnswer;
+import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions;
 import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.RecentTables;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.postgres.wire.ResultColumn;
 import org.muster.peer.postgres.wire.SqlError;
@@ -62,12 +64,16 @@ final class PactQuestions {
   List<ResultColumn> describe(SqlText statement, List<AttachedList> lists) throws SqlError {
     CoverageColumns coverage = new CoverageColumns(unqualified(statement));
     String sql = coverage.question().toString();
+    CompletableFuture<Boolean> planned = new CompletableFuture<>();
     try {
-      List<ResultColumn> fields = new ArrayList<>(fieldsOf(plan(sql, attachmentsOf(sql, lists))));
+      List<ResultColumn> fields =
+          new ArrayList<>(fieldsOf(plan(sql, attachmentsOf(sql, lists, planned))));
       fields.addAll(coverage.fields());
       return fields;
     } catch (InvalidQueryException problem) {
       throw invalid(problem, sql);
+    } finally {
+      planned.complete(true);
     }
   }
 
@@ -75,22 +81,29 @@ final class PactQuestions {
       SqlText statement, List<AttachedList> lists, Map<Integer, Optional<String>> values)
       throws SqlError {
     String sql = new CoverageColumns(unqualified(statement)).question().toString();
-    Attachments attachments = attachmentsOf(sql, lists);
+    CompletableFuture<Boolean> planned = new CompletableFuture<>();
     try {
+      Attachments attachments = attachmentsOf(sql, lists, planned);
       return planning(asOf -> new Planner().parameterTypes(sql, attachments, asOf, values));
     } catch (InvalidQueryException problem) {
       throw invalid(problem, sql);
+    } finally {
+      planned.complete(true);
     }
   }
 
-  /** Enough to find a question's types. */
-  private Attachments attachmentsOf(String sql, List<AttachedList> lists) throws SqlError {
+  /** Enough to find a question's types. Earlier answers are counted until it is planned. */
+  private Attachments attachmentsOf(
+      String sql, List<AttachedList> lists, CompletableFuture<?> planned) throws SqlError {
     List<AttachedList> all = new ArrayList<>(lists);
     try {
       for (String id : AnswerReferences.idsIn(sql)) {
-        all.add(AnswerTable.of(fetch(Optional.of(id)).json()).list());
+        all.add(fetch(id, RecentTables::read).list());
         Attachments.check(all);
+        OpenQuestions.OF_THIS_PROCESS.hold(List.of(all.getLast()), 0, planned);
       }
+    } catch (NoRoomException full) {
+      throw new SqlError(State.OVERLOADED, String.valueOf(full.getMessage()));
     } catch (InvalidQueryException | IllegalArgumentException unusable) {
       throw new SqlError(State.INVALID_VALUE, String.valueOf(unusable.getMessage()));
     }
@@ -232,16 +245,26 @@ final class PactQuestions {
                 () ->
                     new SqlError(
                         State.INVALID_VALUE, "There is no last answer here, so give an ID."));
+    return fetch(
+        id,
+        json -> {
+          try {
+            return PackedRows.parse(json);
+          } catch (IOException malformed) {
+            throw new UncheckedIOException(malformed);
+          }
+        });
+  }
+
+  private <T> T fetch(String id, Function<ByteString, T> reader) throws SqlError {
     if (!questions.isAnswerId(id)) {
       throw new SqlError(State.INVALID_VALUE, "'" + id + "' is not an answer's ID.");
     }
-    return parse(
-        await(questions.fetch(id))
-            .orElseThrow(
-                () ->
-                    new SqlError(
-                        State.ANSWER_UNAVAILABLE,
-                        "No copy of this answer can be reached just now.")));
+    return await(questions.fetch(id, Thread::startVirtualThread, reader))
+        .orElseThrow(
+            () ->
+                new SqlError(
+                    State.ANSWER_UNAVAILABLE, "No copy of this answer can be reached just now."));
   }
 
   /** Cancels the question that is under way. It may be called from any thread. */
@@ -256,7 +279,14 @@ final class PactQuestions {
     } catch (CancellationException cancelled) {
       throw new SqlError(State.CANCELLED, "The question was cancelled.");
     } catch (CompletionException failure) {
-      throw new SqlError(State.INTERNAL, "The peer failed: " + failure.getCause());
+      throw switch (failure.getCause()) {
+        case NoRoomException full ->
+            new SqlError(State.OVERLOADED, String.valueOf(full.getMessage()));
+        case InvalidQueryException unusable ->
+            new SqlError(State.INVALID_VALUE, String.valueOf(unusable.getMessage()));
+        case null, default ->
+            new SqlError(State.INTERNAL, "The peer failed: " + failure.getCause());
+      };
     }
   }
 
