@@ -101,7 +101,10 @@ final class Task<T> implements Workers.Work {
     loop.execute(
         () -> {
           if (end()) {
-            done.accept(computed);
+            done.accept(
+                loop.isInDoubt()
+                    ? new Computed.PeerFault<>("it has met an internal error, and will restart")
+                    : computed);
           }
         });
   }

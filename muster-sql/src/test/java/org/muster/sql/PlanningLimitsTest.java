@@ -3,6 +3,8 @@ package org.muster.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -89,6 +91,20 @@ final class PlanningLimitsTest {
   @MethodSource
   void soMustTheTreeThatAShortStatementGrowsInto(String sql) {
     aTreeMustFitThePlannersMemory(sql);
+  }
+
+  @Test
+  void theDigitsOfNestedDeviationsAreChargedAsTheyAreMade() {
+    String sql = "SELECT bytes AS a, src_ip AS ip FROM flows";
+    for (int level = 0; level < 18; level++) {
+      sql = "SELECT stddev(a) AS a, ip FROM (" + sql + ") t GROUP BY ip";
+    }
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    aTreeMustFitThePlannersMemory(sql);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200 << 20);
   }
 
   @Test

@@ -18,8 +18,8 @@ record Pager(Terminal terminal) {
   /** A serial console may have no size. */
   boolean isScreen() {
     return !terminal.getType().startsWith(Terminal.TYPE_DUMB)
-        && terminal.getHeight() > LINES_KEPT_FREE
-        && terminal.getWidth() > 0;
+        && terminal.getSize().getRows() > LINES_KEPT_FREE
+        && terminal.getSize().getColumns() > 0;
   }
 
   /** Shows the text. The caption is above it while it is paged, and below it afterwards. */

@@ -49,4 +49,11 @@ public interface Loop {
    * a disk that has stalled does not hold it up.
    */
   <T> void compute(Supplier<T> work, Consumer<T> done);
+
+  /**
+   * Whether a callback has thrown, and may have left a change half made. Only a restart ends that.
+   */
+  default boolean isInDoubt() {
+    return false;
+  }
 }

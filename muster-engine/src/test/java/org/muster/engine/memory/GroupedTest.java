@@ -1,15 +1,20 @@
 package org.muster.engine.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.muster.core.plan.Aggregate;
 import org.muster.core.plan.Measure;
 import org.muster.core.plan.Type;
+import org.muster.engine.rows.Fallback;
 import org.muster.engine.rows.Field;
 import org.muster.engine.rows.HeldRows;
 import org.muster.engine.rows.Rows;
@@ -20,6 +25,7 @@ class GroupedTest implements Resources {
 
   private final List<Runnable> freeings = new ArrayList<>();
   private long reserved;
+  private long limit = Long.MAX_VALUE;
 
   @Test
   void keptGroupsGoWithTheirReservationAndAreMadeAgain() {
@@ -43,13 +49,35 @@ class GroupedTest implements Resources {
     assertThat(reserved).isZero();
   }
 
+  @Test
+  void totalsThatFindNoRoomAreNeverMade() {
+    Measure.Builder sum =
+        Measure.newBuilder()
+            .setFunction(Measure.Function.MAX)
+            .addArguments(0)
+            .setType(TYPES.getFirst());
+    Grouped groups = groupsOf(4_000, Collections.nCopies(1_500, sum.build()));
+    limit = reserved + (8 << 20);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    assertThatThrownBy(() -> groups.runs().next()).isInstanceOf(Fallback.class);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(24 << 20);
+  }
+
   private Grouped groupsOf(int count) {
+    return groupsOf(count, List.of());
+  }
+
+  private Grouped groupsOf(int count, List<Measure> more) {
     Rows rows = Rows.empty(Field.of(TYPES));
     rows.vector(0).append(Rows.numbers(0, count), count);
     Grouping grouping =
         Grouping.of(
                 Aggregate.newBuilder()
                     .addKeys(0)
+                    .addAllMeasures(more)
                     .addMeasures(
                         Measure.newBuilder()
                             .setFunction(Measure.Function.COUNT)
@@ -69,8 +97,9 @@ class GroupedTest implements Resources {
 
   @Override
   public boolean reserveHeap(long rows, int bytesPerRow) {
-    reserved += rows * bytesPerRow;
-    return true;
+    boolean fits = rows * bytesPerRow <= limit - reserved;
+    reserved += fits ? rows * bytesPerRow : 0;
+    return fits;
   }
 
   @Override

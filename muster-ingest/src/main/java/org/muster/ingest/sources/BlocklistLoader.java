@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Table;
+import org.muster.core.runtime.Interruption;
 import org.muster.ingest.files.LogFiles;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
@@ -89,10 +91,19 @@ final class BlocklistLoader {
       int rowsBefore = list.rows.size();
       long malformedBefore = status.tally().malformedInAll();
       try (InputStream in = Files.newInputStream(file)) {
-        reader.read(file, in, options);
+        new Interruption()
+            .call(
+                () -> {
+                  reader.read(file, in, options);
+                  return true;
+                });
         endings.finishFile(file, list.unterminated, list.remarks, list);
         list.unterminated = false;
         list.remarks.clear();
+      } catch (NoRoomException _) {
+        refused = version;
+        refusal = file + " is too large for MUSTER_MEMORY, so the last list stays in force";
+        throw new IOException(refusal);
       } catch (IOException e) {
         throw new IOException(
             "%s cannot be read, so the last list stays in force: %s"

@@ -3,6 +3,7 @@ package org.muster.ingest.sources;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -32,6 +33,7 @@ final class RowList implements RecordSink {
 
   @Override
   public void row(Row row) {
+    Interruption.check();
     rows.add(row);
   }
 

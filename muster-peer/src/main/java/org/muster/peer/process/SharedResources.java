@@ -25,6 +25,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.muster.core.memory.HeapAccounts;
+import org.muster.core.memory.HeapAlarm;
 import org.muster.core.query.Query;
 import org.muster.core.roster.Charter;
 import org.muster.core.roster.Roster;
@@ -132,6 +133,10 @@ final class SharedResources implements Closeable {
     exportThreads = pool("export", 1);
     ingestThreads = pool("ingest", Math.min(peers, 8));
     var _ = housekeeping.scheduleWithFixedDelay(new OldGarbage(), 2, 2, TimeUnit.SECONDS);
+    // So the accounts are logged even if what fills the heap is no job.
+    var _ =
+        housekeeping.scheduleWithFixedDelay(
+            HeapAlarm.OF_THIS_PROCESS::look, 2, 2, TimeUnit.SECONDS);
     var _ = housekeeping.scheduleWithFixedDelay(workers::tidy, 30, 30, TimeUnit.SECONDS);
     Watchdog watchdog =
         new Watchdog(

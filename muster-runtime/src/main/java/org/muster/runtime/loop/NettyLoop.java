@@ -146,6 +146,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return failedCallbacks.sum();
   }
 
+  @Override
+  public boolean isInDoubt() {
+    return failedCallbacks() > 0;
+  }
+
   /** No further callback of this peer starts. Other peers on the event loop carry on. */
   @Override
   public void close() {
