@@ -16,3 +16,5 @@ We found these ways by reading the code, so **none is proved to be its cause**.
 - runs of 16 MB that a job takes from DuckDB, and their sorting;
 - a dictionary of addresses that a long job still reads after a batch has replaced it, which is 12 bytes for each source;
 - what [does not wait for the pool](../../docs/limits.md#the-heap).
+
+If they do, [the heap's alarm](../heap-alarm.md) fails those jobs and logs the accounts (`InterruptionTest`). That load has not run at 3,000 sites since.
