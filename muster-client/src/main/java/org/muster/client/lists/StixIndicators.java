@@ -4,12 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -121,15 +125,23 @@ final class StixIndicators {
 
   private record Bundle(@Nullable List<Entry> objects) {}
 
-  /** Other kinds of object may have any JSON as their value. */
+  /** Other kinds of object may have any JSON as their value, whose tree could fill the heap. */
+  static final class TextOnly extends JsonDeserializer<String> {
+    @Override
+    public String deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return parser.skipChildren().getValueAsString("");
+    }
+  }
+
   private record Entry(
       String type,
       String id,
       String modified,
       String pattern,
-      @Nullable Object value,
+      @JsonDeserialize(using = TextOnly.class) @Nullable String value,
       boolean revoked,
-      @Nullable JsonNode objects) {
+      @Nullable Map<String, Entry> objects) {
     @SuppressWarnings("UnusedMethod") // Jackson calls it.
     Entry {
       type = Strings.nullToEmpty(type);
@@ -147,10 +159,7 @@ final class StixIndicators {
         return Stream.of(String.valueOf(value));
       } else if (objects != null && !objects.isEmpty()) {
         // STIX 2.0 keeps its observables inside observed-data.
-        return objects
-            .valueStream()
-            .filter(inner -> isAddress(inner.path("type").asText()))
-            .map(inner -> inner.path("value").asText());
+        return objects.values().stream().filter(Objects::nonNull).flatMap(Entry::values);
       }
       return COMPARISON.matcher(pattern).results().flatMap(match -> stringsIn(match.group()));
     }

@@ -15,6 +15,7 @@ import org.muster.core.masking.Pseudonyms;
 import org.muster.core.plan.ListEncoding;
 import org.muster.core.plan.ListEncoding.ListColumn;
 import org.muster.core.plan.ListReference;
+import org.muster.core.runtime.Interruption;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.IpNetwork;
 import org.muster.sql.syntax.Rejection;
@@ -56,6 +57,7 @@ public record AttachedList(
       List<Constant> values = new ArrayList<>();
       try {
         for (List<@Nullable String> row : rows) {
+          Interruption.check();
           values.add(parse(row.get(position), declared));
         }
       } catch (Rejection invalid) {
