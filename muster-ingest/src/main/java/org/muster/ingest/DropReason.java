@@ -27,6 +27,11 @@ public enum DropReason {
   /** Records came faster than the disk took them. */
   QUEUE_FULL;
 
+  /** Strangers must not be able to write warnings, and two reasons have gaps of their own. */
+  boolean needsGap() {
+    return this != SENDER_NOT_ALLOWED && this != TLS && this != QUEUE_FULL && this != NO_TEMPLATE;
+  }
+
   @Override
   public String toString() {
     return Ascii.toLowerCase(name());

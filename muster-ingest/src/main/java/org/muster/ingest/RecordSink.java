@@ -4,6 +4,7 @@ import java.util.function.Supplier;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.FileSpan;
 import org.muster.ingest.totals.RunningTotal;
+import org.muster.store.Gap;
 import org.muster.store.Remark;
 
 /** Takes what a decoder finds. */
@@ -25,9 +26,14 @@ public interface RecordSink {
   /** Takes a record to hold, evidence about held ones, or a gap, in order with the rows. */
   void remark(Remark remark);
 
+  /** Takes a gap that lies between records, and is no record's own remark. */
+  default void missing(Gap gap) {
+    remark(gap);
+  }
+
   /** Takes a gap that a sender's sequence numbers show. */
   default void lost(SequenceLoss loss) {
-    remark(loss.gap());
+    missing(loss.gap());
   }
 
   /** Takes a row that a record gives, beside its others, only if an option says so. */
@@ -49,7 +55,7 @@ public interface RecordSink {
   void skipped();
 
   /**
-   * Tells of input that could not be read.
+   * Tells of input that could not be read. A sink that stores rows also makes a gap of it.
    *
    * @param place a file and line, or a sender and byte
    */

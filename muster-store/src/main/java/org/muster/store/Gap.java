@@ -1,5 +1,6 @@
 package org.muster.store;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Timestamps;
@@ -13,6 +14,9 @@ import org.muster.core.schema.Timestamps;
 public record Gap(
     @Nullable Table table, long fromMillis, long toMillis, GapCause cause, @Nullable Long records)
     implements Remark {
+  /** A flow is dated by its start, and routers' longest active timeout is an hour. */
+  public static final Duration LONGEST_LAG = Duration.ofHours(1);
+
   /** The ends come from senders' clocks, which may run backwards or lie outside all calendars. */
   public Gap {
     long earlier = Math.min(fromMillis, toMillis);
@@ -23,6 +27,11 @@ public record Gap(
 
   public static Gap notListening(long fromMillis, long toMillis) {
     return new Gap(null, fromMillis, toMillis, GapCause.NOT_LISTENING, null);
+  }
+
+  /** For a gap that is dated by when its records were sent, and not by their own times. */
+  public Gap reachingBack(long millis) {
+    return new Gap(table, fromMillis - millis, toMillis, cause, records);
   }
 
   /** A gap of this one's table and cause that spans both. */

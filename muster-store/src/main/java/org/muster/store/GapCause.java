@@ -27,5 +27,9 @@ public enum GapCause {
   NOT_STORED,
 
   /** A peer with listeners was down, or ended before it had stored what they had received. */
-  NOT_LISTENING
+  NOT_LISTENING,
+  /** Records came that could not be read. */
+  MALFORMED,
+  /** Records are held, since they are in doubt. This ends once they are stored or dropped. */
+  HELD
 }

@@ -3,9 +3,11 @@ package org.muster.store;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
@@ -43,6 +45,22 @@ final class Gaps implements SideTable {
     Database.execute(connection, "DELETE FROM gaps WHERE to_millis < " + millis);
   }
 
+  /** Those of a source that name no table. */
+  static Set<Gap> of(Connection connection, Origin origin) throws SQLException {
+    return new HashSet<>(
+        Sql.list(
+            connection,
+            "SELECT from_millis, to_millis, cause, records FROM gaps WHERE source = ? AND table_name IS NULL",
+            row ->
+                new Gap(
+                    null,
+                    row.getLong(1),
+                    row.getLong(2),
+                    GapCause.valueOf(row.getString(3)),
+                    Sql.nullableLong(row, "records")),
+            origin.source()));
+  }
+
   static void add(DuckDBConnection connection, long batch, Origin origin, List<Gap> gaps)
       throws SQLException {
     try (DuckDBAppender appender = connection.createAppender("gaps")) {
@@ -64,17 +82,21 @@ final class Gaps implements SideTable {
   }
 
   /**
-   * A snapshot's gaps that touch what a question reads of each log, with the earliest first.
+   * A snapshot's gaps and held records that touch what a question reads of each table, with the
+   * earliest first.
    *
    * @param unstored shown without their counts, since the snapshot may have some of them too
    */
   static List<CoveredSite.Gap> touching(
-      Connection connection, long sequence, List<Gap> unstored, Map<Table, Period> windows)
+      Connection connection, Head snapshot, List<Gap> unstored, Map<Table, Period> windows)
       throws SQLException {
     List<String> all = new ArrayList<>();
     all.add(
         "SELECT table_name, from_millis, to_millis, cause, records FROM gaps WHERE batch <= "
-            + sequence);
+            + snapshot.sequence());
+    if (snapshot.heldRecords() > 0) {
+      all.add(HeldArea.asGaps(snapshot));
+    }
     for (Gap gap : unstored) {
       Table table = gap.table();
       all.add(
@@ -89,8 +111,12 @@ final class Gaps implements SideTable {
     windows.forEach(
         (table, window) ->
             tests.add(
-                "coalesce(table_name = '%s', true) AND to_millis * 1000 >= %d AND from_millis * 1000 < %d"
-                    .formatted(Schema.name(table), window.fromMicros(), window.untilMicros())));
+                "coalesce(table_name = '%s', %b) AND to_millis * 1000 >= %d AND from_millis * 1000 < %d"
+                    .formatted(
+                        Schema.name(table),
+                        Schema.definition(table).isLog(),
+                        window.fromMicros(),
+                        window.untilMicros())));
     String sql =
         """
         WITH starts AS (

@@ -15,6 +15,7 @@ import org.duckdb.DuckDBConnection;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Row;
+import org.muster.core.schema.Timestamps;
 import org.muster.store.RemarkMessages.EncodedRows;
 
 /** The table of {@link HeldRecord}s. The caller must have begun a transaction to change it. */
@@ -148,6 +149,32 @@ record HeldArea(DuckDBConnection connection) {
       drop(filter.and("rowid <= ?", found.getLast().getKey()));
     }
     return found.stream().map(Map.Entry::getValue).toList();
+  }
+
+  /**
+   * SQL for a snapshot's held records, with the columns of gaps. Where a record's time is what is
+   * in doubt, its gap spans all that it may be. So does that of records which have been settled
+   * since.
+   */
+  static String asGaps(Head snapshot) {
+    return """
+        SELECT if(of_blocklist, 'blocklist', NULL), greatest(dated - doubt, %3$d),
+          least(dated + doubt, %4$d), '%5$s', count(*)
+        FROM (SELECT of_blocklist, dated, if(cause IN ('%6$s', '%7$s'), %8$d, 0) AS doubt
+          FROM held WHERE batch <= %1$d)
+        GROUP BY 1, 2, 3
+        UNION ALL
+        SELECT NULL, %3$d, %4$d, '%5$s', %2$d - count(*) FROM held WHERE batch <= %1$d
+        HAVING count(*) < %2$d"""
+        .formatted(
+            snapshot.sequence(),
+            snapshot.heldRecords(),
+            Timestamps.MIN_MILLIS,
+            Timestamps.MAX_MILLIS,
+            GapCause.HELD,
+            HoldCause.REPEATED_HOUR,
+            HoldCause.MISSING_OPTIONS,
+            Gap.LONGEST_LAG.toMillis());
   }
 
   static List<HeldGroup> groups(Connection connection) throws SQLException {

@@ -1,6 +1,7 @@
 package org.muster.store;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -223,6 +224,15 @@ final class Ledger {
       }
     }
     return positions;
+  }
+
+  Map<String, Long> earliestBookmarks(String prefix) throws SQLException {
+    return ImmutableMap.copyOf(
+        Sql.list(
+            connection,
+            "SELECT source, min(committed_at) FROM ledger WHERE starts_with(source, ?) GROUP BY 1",
+            line -> Map.entry(line.getString(1), line.getLong(2)),
+            prefix));
   }
 
   void checkReplaced(@Nullable Bookmark bookmark) throws SQLException {

@@ -382,6 +382,11 @@ public final class SiteStore implements Closeable {
     return storage.exclusively(open -> open.ledger().positions(sources));
   }
 
+  /** The sources whose names begin so, each with the time of its oldest remaining bookmark. */
+  public Map<String, Long> earliestBookmarks(String prefix) throws StoreException {
+    return storage.exclusively(open -> open.ledger().earliestBookmarks(prefix));
+  }
+
   /** To be called about once a minute. The system's own cache keeps what this lets go of. */
   public void releaseMemory() throws StoreException {
     memoryBytes = storage.exclusively(open -> open.database().releaseCachedBlocks());

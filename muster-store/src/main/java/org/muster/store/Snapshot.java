@@ -66,24 +66,28 @@ public final class Snapshot implements AutoCloseable {
   }
 
   /**
-   * The same in full, for a question that reads these times of each log. That takes a statement
-   * only if a gap ends after one of them begins.
+   * The same in full, for a question that reads these times of each table. That takes a statement
+   * only if records are held, or a gap ends after one of them begins.
    */
   public CoveredSite covered(Supplier<Map<Table, Period>> windows) throws SQLException {
     CoveredSite.Builder covered = covered().toBuilder().setHeldRecords(head.heldRecords());
     head.oldestRecord().ifPresent(covered::setOldestRecordMillis);
-    if (unstored.isEmpty() && head.doubts().lastGapMillis() == Head.NEVER) {
+    long lastGapMillis =
+        head.heldRecords() > 0
+            ? Long.MAX_VALUE
+            : unstored.stream()
+                .mapToLong(Gap::toMillis)
+                .reduce(head.doubts().lastGapMillis(), Math::max);
+    if (lastGapMillis == Head.NEVER) {
       return covered.build();
     }
-    long lastGapMillis =
-        unstored.stream().mapToLong(Gap::toMillis).reduce(head.doubts().lastGapMillis(), Math::max);
     Map<Table, Period> affected =
         Maps.filterValues(
             windows.get(),
             window ->
                 !window.isEmpty() && lastGapMillis >= Math.floorDiv(window.fromMicros(), 1000));
     if (!affected.isEmpty()) {
-      read(_ -> covered.addAllGaps(Gaps.touching(connection, head.sequence(), unstored, affected)));
+      read(_ -> covered.addAllGaps(Gaps.touching(connection, head, unstored, affected)));
     }
     return covered.build();
   }

@@ -21,7 +21,7 @@ final class SortedRemarks {
   SortedRemarks(LogBatch batch) {
     for (Remark remark : batch.remarks()) {
       switch (remark) {
-        case Gap gap -> gaps.add(gap);
+        case Gap gap -> add(gap);
         case HeldRecord doubtful ->
             held.put(new Doubt(doubtful.cause(), doubtful.subject()), doubtful);
         case Settlement evidence -> settle(evidence, batch.origin());
@@ -44,6 +44,17 @@ final class SortedRemarks {
 
   List<Gap> gaps() {
     return gaps;
+  }
+
+  /** Every other line of a log may be malformed, and each must not take a row. */
+  private void add(Gap gap) {
+    boolean joins =
+        !gaps.isEmpty()
+            && gap.cause() == GapCause.MALFORMED
+            && gaps.getLast().cause() == gap.cause()
+            && gap.fromMillis() <= gaps.getLast().toMillis()
+            && gap.toMillis() >= gaps.getLast().fromMillis();
+    gaps.add(joins ? gaps.removeLast().and(gap) : gap);
   }
 
   private void settle(Settlement evidence, Origin origin) {

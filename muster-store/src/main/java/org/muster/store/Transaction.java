@@ -145,6 +145,15 @@ public final class Transaction {
     return taken;
   }
 
+  /** Adds the gaps that their source has not reported before, as when a file is imported again. */
+  public void appendNewGaps(List<Gap> gaps, Origin origin) throws SQLException, StoreException {
+    List<Gap> fresh = new ArrayList<>(gaps);
+    fresh.removeAll(Gaps.of(connection(), origin));
+    if (!fresh.isEmpty()) {
+      append(LogBatch.of(Table.FLOWS, List.of()).withRemarks(fresh).from(origin));
+    }
+  }
+
   /** Returns how many records are held for a cause by now. */
   public long heldAs(HoldCause cause) throws SQLException {
     return Database.number(

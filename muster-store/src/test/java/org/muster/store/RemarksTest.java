@@ -128,6 +128,39 @@ class RemarksTest {
     assertThat(GapCause.values()).hasSizeLessThanOrEqualTo(Snapshots.MOST_GAPS);
   }
 
+  @Test
+  void heldRecordsAreAGapOfTheirTimeUntilTheyAreSettled() throws Exception {
+    long at = held("x").times().max().orElseThrow();
+    remark("a", held("x"), held("x"));
+
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).containsExactly(at + " " + at + " 2");
+    assertThat(gaps(Table.FLOWS, new Period(at * 1000 + 1000, Long.MAX_VALUE))).isEmpty();
+    assertThat(gaps(Table.BLOCKLIST, Period.ALWAYS)).isEmpty();
+    try (Snapshot before = store.pin()) {
+      remark("a", Settlement.store(TWO_HEADERS, "x"));
+      assertThat(before.covered(() -> Map.of(Table.FLOWS, Period.ALWAYS)).getGapsList())
+          .singleElement()
+          .matches(gap -> gap.getRecords() == 2 && gap.getCause().equals("held"));
+    }
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).isEmpty();
+  }
+
+  @Test
+  void aRecordOfTheRepeatedHourIsAGapOfBothItsTimes() throws Exception {
+    long later = held("").times().max().orElseThrow() * 1000 + Period.HOUR_MICROS;
+    remark("a", new HeldRecord(HoldCause.REPEATED_HOUR, "", "line", held("").rows()));
+    assertThat(gaps(Table.FLOWS, new Period(later, later + 1))).hasSize(1);
+  }
+
+  @Test
+  void aHeldNetworkIsAGapOfTheBlocklistAlone() throws Exception {
+    HeldRecord network =
+        new HeldRecord(POSSIBLY_CUT, "", "", ImmutableList.copyOf(blocklist("ffff::1/128").rows()));
+    store.append(blocklist("ff00::/8").withRemarks(List.of(network)));
+    assertThat(gaps(Table.BLOCKLIST, Period.ALWAYS)).hasSize(1);
+    assertThat(gaps(Table.FLOWS, Period.ALWAYS)).isEmpty();
+  }
+
   private List<String> gaps(Table table, Period window) throws Exception {
     try (Snapshot snapshot = store.pin()) {
       return snapshot.covered(() -> Map.of(table, window)).getGapsList().stream()

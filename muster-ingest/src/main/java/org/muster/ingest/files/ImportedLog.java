@@ -1,6 +1,7 @@
 package org.muster.ingest.files;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.FileRecord;
@@ -8,6 +9,8 @@ import org.muster.ingest.progress.ImportedRecords;
 import org.muster.ingest.progress.RecordBatch;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.SentRecord;
+import org.muster.store.Gap;
+import org.muster.store.Remarks;
 
 /** The records of one file on their way to a site, which tells which of them it has already. */
 final class ImportedLog extends RecordDraft {
@@ -62,6 +65,20 @@ final class ImportedLog extends RecordDraft {
     if (batch.getRecordsCount() > 0) {
       batch.setEnds(true);
       send();
+    }
+  }
+
+  /** Call it once the log is finished. Its file was last written at that time. */
+  void sendGaps(long writtenMillis) throws IOException {
+    List<Gap> gaps = takeGaps(writtenMillis);
+    if (!gaps.isEmpty()) {
+      site.send(
+          batch
+              .clone()
+              .setLog(UUID.randomUUID().getLeastSignificantBits())
+              .setOfFormerLog(false)
+              .setGaps(Remarks.encode(gaps))
+              .build());
     }
   }
 

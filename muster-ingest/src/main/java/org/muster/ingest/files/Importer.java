@@ -221,6 +221,10 @@ public final class Importer implements RecordSink {
     supplements.finish(cut && rowsOfText > 0);
     lateRecords.finish(false);
     totals.flush();
+    // A file that gives no row has not been imported, as its operator is told.
+    if (format != LogFormat.BLOCKLIST && (rowsRead > rowsBefore || hasGaps)) {
+      log.sendGaps(Files.getLastModifiedTime(path).toMillis());
+    }
     differing.finishFile();
   }
 
@@ -230,6 +234,7 @@ public final class Importer implements RecordSink {
     lateRecords = log;
     reader.finish();
     log.finish(false);
+    log.sendGaps(0);
     if (replacement != null) {
       differing.finishFile();
       count(site.replace(replacement.finish(batchesToReplace())));
@@ -302,6 +307,12 @@ public final class Importer implements RecordSink {
     rowsRead += remark instanceof HeldRecord ? 1 : 0;
     hasGaps |= remark instanceof Gap;
     present().remark(remark);
+  }
+
+  @Override
+  public void missing(Gap gap) {
+    hasGaps = true;
+    log.missing(gap);
   }
 
   @Override

@@ -41,6 +41,7 @@ public final class LogFiles {
   private final LogFormat format;
   private final RecordSink sink;
   private final NetflowDecoder netflow;
+  private SflowDecoder sflow;
   private String name = "";
 
   /** The address of the router whose raw messages the files hold; empty if it is not known. */
@@ -58,6 +59,7 @@ public final class LogFiles {
     this.format = format;
     this.sink = sink;
     netflow = new NetflowDecoder(sink);
+    sflow = new SflowDecoder(sink);
   }
 
   /** Reads the stream to its end. The file's name is used to say where a problem is. */
@@ -67,7 +69,12 @@ public final class LogFiles {
     table = null;
     try (InputStream in = new BufferedInputStream(Compression.undo(raw))) {
       switch (format) {
-        case NETFLOW, SFLOW -> readDatagrams(in, options);
+        case NETFLOW, SFLOW -> {
+          readDatagrams(in, options);
+          netflow.endFile();
+          sflow.reportGaps(Long.MAX_VALUE);
+          sflow = new SflowDecoder(sink);
+        }
         case CSV -> readCsv(in, options);
         case PARQUET -> readParquet(in, options);
         case AWS_VPC ->
@@ -164,7 +171,7 @@ public final class LogFiles {
                   .decode(
                       datagrams.slice().limit(Math.min(datagrams.remaining(), SFLOW_HEADER_BYTES)))
                   .toString());
-      new SflowDecoder(sink).decode(place, datagrams, arrivalMillis);
+      sflow.decode(place, datagrams, arrivalMillis);
     } else {
       netflow.decode(sender, port, place, datagrams, filesRead);
     }

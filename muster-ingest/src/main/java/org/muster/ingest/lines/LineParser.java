@@ -29,10 +29,10 @@ public abstract class LineParser {
   private static final Pattern REPEATS =
       Pattern.compile("message repeated (\\d{1,9}) times: \\[ ?");
 
-  private static final Pattern BARE_REPEATS = Pattern.compile("last message repeated \\d");
+  private static final Pattern BARE_REPEATS = Pattern.compile("last message repeated (\\d{1,9})");
 
   /** One line gives no more rows than this, so that a sender cannot fill the site with a few. */
-  private static final int MOST_REPEATS = 1_000;
+  private static final int MOST_REPEATS = 100_000;
 
   private final Relays relays = new Relays();
   private volatile boolean lastWasAMessage;
@@ -130,9 +130,12 @@ public abstract class LineParser {
 
   /** Parses a line that lacks the mark of a firewall's message. */
   private void readOther(String line, ParsedRecord parsed) {
-    if (lastWasAMessage && BARE_REPEATS.matcher(line).find()) {
+    Matcher repeats = BARE_REPEATS.matcher(line);
+    if (lastWasAMessage && repeats.find()) {
       throw new MalformedException(
-          DropReason.AMBIGUOUS, "repeats without their text; have the daemon write each message");
+          DropReason.AMBIGUOUS,
+          "repeats without their text; have the daemon write each message",
+          Long.parseLong(repeats.group(1)));
     }
     lastWasAMessage = false;
     parse(line, parsed);
@@ -157,12 +160,15 @@ public abstract class LineParser {
     if (message > 0) {
       bare.replace(data.start(1), message, "-");
     }
-    for (int i = 0; i < Math.min(times, MOST_REPEATS); i++) {
+    if (times > 0) {
+      parsed.repeat(Math.min(times, MOST_REPEATS));
       parse(bare.toString(), parsed);
     }
     if (times > MOST_REPEATS) {
       throw new MalformedException(
-          DropReason.TOO_LONG, "of " + times + " repeats, " + MOST_REPEATS + " were stored");
+          DropReason.TOO_LONG,
+          "of " + times + " repeats, " + MOST_REPEATS + " were stored",
+          times - MOST_REPEATS);
     }
   }
 

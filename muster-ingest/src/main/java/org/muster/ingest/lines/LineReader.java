@@ -112,6 +112,13 @@ public final class LineReader {
     return line.size() > 0 ? CharMatcher.is('\uFFFD').trimTrailingFrom(take()) : null;
   }
 
+  /** Like {@link #rest}, for a log that may yet go on with that line. */
+  public @Nullable String restSoFar() {
+    return line.size() > 0
+        ? CharMatcher.anyOf("\uFFFD\r").trimTrailingFrom(line.toString(UTF_8))
+        : null;
+  }
+
   /** The bytes of all the lines that have been returned. */
   public long offset() {
     return offset;

@@ -1,6 +1,9 @@
 package org.muster.ingest.lines;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,6 +24,7 @@ final class ParsedRecord {
   private @Nullable Row supplement;
   private @Nullable HoldCause doubt;
   private String subject = "";
+  private int times = 1;
 
   private ParsedRecord(Supplier<String> text, RecordSink sink) {
     this.text = text;
@@ -63,8 +67,15 @@ final class ParsedRecord {
     supplement = row;
   }
 
+  /** Says that the record stands for so many equal ones. */
+  void repeat(int count) {
+    times = count;
+  }
+
   void skipped() {
-    sink.skipped();
+    for (int i = 0; i < times; i++) {
+      sink.skipped();
+    }
   }
 
   void remark(Remark remark) {
@@ -92,15 +103,18 @@ final class ParsedRecord {
 
   private void passOn() {
     if (doubt == null) {
-      rows.forEach(sink::row);
-      if (supplement != null) {
-        sink.supplement(supplement);
+      for (int i = 0; i < times; i++) {
+        rows.forEach(sink::row);
+        if (supplement != null) {
+          sink.supplement(supplement);
+        }
       }
     } else if (hasRows()) {
       if (supplement != null) {
         rows.add(supplement);
       }
-      sink.remark(new HeldRecord(doubt, subject, text.get(), rows));
+      List<Row> all = ImmutableList.copyOf(Iterables.concat(Collections.nCopies(times, rows)));
+      sink.remark(new HeldRecord(doubt, subject, text.get(), all));
     }
   }
 }

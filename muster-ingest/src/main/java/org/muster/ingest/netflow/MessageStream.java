@@ -120,6 +120,10 @@ final class MessageStream {
         Math.max(timeMillis, numbers.last().timeMillis() - RunningTotal.LONGEST_PAUSE_MILLIS));
   }
 
+  void endFile() {
+    numbers.endFile();
+  }
+
   void giveUpBefore(long millis) {
     numbers.giveUpBefore(millis);
   }

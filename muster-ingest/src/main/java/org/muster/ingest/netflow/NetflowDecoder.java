@@ -90,23 +90,23 @@ public final class NetflowDecoder {
   /** The numbers that the present input has had so far, if its sender is not known. */
   private final Map<Exporter, FileSpan.Builder> spans = new LinkedHashMap<>();
 
-  /** Makes a decoder of files. They may be any part of what was sent, so they leave no gaps. */
+  /** Makes a decoder of files. */
   public NetflowDecoder(RecordSink sink) {
     this(sink, null);
   }
 
   /**
-   * @param collector if this is given, gaps are reported, and records that lack an option are held
-   *     at once. It hears of each subject whose records should go to {@link #readAgain}
+   * @param collector if this is given, records that lack an option are held at once. It hears of
+   *     each subject whose records should go to {@link #readAgain}
    */
   public NetflowDecoder(RecordSink sink, @Nullable Consumer<String> collector) {
     this.sink = sink;
     this.collector = collector;
     replies = new Replies(collector != null);
-    Consumer<Gap> gaps = collector == null ? _ -> {} : sink::remark;
+
     numbering =
         new Numbering(
-            collector == null ? _ -> {} : sink::lost,
+            sink::lost,
             sender ->
                 settled.addAll(
                     List.of(
@@ -114,7 +114,7 @@ public final class NetflowDecoder {
     dataSets =
         new DataSets(
             new ExporterOptions(announcements, numbering, templates, settled::add), replies);
-    waiting = new WaitingSets(sink, gaps);
+    waiting = new WaitingSets(sink);
   }
 
   /**
@@ -158,6 +158,11 @@ public final class NetflowDecoder {
   /** Reports the messages that were missed before this time, and have not come since. */
   public void reportGaps(long beforeMillis) {
     numbering.giveUpBefore(beforeMillis);
+  }
+
+  /** Reports the messages that are missing within the file that has just been decoded. */
+  public void endFile() {
+    numbering.endFile();
   }
 
   /** Gives up all that is awaited, since no more input will come. */

@@ -84,6 +84,10 @@ final class Numbering {
     streams.asMap().values().forEach(stream -> stream.giveUpBefore(millis));
   }
 
+  void endFile() {
+    streams.asMap().values().forEach(MessageStream::endFile);
+  }
+
   long changes() {
     return changes;
   }

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -25,11 +24,10 @@ final class WaitingSets {
   private final LinkedListMultimap<ExporterTemplates.Key, Waiting> sets =
       LinkedListMultimap.create();
   private final RecordSink sink;
-  private final Consumer<Gap> gaps;
+
   private long bytes;
 
-  WaitingSets(RecordSink sink, Consumer<Gap> gaps) {
-    this.gaps = gaps;
+  WaitingSets(RecordSink sink) {
     this.sink = sink;
   }
 
@@ -55,7 +53,7 @@ final class WaitingSets {
       }
       oldestFirst.remove();
       bytes -= weight(waiting);
-      gaps.accept(gapOf(waiting));
+      sink.missing(gapOf(waiting));
       sink.malformed(
           waiting.place(),
           new MalformedException(

@@ -6,7 +6,6 @@ import com.google.common.collect.TreeRangeMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.muster.core.plan.Table;
 import org.muster.ingest.SequenceLoss;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
@@ -48,6 +47,7 @@ public final class SequenceGaps {
   private Message last;
   private long lastFirst;
   private long oldestRowMillis;
+  private boolean isInterrupted;
 
   /**
    * @param numbersRecords the numbers count records, and not messages
@@ -98,7 +98,7 @@ public final class SequenceGaps {
       }
       return;
     }
-    if (last.count() >= 0 && step > last.count()) {
+    if (!isInterrupted && last.count() >= 0 && step > last.count()) {
       holes.put(
           Range.closedOpen(lastFirst + last.count(), first),
           new Hole(oldestRowMillis, message.timeMillis(), nowMillis));
@@ -108,6 +108,7 @@ public final class SequenceGaps {
     }
     // A message without records shares its number with the next, which may have overtaken it.
     if (step > 0 || message.count() != 0) {
+      isInterrupted = false;
       last = message;
       lastFirst = first;
       oldestRowMillis = message.timeMillis();
@@ -122,6 +123,12 @@ public final class SequenceGaps {
     oldestRowMillis = Math.min(oldestRowMillis, timeMillis);
   }
 
+  /** Reports all that is missing. What lies between this file and the next may be in a third. */
+  public void endFile() {
+    giveUpBefore(Long.MAX_VALUE);
+    isInterrupted = true;
+  }
+
   /** Reports the numbers that were passed over before this time, and are still missing. */
   public void giveUpBefore(long millis) {
     for (Iterator<Map.Entry<Range<Long>, Hole>> each = holes.asMapOfRanges().entrySet().iterator();
@@ -132,7 +139,7 @@ public final class SequenceGaps {
         long count = missing.getKey().upperEndpoint() - missing.getKey().lowerEndpoint();
         Gap gap =
             new Gap(
-                Table.FLOWS,
+                null,
                 hole.fromMillis(),
                 hole.toMillis(),
                 GapCause.SEQUENCE_GAP,

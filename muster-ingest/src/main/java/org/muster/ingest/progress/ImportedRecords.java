@@ -2,6 +2,9 @@ package org.muster.ingest.progress;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Booleans;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -12,6 +15,7 @@ import java.util.regex.Pattern;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.totals.TotalsBatch;
+import org.muster.store.Gap;
 import org.muster.store.Origin;
 import org.muster.store.RemarkMessages.EncodedRows;
 import org.muster.store.Remarks;
@@ -20,7 +24,12 @@ import org.muster.store.TimeSettings;
 
 /** A {@link RecordBatch} that a client has sent, once it has been checked. */
 public record ImportedRecords(
-    Offer offer, TotalsBatch totals, boolean isDryRun, boolean replaces, boolean hasFormerLog) {
+    Offer offer,
+    TotalsBatch totals,
+    List<Gap> gaps,
+    boolean isDryRun,
+    boolean replaces,
+    boolean hasFormerLog) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final int LONGEST_NAME = 4_096;
 
@@ -40,8 +49,11 @@ public record ImportedRecords(
   /** Throws an {@link IllegalArgumentException} unless an import could have sent the batch. */
   public static ImportedRecords of(RecordBatch batch) throws InvalidProtocolBufferException {
     TotalsBatch totals = TotalsBatch.parse(batch.getTotals());
+    List<Gap> gaps =
+        ImmutableList.copyOf(Iterables.filter(Remarks.decode(batch.getGaps()), Gap.class));
     checkArgument(
-        (batch.getRecordsCount() > 0) == totals.isEmpty(), "it needs either records or totals");
+        Booleans.countTrue(batch.getRecordsCount() > 0, !totals.isEmpty(), !gaps.isEmpty()) == 1,
+        "it needs either records, totals or gaps");
     checkArgument(ID.matcher(batch.getKind()).matches(), "its kind is malformed");
     List<FileRecord> records = new ArrayList<>();
     long next = 0;
@@ -77,6 +89,7 @@ public record ImportedRecords(
             records,
             batch.getEnds()),
         totals,
+        gaps,
         batch.getDryRun(),
         batch.getReplaces(),
         batch.getHasFormerLog());
@@ -105,7 +118,7 @@ public record ImportedRecords(
    */
   ImportedRecords inPlaceOfOldRows(boolean mayHaveOtherTimes) {
     return new ImportedRecords(
-        offer.asNewSinceUpgrade(mayHaveOtherTimes), totals, false, true, hasFormerLog);
+        offer.asNewSinceUpgrade(mayHaveOtherTimes), totals, gaps, false, true, hasFormerLog);
   }
 
   /** How much earlier a wrong zone may have dated these records before the upgrade. */

@@ -4,14 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.Remark;
 
 /**
  * Gathers what a parser says about one record at a time, and numbers the records. A malformed one
  * takes a number too, so that mending it, or an option that makes it readable, moves no other.
+ *
+ * <p>Malformed records make a gap between their neighbours' times. It goes with the next record, so
+ * it is stored just once, as that is.
  */
 public class RecordDraft implements RecordSink {
   private final List<Row> rows = new ArrayList<>();
@@ -19,6 +25,16 @@ public class RecordDraft implements RecordSink {
   private @Nullable String text;
   private boolean malformed;
   private long number;
+  private final List<Gap> missing = new ArrayList<>();
+
+  /** Malformed records since the last good one. */
+  private long unread;
+
+  /** When the latest record so far was written; 0 if that is not known. */
+  private long writtenMillis;
+
+  /** The most by which a record's time has preceded that, as in a file that is out of order. */
+  private long lagMillis;
 
   @Override
   public void begin(Supplier<String> record) {
@@ -46,6 +62,43 @@ public class RecordDraft implements RecordSink {
   @Override
   public void malformed(String place, MalformedException problem) {
     malformed = text != null;
+    unread += problem.missingRecords();
+  }
+
+  @Override
+  public void missing(Gap gap) {
+    missing.add(gap.reachingBack(Gap.LONGEST_LAG.toMillis()));
+  }
+
+  /** Says when the record before the first was written. */
+  public final void comesAfter(long millis) {
+    writtenMillis = millis;
+  }
+
+  /**
+   * Removes the gaps that no record has taken along.
+   *
+   * @param untilMillis all input so far had been written by then
+   */
+  public final List<Gap> takeGaps(long untilMillis) {
+    if (unread > 0) {
+      missing.add(
+          new Gap(
+                  null,
+                  writtenMillis,
+                  Math.max(writtenMillis, untilMillis),
+                  GapCause.MALFORMED,
+                  unread)
+              .reachingBack(lagMillis + Gap.LONGEST_LAG.toMillis()));
+    }
+    List<Gap> taken = List.copyOf(missing);
+    missing.clear();
+    unread = 0;
+    return taken;
+  }
+
+  public final long nextNumber() {
+    return number;
   }
 
   /** Sets the number of the next record. */
@@ -65,6 +118,7 @@ public class RecordDraft implements RecordSink {
               cut,
               List.copyOf(rows),
               List.copyOf(remarks));
+      record = withGapsBefore(record);
     }
     number += record != null || malformed ? 1 : 0;
     rows.clear();
@@ -72,5 +126,19 @@ public class RecordDraft implements RecordSink {
     text = null;
     malformed = false;
     return record;
+  }
+
+  private FileRecord withGapsBefore(FileRecord record) {
+    if (record.possibleRows().isEmpty() || record.table() == Table.BLOCKLIST) {
+      return record;
+    }
+    long written = Math.max(writtenMillis, record.writtenSeconds() * 1_000 + 999);
+    lagMillis = Math.max(lagMillis, written - record.timeMillis());
+    boolean hasGaps = remarks.addAll(takeGaps(written));
+    writtenMillis = written;
+    return hasGaps
+        ? new FileRecord(
+            record.number(), record.text(), record.cut(), record.rows(), List.copyOf(remarks))
+        : record;
   }
 }

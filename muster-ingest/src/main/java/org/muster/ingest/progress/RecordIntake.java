@@ -78,7 +78,9 @@ public final class RecordIntake {
   void admit(ImportedRecords request, Transaction transaction, Admitted.Builder outcome)
       throws SQLException, StoreException {
     long unknown = request.replaces() ? transaction.heldAs(HoldCause.BEFORE_UPGRADE) : 0;
-    if (request.totals().isEmpty()) {
+    if (!request.gaps().isEmpty()) {
+      transaction.appendNewGaps(request.gaps(), request.offer().origin());
+    } else if (request.totals().isEmpty()) {
       admit(request.offer(), request.formerError(), List.of(), transaction, outcome);
     } else {
       request

@@ -56,9 +56,8 @@ public final class SflowDecoder {
           .<Agent, SequenceGaps>build()
           .asMap();
 
-  /** Makes a decoder of files. They may be any part of what was sent, so they leave no gaps. */
   public SflowDecoder(RecordSink sink) {
-    this(sink, _ -> {});
+    this(sink, sink::lost);
   }
 
   public SflowDecoder(RecordSink sink, Consumer<SequenceLoss> gaps) {

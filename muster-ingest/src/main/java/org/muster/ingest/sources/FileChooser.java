@@ -19,6 +19,7 @@ import org.muster.store.SiteStore;
  * it begins as that did, and has its last stored line at the same offset. Any other is read from
  * its start, which does no harm, since the site knows the records that it has.
  *
+ * @param isOfPattern its name may go for good, which is no trouble
  * @param losses hears why lines may have been missed
  */
 record FileChooser(
@@ -27,6 +28,8 @@ record FileChooser(
     FileHistory history,
     Opener opener,
     SiteStore store,
+    OtherSources others,
+    boolean isOfPattern,
     Consumer<Loss> losses) {
 
   /** A reason why lines may be missing. */
@@ -48,7 +51,14 @@ record FileChooser(
   /** Returns a chooser whose parsers know the last record's time, for the hour that comes twice. */
   FileChooser afterTheLatest() throws IOException {
     return new FileChooser(
-        live, rotations, history, opener.after(latest().getNewestMillis()), store, losses);
+        live,
+        rotations,
+        history,
+        opener.after(latest().getNewestMillis()),
+        store,
+        others,
+        isOfPattern,
+        losses);
   }
 
   /** Empty if there is nothing to read yet. */
@@ -62,10 +72,14 @@ record FileChooser(
     }
     Fingerprint watched = history.position().getWithoutRows();
     if (watched.getLength() > 0
-        && liveStart.filter(now -> !now.bytes().isEmpty() && !now.matches(watched)).isPresent()) {
+        && liveStart
+            .map(now -> !now.bytes().isEmpty() && !now.matches(watched))
+            .orElse(isOfPattern)) {
       List<Path> copies = copiesOf(watched);
       if (copies.isEmpty()) {
-        losses.accept(Loss.GONE);
+        if (!others.haveTakenOver(watched, FileProgress.getDefaultInstance(), opener)) {
+          losses.accept(Loss.GONE);
+        }
         history.leave(false);
       } else if (Rotations.startingWith(watched, rotations.list()).isEmpty()) {
         return Optional.of(open(copies.getFirst(), FileStart.of(copies.getFirst())));
@@ -79,6 +93,9 @@ record FileChooser(
           && !isSuperseded(file, rotated)) {
         return Optional.of(open(file.path(), file.start()));
       }
+    }
+    if (isOfPattern && liveStart.isEmpty()) {
+      return Optional.empty();
     }
     FileStart start = liveStart.orElseThrow(this::noFile);
     return start.bytes().isEmpty() ? Optional.empty() : Optional.of(open(live, start));
@@ -123,9 +140,14 @@ record FileChooser(
         return found;
       }
     }
+    if (candidates.isEmpty() && others.haveTakenOver(wanted, last.progress(), opener)) {
+      history.leave(true);
+      return Optional.empty();
+    }
     if (candidates.isEmpty()) {
       // The file may yet come back, with its folder or as the copy that is being written.
       if (!history.hasUnreadRotation(rotations.list(), wanted)
+          && (liveStart.isPresent() || !isOfPattern)
           && !hasContent(liveStart.orElseThrow(this::noFile))) {
         return Optional.empty();
       }
@@ -154,6 +176,12 @@ record FileChooser(
     for (NamedFile named : history.logsOf(start)) {
       logs.add(load(named.getLog()));
     }
+    boolean beginsAnew = logs.isEmpty();
+    if (isOfPattern) {
+      for (NamedFile named : others.formerLogsOf(file, start)) {
+        logs.add(load(named.getLog()));
+      }
+    }
     logs.sort(Comparator.comparingLong(log -> -log.progress().getRecords()));
     for (Resumable log : logs) {
       Optional<FollowedFile> resumed = resume(file, start.fingerprint(), log);
@@ -174,7 +202,7 @@ record FileChooser(
     }
 
     List<NamedFile> named = history.position().getNamedList();
-    boolean followsOn = logs.isEmpty() && !named.isEmpty() && !named.getLast().getReplaced();
+    boolean followsOn = beginsAnew && !named.isEmpty() && !named.getLast().getReplaced();
     return FollowedFile.fromStart(
         opener, file, start.fingerprint(), followsOn && latest().getNewSinceUpgrade());
   }
@@ -182,6 +210,9 @@ record FileChooser(
   private Optional<FollowedFile> resume(Path file, Fingerprint start, Resumable log)
       throws IOException {
     FileProgress progress = log.progress();
+    if (!progress.hasLast() && progress.getCutRecord() != 0) {
+      return Optional.of(new FollowedFile(opener.open(file, start), log.log(), progress));
+    }
     return !progress.hasLast() || (!progress.getBeyondRetries() && hasOlderTwin(file, progress))
         ? Optional.empty()
         : FollowedFile.resume(opener, file, start, log.log(), progress);
@@ -255,7 +286,7 @@ record FileChooser(
     }
     if (copies.isEmpty()) {
       copies = Rotations.startingWith(wanted, rotations.strays());
-      if (copies.stream().anyMatch(rotations::hasSuccessors)) {
+      if (copies.stream().anyMatch(stray -> rotations.hasSuccessors(stray, opener))) {
         losses.accept(Loss.STRAYED);
       }
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -23,6 +24,7 @@ import org.muster.ingest.progress.Admitted;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.Offer;
+import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.RecordIntake;
 import org.muster.ingest.sources.FileChooser.Loss;
 import org.muster.ingest.sources.Rotations.Rotated;
@@ -44,13 +46,19 @@ import org.muster.store.TimeSettings;
 final class FileFollower implements Closeable {
   private static final Duration LOSS_IS_REPORTED_FOR = Duration.ofDays(7);
 
+  /** Writers that buffer pause in the middle of lines, so a last line waits so many quiet times. */
+  private static final int QUIET_TIMES_OF_A_LAST_LINE = 5;
+
+  /** A file that is renamed out of its pattern is read on until it has rested for so many. */
+  private static final int QUIET_TIMES_OF_A_STRAY = 1_800;
+
   private final Path live;
   private final SiteStore store;
   private final SourceStatus status;
   private final Duration quietTime;
   private final Rotations rotations;
   private final Positions positions;
-  private final OtherSources sources;
+  private OtherSources sources;
   private final RecordIntake intake;
   private final LogReading.Opener opener;
   private String device = "";
@@ -61,6 +69,13 @@ final class FileFollower implements Closeable {
   private @Nullable Position committed;
 
   private Set<Long> otherSources = Set.of();
+  private int othersHash;
+  private boolean isOfPattern;
+  private boolean mayBeGone;
+
+  /** That of a last line without its newline, which cannot be stored as it is. */
+  private volatile List<Gap> gapOfLastLine = List.of();
+
   private boolean mayRepeat;
   private long busyAtNanos;
 
@@ -83,7 +98,7 @@ final class FileFollower implements Closeable {
     this.quietTime = quietTime;
     opener = new LogReading.Opener(format, String.valueOf(live.getFileName()), options);
     rotations = new Rotations(live, followed);
-    sources = new OtherSources(live, format, followed, store::positions);
+    sources = new OtherSources(live, format, followed, _ -> false, store::positions);
     positions = new Positions(live, format, rotations, store, Origin.source(status.name()));
     intake = new RecordIntake(store);
   }
@@ -91,6 +106,110 @@ final class FileFollower implements Closeable {
   /** Names the device that writes the log, so that no other's records are taken for copies. */
   synchronized void nameDevice(String name) {
     device = name;
+  }
+
+  /** Makes this one of the logs of a pattern, which has been followed since that time. */
+  synchronized void joinPattern(Predicate<Path> fits, long sinceMillis) {
+    isOfPattern = true;
+    sources = new OtherSources(live, opener.format(), sources.followed(), fits, store::positions);
+    positions.awaitedByPatternSince(sinceMillis);
+    rotations.leaveToPattern(fits);
+  }
+
+  /** Says whether the file was read to its end just before it went, so that its loss is none. */
+  synchronized void mayBeGone(boolean wasFinished) {
+    mayBeGone = wasFinished;
+  }
+
+  synchronized boolean hasOpenFile() {
+    return current != null;
+  }
+
+  /** Returns whether it reads an earlier file than the live one. */
+  synchronized boolean isBehind() throws IOException {
+    return current != null && !current.log().isStillAt(live);
+  }
+
+  /** Returns whether the file ends in lines that other options might make readable. */
+  synchronized boolean endsMalformed() {
+    return history.position().hasMalformedFile() || !gapOfLastLine.isEmpty();
+  }
+
+  /** Returns at once. */
+  List<Gap> unstoredGaps() {
+    return gapOfLastLine;
+  }
+
+  /**
+   * Stores the last line of a quiet file though it lacks its newline, as an import does. Its rows
+   * are replaced if it grows. Call it once {@link #step} has reached the end.
+   *
+   * @return false if there is such a line, and it must wait
+   */
+  synchronized boolean takeLastLine() throws IOException {
+    FollowedFile file = current;
+    String rest = file == null ? null : file.log().restSoFar();
+    if (file == null || rest == null) {
+      gapOfLastLine = List.of();
+      return true;
+    }
+    long idleMillis = Math.abs(System.currentTimeMillis() - file.log().writtenMillis());
+    if (idleMillis < quietTime.toMillis() * QUIET_TIMES_OF_A_LAST_LINE) {
+      gapOfLastLine = List.of();
+      return false;
+    }
+    if (!file.isNewLastLine(rest)) {
+      return true;
+    }
+    RecordDraft draft = file.peekAt(rest);
+    FileRecord record = draft.end(true);
+    gapOfLastLine = draft.takeGaps(file.log().writtenMillis());
+    if (record != null && !file.wasStoredCut(record)) {
+      try {
+        file.noteCut(record);
+        store(file, List.of(record), false);
+      } catch (StaleBookmarkException followedTwice) {
+        close();
+        return false;
+      } catch (IOException | RuntimeException e) {
+        close();
+        throw e;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the files that are named like rotations, and have been written to since a time, though
+   * this log has not been rotated into them. Call it once {@link #step} has reached the end.
+   */
+  synchronized List<Path> logsAmongRotations(long sinceMillis) throws IOException {
+    OpenLog open = current == null ? null : current.log();
+    boolean isBehind = isBehind();
+    List<Path> logs = new ArrayList<>();
+    List<Rotated> rotated = rotations.list();
+    for (Rotated file : rotated) {
+      // The live file would wait for ever behind one that is never left alone.
+      boolean isDue =
+          !isBehind
+              || (open != null
+                  && open.path().equals(file.path())
+                  && file.modifiedMillis() > open.modifiedMillis()
+                  && hasLiveLines());
+      if (isDue
+          && file.modifiedMillis() > sinceMillis
+          && !file.start().bytes().isEmpty()
+          && !history.isFinished(file)
+          && !rotations.isCopyOfLive(file)
+          && !rotations.isSuperseded(file, rotated)) {
+        try (OpenLog other = new OpenLog(file.path(), 0)) {
+          if (!other.isCompressed()) {
+            logs.add(file.path());
+          }
+        }
+      }
+    }
+    return isBehind == isBehind() ? logs : List.of();
   }
 
   /** Stores one batch at most. Returns true if there may be more to read at once. */
@@ -134,15 +253,20 @@ final class FileFollower implements Closeable {
 
   private void open() throws IOException {
     Set<Loss> losses = EnumSet.noneOf(Loss.class);
-    FileChooser chooser = new FileChooser(live, rotations, history, opener, store, losses::add);
+    FileChooser chooser =
+        new FileChooser(live, rotations, history, opener, store, sources, isOfPattern, losses::add);
     current = chooser.afterTheLatest().next().orElse(null);
     if (current != null) {
       current.log().check();
-      otherSources = sources.apartFrom(current.log());
+    }
+    othersHash = 0;
+    if (mayBeGone) {
+      losses.remove(Loss.GONE);
     }
     for (Loss loss : losses) {
       commitLoss(loss, chooser.latest());
     }
+    commitDamage(chooser);
     commitHistory();
     mayRepeat = true;
     busyAtNanos = System.nanoTime();
@@ -157,7 +281,7 @@ final class FileFollower implements Closeable {
     }
     boolean ending = !isLive && isLeftBehind(log);
     long offset = log.offset();
-    FollowedFile.Batch batch = file.read(ending, status);
+    FollowedFile.Batch batch = file.read(ending, history.malformedOffsetIn(log.start()), status);
     if (log.wasRewritten() || (isLive && log.isShorterThanRead())) {
       close();
       return true;
@@ -172,6 +296,11 @@ final class FileFollower implements Closeable {
     } else if (isLive && !file.progress().hasLast() && !history.position().hasFile()) {
       history.watch(log.start().fingerprint());
     }
+    List<Gap> gaps = file.takeGaps();
+    if (!gaps.isEmpty()) {
+      history.noteMalformed(log);
+      commitWith(gaps);
+    }
     if (finished) {
       finish(file);
     }
@@ -185,7 +314,13 @@ final class FileFollower implements Closeable {
   private void store(FollowedFile file, List<FileRecord> records, boolean finished)
       throws IOException {
     String name = file.known().name();
+    int followedNow = List.copyOf(sources.followed()).hashCode();
+    if (followedNow != othersHash) {
+      otherSources = sources.apartFrom(file.log());
+      othersHash = followedNow;
+    }
     history.enter(name, file.log());
+    history.passMalformed(file.log().start(), file.progress().getLast().getOffset());
     List<Bookmark> bookmarks = new ArrayList<>();
     if (!Objects.equals(history.position(), committed)) {
       bookmarks.add(positions.bookmark(history.position()));
@@ -233,15 +368,16 @@ final class FileFollower implements Closeable {
     Fingerprint own = log.start().fingerprint();
     List<Rotated> rotated = rotations.list();
     List<Rotated> copies = Rotations.startingWith(own, rotated);
-    if (copies.isEmpty()) {
+    boolean isTakenOver = copies.isEmpty() && sources.haveTakenOver(own, file.progress(), opener);
+    if (copies.isEmpty() && !isTakenOver) {
       copies = Rotations.startingWith(own, rotations.strays());
-      if (copies.stream().anyMatch(rotations::hasSuccessors)) {
+      if (copies.stream().anyMatch(stray -> rotations.hasSuccessors(stray, opener))) {
         commitLoss(Loss.STRAYED, file.progress());
       } else if (copies.isEmpty() && history.hasUnreadRotation(rotated, own)) {
         commitLoss(Loss.OVERTAKEN, file.progress());
       }
     }
-    history.leave(!copies.isEmpty());
+    history.leave(isTakenOver || !copies.isEmpty());
     // The peer may stop before it has stored a line of the live file, which must then be looked
     // for.
     next.ifPresent(start -> history.watch(start.fingerprint()));
@@ -269,8 +405,22 @@ final class FileFollower implements Closeable {
     boolean quiet = System.nanoTime() - busyAtNanos >= quietTime.toNanos();
     long idleMillis = System.currentTimeMillis() - log.modifiedMillis();
     boolean old = !log.path().equals(live) && idleMillis > quietTime.toMillis();
-    return (quiet || old)
-        && ((Files.exists(live) && Files.size(live) > 0) || hasLaterRotation(log));
+    return (quiet || old) && (hasLiveLines() || hasLaterRotation(log) || hasEnded(log));
+  }
+
+  private boolean hasLiveLines() throws IOException {
+    return Files.exists(live) && Files.size(live) > 0;
+  }
+
+  /** One of a pattern's names may never get another file. */
+  private boolean hasEnded(OpenLog log) throws IOException {
+    Fingerprint own = log.start().fingerprint();
+    return isOfPattern
+        && Files.notExists(live)
+        && (log.isCompressed()
+            || System.nanoTime() - busyAtNanos >= quietTime.toNanos() * QUIET_TIMES_OF_A_STRAY
+            || !Rotations.startingWith(own, rotations.list()).isEmpty()
+            || Rotations.startingWith(own, rotations.strays()).isEmpty());
   }
 
   /** Files that begin alike, as after a hole of zeros, are told apart by their times. */
@@ -289,8 +439,7 @@ final class FileFollower implements Closeable {
 
   private void commitHistory() throws IOException {
     if (!Objects.equals(history.position(), committed)) {
-      positions.commit(positions.bookmark(history.position()), List.of());
-      committed = history.position();
+      commitWith(List.of());
     }
   }
 
@@ -300,20 +449,41 @@ final class FileFollower implements Closeable {
   private void commitLoss(Loss loss, FileProgress before) throws IOException {
     history.noteLoss(loss.text);
     long now = opener.options().clock().millis();
-    Gap gap =
-        new Gap(
-            null,
-            before.hasLast() ? Math.min(before.getNewestMillis(), now) : now,
-            now,
-            GapCause.MISSED_FILE,
-            null);
-    positions.commit(positions.bookmark(history.position()), List.of(gap));
-    committed = history.position();
+    commitWith(missedFile(before, now));
     if (loss == Loss.GONE && before.hasLast()) {
       status.malformed(
           live.toString(),
           new MalformedException(DropReason.TRUNCATED, "the file is gone, with any later lines"));
     }
+  }
+
+  /** Makes a gap of the rotated files that cannot be read. */
+  private void commitDamage(FileChooser chooser) throws IOException {
+    Optional<Path> damaged = rotations.unreadable(history.position().getHorizonMillis());
+    if (damaged.isPresent()) {
+      long written = Files.getLastModifiedTime(damaged.get()).toMillis();
+      if (history.noteDamage(written)) {
+        commitWith(missedFile(chooser.latest(), written));
+      }
+    }
+  }
+
+  /** Nothing is known of when the lines began, unless a record was read before them. */
+  private static List<Gap> missedFile(FileProgress before, long untilMillis) {
+    long from = before.getNewestMillis() <= untilMillis ? before.getNewestMillis() : 0;
+    Gap gap =
+        new Gap(
+            null,
+            from,
+            Math.max(before.getNewestMillis(), untilMillis),
+            GapCause.MISSED_FILE,
+            null);
+    return List.of(gap.reachingBack(Gap.LONGEST_LAG.toMillis()));
+  }
+
+  private void commitWith(List<Gap> gaps) throws IOException {
+    positions.commit(positions.bookmark(history.position()), List.copyOf(gaps));
+    committed = history.position();
   }
 
   /** Says why lines may be missing, if they may. */

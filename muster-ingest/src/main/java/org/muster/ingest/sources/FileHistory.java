@@ -104,6 +104,35 @@ final class FileHistory {
     position = next.addFinished(finished(file)).build();
   }
 
+  /** Notes that the file's malformed lines have a gap, as far as it has been read. */
+  void noteMalformed(OpenLog file) {
+    position =
+        position.toBuilder()
+            .setMalformedFile(file.start().fingerprint())
+            .setMalformedOffset(file.offset())
+            .build();
+  }
+
+  long malformedOffsetIn(FileStart file) {
+    return file.matches(position.getMalformedFile()) ? position.getMalformedOffset() : 0;
+  }
+
+  /** Forgets the malformed lines once a bookmark lies beyond them. */
+  void passMalformed(FileStart file, long offset) {
+    if (position.hasMalformedFile() && offset >= malformedOffsetIn(file)) {
+      position = position.toBuilder().clearMalformedFile().clearMalformedOffset().build();
+    }
+  }
+
+  /** Notes an unreadable rotation of this time, and returns whether it still needs a gap. */
+  boolean noteDamage(long modifiedMillis) {
+    if (modifiedMillis == position.getDamagedMillis()) {
+      return false;
+    }
+    position = position.toBuilder().setDamagedMillis(modifiedMillis).build();
+    return true;
+  }
+
   void noteLoss(String loss) {
     position = position.toBuilder().setLoss(loss).setLossMillis(System.currentTimeMillis()).build();
   }

@@ -9,9 +9,11 @@ import java.util.Optional;
 import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.KnownLog;
+import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.sources.LogReading.Line;
 import org.muster.ingest.sources.LogReading.Opener;
 import org.muster.store.Bookmark;
+import org.muster.store.Gap;
 
 /** One file of a followed log. It gives the records that come after its bookmark. */
 final class FollowedFile implements Closeable {
@@ -28,8 +30,9 @@ final class FollowedFile implements Closeable {
   private final LogReading reading;
   private final FileProgress.Builder progress;
   private KnownLog known;
+  private long peekedUpTo;
 
-  private FollowedFile(LogReading reading, KnownLog known, FileProgress progress) {
+  FollowedFile(LogReading reading, KnownLog known, FileProgress progress) {
     this.reading = reading;
     this.known = known;
     this.progress = progress.toBuilder();
@@ -68,17 +71,18 @@ final class FollowedFile implements Closeable {
 
   /**
    * @param ending nothing more will be written, so the last line need not have its newline
+   * @param gapsFrom the malformed lines before this offset have their gap already
    */
-  Batch read(boolean ending, SourceStatus status) throws IOException {
+  Batch read(boolean ending, long gapsFrom, SourceStatus status) throws IOException {
     reading.reportTo(status);
-    Batch batch = nextBatch(ending);
+    Batch batch = nextBatch(ending, gapsFrom);
     if (batch.records().stream().anyMatch(record -> !record.rows().isEmpty())) {
       status.mapped(status.name(), reading.mappingMatches());
     }
     return batch;
   }
 
-  private Batch nextBatch(boolean ending) throws IOException {
+  private Batch nextBatch(boolean ending, long gapsFrom) throws IOException {
     List<FileRecord> records = new ArrayList<>();
     long limit = log().offset() + BYTES_PER_BATCH;
     int rows = 0;
@@ -90,13 +94,46 @@ final class FollowedFile implements Closeable {
         return new Batch(records, true);
       }
       FileRecord record = line.record();
+      if (line.place().getOffset() < gapsFrom) {
+        var _ = reading.takeGaps(0);
+      }
       if (record != null) {
-        records.add(record);
+        if (!wasStoredCut(record)) {
+          records.add(record);
+        }
         rows += record.rows().size();
         advance(line, record);
       }
     }
     return new Batch(records, false);
+  }
+
+  /** The gap of the malformed lines that have been read since the last record. */
+  List<Gap> takeGaps() throws IOException {
+    return reading.takeGaps(log().writtenMillis());
+  }
+
+  /** A parser learns from each line, so it must not see one again and again. */
+  boolean isNewLastLine(String rest) {
+    return log().offset() + rest.length() > peekedUpTo;
+  }
+
+  /** Parses the last line, which lacks its newline. The bookmark stays before it. */
+  RecordDraft peekAt(String rest) {
+    peekedUpTo = log().offset() + rest.length();
+    return reading.peekAt(rest, progress.getNewestMillis());
+  }
+
+  boolean wasStoredCut(FileRecord record) {
+    return progress.getCutRecord() != 0 && progress.getCutRecord() == nameOf(record);
+  }
+
+  void noteCut(FileRecord record) {
+    progress.setCutRecord(nameOf(record));
+  }
+
+  private static long nameOf(FileRecord record) {
+    return FileRecord.hash(record.text()) + record.number();
   }
 
   /** Returns the bookmark to commit with the records that have been read since the last one. */

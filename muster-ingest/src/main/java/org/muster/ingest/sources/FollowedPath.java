@@ -1,12 +1,9 @@
 package org.muster.ingest.sources;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.Streams;
-import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.nio.file.PathMatcher;
+import java.util.function.Predicate;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 
@@ -29,11 +26,15 @@ public record FollowedPath(Path path, LogFormat format, LineOptions options, Str
     return new FollowedPath(file, format, options, device);
   }
 
-  /** The files whose names fit the pattern now. */
-  List<Path> matches() throws IOException {
+  /** Tells the files that fit the pattern, given their absolute paths. */
+  Predicate<Path> matcher() {
     String glob = String.valueOf(path.getFileName()).replaceAll("[\\[\\]{}\\\\]", "\\\\$0");
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(path.resolveSibling(""), glob)) {
-      return Streams.stream(files).filter(Files::isRegularFile).sorted().toList();
-    }
+    PathMatcher names = path.getFileSystem().getPathMatcher("glob:" + glob);
+    Path folder = folder();
+    return file -> folder.equals(file.getParent()) && names.matches(file.getFileName());
+  }
+
+  Path folder() {
+    return path.toAbsolutePath().resolveSibling(".").normalize();
   }
 }

@@ -15,6 +15,7 @@ import org.muster.ingest.progress.FileProgress;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.Place;
 import org.muster.ingest.progress.RecordDraft;
+import org.muster.store.Gap;
 
 /** One file that is being parsed, line by line, from some place in it. */
 final class LogReading implements Closeable {
@@ -34,7 +35,9 @@ final class LogReading implements Closeable {
         log.close();
         throw new IOException(file + " was rotated while it was being opened");
       }
-      return new LogReading(log, format.newParser(name, options), place);
+      LogReading reading = new LogReading(log, format.newParser(name, options), place);
+      reading.draft.comesAfter(options.lastMillis());
+      return reading;
     }
 
     /** Opens a file after a log's last line. Empty if that is not where it was. */
@@ -168,6 +171,20 @@ final class LogReading implements Closeable {
       parser.acceptUnterminated(text, this::where, draft);
     }
     return new Line(place, text, draft.end(whole == null));
+  }
+
+  /** See {@link RecordDraft#takeGaps}. */
+  List<Gap> takeGaps(long untilMillis) {
+    return draft.takeGaps(untilMillis);
+  }
+
+  /** Parses a last line that lacks its newline, and leaves it to be read again. */
+  RecordDraft peekAt(String rest, long afterMillis) {
+    RecordDraft last = new RecordDraft();
+    last.goOnAt(draft.nextNumber());
+    last.comesAfter(afterMillis);
+    parser.acceptUnterminated(rest, this::where, last);
+    return last;
   }
 
   private @Nullable FileRecord nextRecord() throws IOException {

@@ -100,6 +100,15 @@ final class OpenLog implements Closeable {
     return lines.rest();
   }
 
+  /** The same, but it is left to be read again. */
+  @Nullable String restSoFar() {
+    return lines.restSoFar();
+  }
+
+  boolean isCompressed() {
+    return compressed;
+  }
+
   long offset() {
     return skipped + lines.offset();
   }
@@ -110,11 +119,22 @@ final class OpenLog implements Closeable {
 
   /** Names the file itself. The number of an inode is used again, so its birth goes with it. */
   long inode() {
+    return inodeOf(attributes);
+  }
+
+  static long inodeOf(BasicFileAttributes attributes) {
     return FileRecord.hash(attributes.fileKey() + " " + attributes.creationTime());
   }
 
   long modifiedMillis() {
     return attributes.lastModifiedTime().toMillis();
+  }
+
+  /** Nothing has been written to it since this time. */
+  long writtenMillis() throws IOException {
+    return isStillAt(path)
+        ? Files.getLastModifiedTime(path).toMillis()
+        : System.currentTimeMillis();
   }
 
   boolean isStillAt(Path name) throws IOException {

@@ -29,6 +29,7 @@ final class Positions {
   private @Nullable Position first;
 
   private long awaitedSinceMillis = Long.MAX_VALUE;
+  private boolean isOfPattern;
 
   Positions(Path live, LogFormat format, Rotations rotations, SiteStore store, Origin origin) {
     this.origin = origin;
@@ -38,6 +39,12 @@ final class Positions {
     this.store = store;
   }
 
+  /** A pattern has awaited all its logs from the start, and may find one only by its rotations. */
+  void awaitedByPatternSince(long millis) {
+    isOfPattern = true;
+    awaitedSinceMillis = millis;
+  }
+
   /** Returns the source's position. A new source has none until its file is there. */
   Position committed() throws IOException {
     Optional<String> saved = store.position(sourceName());
@@ -45,7 +52,9 @@ final class Positions {
       return parse(saved.get());
     }
     if (first == null) {
-      awaitFile();
+      if (!isOfPattern) {
+        awaitFile();
+      }
       first = first();
     }
     commit(bookmark(first), List.of());
@@ -135,16 +144,18 @@ final class Positions {
 
   /** Names the files, so that they stay unread even if compression gives them a new time. */
   private Position leaveAlone(Position.Builder position, List<Rotated> files) throws IOException {
-    FileStart liveStart = FileStart.of(live);
+    Optional<FileStart> liveStart = FileStart.ifThere(live);
     files.stream()
         .map(file -> file.start().fingerprint())
-        .filter(file -> !liveStart.matches(file))
+        .filter(file -> liveStart.filter(start -> start.matches(file)).isEmpty())
         .forEach(position::addLeftAlone);
     return position.build();
   }
 
   private long modifiedMillis() throws IOException {
-    return Files.getLastModifiedTime(live).toMillis();
+    return isOfPattern && Files.notExists(live)
+        ? Long.MAX_VALUE
+        : Files.getLastModifiedTime(live).toMillis();
   }
 
   static Position parse(String text) throws IOException {

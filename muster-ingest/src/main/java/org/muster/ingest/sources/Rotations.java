@@ -1,6 +1,7 @@
 package org.muster.ingest.sources;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -22,14 +23,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.Compression;
 import org.muster.ingest.lines.LineReader;
+import org.muster.ingest.sources.LogReading.Opener;
 
 /**
  * The files that a log has been rotated into, such as conn.log.1, conn.1.log and
@@ -43,6 +47,7 @@ final class Rotations {
   private static final Duration BROKEN_FILES_REST = Duration.ofHours(1);
 
   private static final Pattern DATED_FOLDER = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern NUMBERED = Pattern.compile(".*\\.\\d+");
   private static final int DATED_FOLDERS_READ = 31;
   private static final int STARTS_CACHED = 4_096;
 
@@ -57,10 +62,8 @@ final class Rotations {
   private final Path live;
   private final Path folder;
   private final Pattern names;
-  private final List<Path> otherLogs;
-
-  /** The rotations of fw-2 look like those of fw too, and belong to the longer name. */
-  private final List<Pattern> otherNames;
+  private final Collection<Path> followed;
+  private Predicate<Path> fitsPattern = _ -> false;
 
   private final Cache<Version, FileStart> starts =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(STARTS_CACHED).build();
@@ -72,23 +75,24 @@ final class Rotations {
   private long unreadableMillis;
 
   /**
-   * @param followed the files of all the site's sources
+   * @param followed the files of all the site's sources, which may change
    */
   Rotations(Path log, Collection<Path> followed) {
     live = log.toAbsolutePath().normalize();
     folder = live.resolveSibling(".").normalize();
     names = rotatedNames(live);
-    otherLogs =
-        followed.stream()
-            .map(other -> other.toAbsolutePath().normalize())
-            .filter(other -> !other.equals(live))
-            .toList();
-    otherNames =
-        otherLogs.stream()
-            .filter(other -> folder.equals(other.getParent()))
-            .filter(other -> nameOf(other).length() > nameOf(live).length())
-            .map(Rotations::rotatedNames)
-            .toList();
+    this.followed = followed;
+  }
+
+  /** Names the files that the log's pattern will follow, as soon as it has seen them. */
+  void leaveToPattern(Predicate<Path> fits) {
+    fitsPattern = fits;
+  }
+
+  private Stream<Path> otherLogs() {
+    return followed.stream()
+        .map(other -> other.toAbsolutePath().normalize())
+        .filter(other -> !other.equals(live));
   }
 
   /**
@@ -173,6 +177,7 @@ final class Rotations {
             .filter(Files::isDirectory)
             .flatMap(Rotations::entries)
             .filter(named);
+    Set<Path> otherLogs = otherLogs().collect(toSet());
     List<Rotated> found = new ArrayList<>();
     for (Path file : Stream.concat(entries(folder), nearby).distinct().toList()) {
       try {
@@ -272,13 +277,35 @@ final class Rotations {
   }
 
   /** Returns whether a stray has later files beside it that may be rotations of the same log. */
-  boolean hasSuccessors(Rotated stray) {
+  boolean hasSuccessors(Rotated stray, Opener opener) {
     String stem = stemOf(live);
     return strays().stream()
         .filter(other -> other.path().resolveSibling(nameOf(stray.path())).equals(stray.path()))
-        .filter(other -> nameOf(other.path()).contains(stem))
         .filter(other -> !other.start().equals(stray.start()))
-        .anyMatch(other -> other.modifiedMillis() > stray.modifiedMillis());
+        .filter(other -> other.modifiedMillis() > stray.modifiedMillis())
+        .filter(other -> !fitsPattern.test(other.path()))
+        .filter(other -> otherLogs().noneMatch(log -> isRotationOf(log, other.path())))
+        .anyMatch(
+            other ->
+                nameOf(other.path()).contains(stem)
+                    || (!nameOf(stray.path()).contains(stem) && mayHaveRecords(other, opener)));
+  }
+
+  private static boolean mayHaveRecords(Rotated file, Opener opener) {
+    try {
+      return !file.start().bytes().isEmpty()
+          && opener.firstRecord(file.path(), file.start().fingerprint()).isPresent();
+    } catch (IOException unreadable) {
+      return true;
+    }
+  }
+
+  /** Goes by the names alone. */
+  static boolean isRotationOf(Path log, Path file) {
+    return nameOf(file).startsWith(stemOf(log))
+        && Objects.equals(log.getParent(), file.getParent())
+        && !log.equals(file)
+        && rotatedNames(log).matcher(nameOf(file)).matches();
   }
 
   /**
@@ -295,11 +322,16 @@ final class Rotations {
     return System.currentTimeMillis() - modifiedMillis > TIME_TO_COMPRESS.toMillis();
   }
 
+  /** The rotations of fw-2 look like those of fw too, and belong to the longer name. */
   private boolean isRotation(Path file) {
     String name = nameOf(file);
     return (names.matcher(name).matches() || isOfAnotherDay(file))
-        && !otherLogs.contains(file)
-        && otherNames.stream().noneMatch(other -> other.matcher(name).matches());
+        && otherLogs()
+            .noneMatch(
+                other ->
+                    other.equals(file)
+                        || (nameOf(other).length() > nameOf(live).length()
+                            && isRotationOf(other, folder.resolve(name))));
   }
 
   /** The log's own folder may be a link to today's, where each day's file has the same name. */
@@ -332,12 +364,12 @@ final class Rotations {
   }
 
   /** Between the stem and the extension, only a date, an hour or a small count is a rotation's. */
-  static Pattern rotatedNames(Path log) {
+  private static Pattern rotatedNames(Path log) {
     String stem = stemOf(log);
     String extension = Pattern.quote(nameOf(log).substring(stem.length()));
     return Pattern.compile(
         Pattern.quote(nameOf(log))
-            + "[-._](\\d.*|old|bak|gz)|"
+            + "[-._](\\d.*|old|bak|gz|bz2|xz|zst)|"
             + Pattern.quote(stem)
             + "([-.](20\\d\\d|\\d{6}|\\d{4}[-.]\\d\\d).*|\\.\\d\\d?[-:].*|\\.\\d{1,3}"
             + extension
@@ -345,8 +377,10 @@ final class Rotations {
   }
 
   /** Digits are no extension, since a log may be named after an address. */
-  private static String stemOf(Path log) {
-    return nameOf(log).matches(".*\\.\\d+") ? nameOf(log) : MoreFiles.getNameWithoutExtension(log);
+  static String stemOf(Path log) {
+    return NUMBERED.matcher(nameOf(log)).matches()
+        ? nameOf(log)
+        : MoreFiles.getNameWithoutExtension(log);
   }
 
   /** A folder that cannot be listed has none. */
@@ -358,7 +392,7 @@ final class Rotations {
     }
   }
 
-  private static String nameOf(Path file) {
+  static String nameOf(Path file) {
     return String.valueOf(file.getFileName());
   }
 }

@@ -132,6 +132,10 @@ final class RowQueue implements RecordSink, Closeable {
 
   @Override
   public void malformed(String place, MalformedException problem) {
+    if (problem.missingRecords() > 0) {
+      long now = System.currentTimeMillis();
+      remark(new Gap(null, now, now, GapCause.MALFORMED, problem.missingRecords()));
+    }
     status.malformed(place, problem);
   }
 

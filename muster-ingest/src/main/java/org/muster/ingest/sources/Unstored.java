@@ -1,10 +1,13 @@
 package org.muster.ingest.sources;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.store.Gap;
+import org.muster.store.GapCause;
 
 /**
  * The times of all that one listener has heard or missed, and the store has not taken yet. Its
@@ -14,8 +17,16 @@ final class Unstored {
   /** Records are usually stored within this time, and until then they are no gap. */
   private static final Duration USUAL_WAIT = Duration.ofSeconds(5);
 
-  /** A flow is dated by its start, and routers' longest active timeout is an hour. */
-  private static final Duration LONGEST_LAG = Duration.ofHours(1);
+  /** A record that comes later than this says more of its sender's clock than of its flows. */
+  private static final Duration LONGEST_LEARNED_LAG = Duration.ofDays(1);
+
+  /** The gaps that are dated by when their records were sent. */
+  private static final ImmutableSet<GapCause> OF_ARRIVAL =
+      Sets.immutableEnumSet(
+          GapCause.SOCKET_FULL,
+          GapCause.SEQUENCE_GAP,
+          GapCause.MISSING_TEMPLATE,
+          GapCause.MALFORMED);
 
   private final PendingGaps lost = new PendingGaps();
   private final PendingGaps queued = new PendingGaps();
@@ -29,7 +40,7 @@ final class Unstored {
   private long lagMillis;
 
   synchronized void lost(Gap gap) {
-    lost.add(gap);
+    lost.add(OF_ARRIVAL.contains(gap.cause()) ? byRecordTimes(gap) : gap);
   }
 
   /** Call it once the record is in the queue, so that no round takes its time without it. */
@@ -37,11 +48,13 @@ final class Unstored {
     queued.add(record);
     lagMillis =
         Math.clamp(
-            System.currentTimeMillis() - record.fromMillis(), lagMillis, LONGEST_LAG.toMillis());
+            System.currentTimeMillis() - record.fromMillis(),
+            lagMillis,
+            LONGEST_LEARNED_LAG.toMillis());
   }
 
   synchronized void undecoded(List<Gap> all) {
-    undecoded = all;
+    undecoded = all.stream().map(this::byRecordTimes).toList();
   }
 
   /**
@@ -82,6 +95,11 @@ final class Unstored {
   synchronized Gap atRisk(long nowMillis) {
     Gap coming = Gap.notListening(nowMillis - lagMillis - USUAL_WAIT.toMillis(), nowMillis);
     return Stream.concat(missed(), waiting()).reduce(coming, Gap::and);
+  }
+
+  /** No record may have come yet to show how late they are. */
+  private Gap byRecordTimes(Gap ofArrival) {
+    return ofArrival.reachingBack(Math.max(lagMillis, Gap.LONGEST_LAG.toMillis()));
   }
 
   private Stream<Gap> missed() {

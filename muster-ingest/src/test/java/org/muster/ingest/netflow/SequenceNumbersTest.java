@@ -16,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.muster.core.plan.Table;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
 import org.muster.ingest.SflowDatagrams;
@@ -71,12 +70,7 @@ class SequenceNumbersTest {
     assertThat(found.remarks).as("while the message may yet come").isEmpty();
     assertThat(gaps())
         .containsExactly(
-            new Gap(
-                Table.FLOWS,
-                1_000L * (NOON - 300),
-                1_000L * (NOON + 10),
-                GapCause.SEQUENCE_GAP,
-                5L));
+            new Gap(null, 1_000L * (NOON - 300), 1_000L * (NOON + 10), GapCause.SEQUENCE_GAP, 5L));
   }
 
   @Test

@@ -1,10 +1,12 @@
 package org.muster.peer.process;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Plan;
+import org.muster.core.plan.Table;
 import org.muster.core.query.Cautions;
 import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
@@ -31,7 +33,10 @@ final class Cautioner {
 
   /** Adds the times that the plan reads. */
   Cautions about(Plan plan, long asOfMillis) {
-    Period read = ScanPeriods.of(plan).values().stream().reduce(Period::span).orElse(Period.ALWAYS);
+    Period read =
+        Maps.filterKeys(ScanPeriods.of(plan), table -> table != Table.BLOCKLIST).values().stream()
+            .reduce(Period::span)
+            .orElse(Period.ALWAYS);
     return read.fromMicros() <= Period.ALWAYS.fromMicros()
         ? ofText
         : ofText.toBuilder()

@@ -1,9 +1,15 @@
 package org.muster.protocol.answers;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.muster.core.masking.Pseudonyms;
@@ -13,6 +19,7 @@ import org.muster.core.query.Decline;
 import org.muster.core.query.Manifest;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.Query;
+import org.muster.core.query.Snapshots;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
 
@@ -52,12 +59,33 @@ final class AnswerWarnings {
     if (lacking == 0) {
       return List.of();
     }
+    List<CoveredSite.Gap> gaps =
+        manifest.getCoveredList().stream().flatMap(site -> site.getGapsList().stream()).toList();
+    Map<String, Long> records = new TreeMap<>();
+    gaps.forEach(gap -> records.merge(gap.getCause(), gap.getRecords(), LongMath::saturatedAdd));
+    List<String> causes = new ArrayList<>();
+    records.forEach((cause, count) -> causes.add(describe(cause, count, manifest)));
     String who = lacking == 1 ? "1 covered site lacks" : lacking + " covered sites lack";
     return List.of(
         Warnings.of(
             "gaps",
-            who
-                + " some records of the time that this question reads. The manifest lists the gaps."));
+            "%s some records of the time that this question reads (%s). The manifest lists the gaps."
+                .formatted(who, String.join("; ", Iterables.limit(causes, Snapshots.MOST_GAPS)))));
+  }
+
+  private static String describe(String cause, long records, Manifest manifest) {
+    long sites =
+        manifest.getCoveredList().stream()
+            .filter(
+                site -> site.getGapsList().stream().anyMatch(gap -> gap.getCause().equals(cause)))
+            .count();
+    return String.format(
+        Locale.ROOT,
+        "%s: %s at %,d %s",
+        cause,
+        records == 0 ? "an unknown number" : String.format(Locale.ROOT, "%,d counted", records),
+        sites,
+        sites == 1 ? "site" : "sites");
   }
 
   private static List<Warning> ofDeclines(Manifest manifest) {

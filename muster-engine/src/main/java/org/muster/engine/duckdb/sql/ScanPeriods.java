@@ -22,7 +22,10 @@ public final class ScanPeriods {
 
   private ScanPeriods() {}
 
-  /** For each log that the plan scans, one period outside which no record can affect the answer. */
+  /**
+   * For each log or blocklist that the plan scans, one period outside which no record can affect
+   * the answer.
+   */
   public static Map<Table, Period> of(Plan plan) {
     Map<Table, Period> periods = new EnumMap<>(Table.class);
     RelationTrees.roots(plan).forEach(relation -> collect(relation, periods));
@@ -36,7 +39,7 @@ public final class ScanPeriods {
       filters.add(input.getFilter().getCondition());
     }
     Scan scan = input.getScan();
-    if (input.hasScan() && isOfLog(scan)) {
+    if (input.hasScan() && (isOfLog(scan) || scan.getTable() == Table.BLOCKLIST)) {
       periods.merge(scan.getTable(), passedByAll(filters, scan), Period::span);
     }
     RelationTrees.inputs(input).forEach(below -> collect(below, periods));

@@ -1,0 +1,62 @@
+package org.muster.ingest.sources;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.muster.store.SiteStore;
+
+/** What the followers of a site share: each must know the others' files. Thread-safe. */
+final class FollowedLogs {
+  private final SiteStore store;
+  private final List<SourceStatus> shown;
+  private final Duration quietTime;
+
+  /** By the names of their bookmarks. */
+  private final Map<String, Path> files = new ConcurrentHashMap<>();
+
+  /**
+   * @param shown the statuses of all the site's sources
+   * @param quietTime see {@link FileFollower}
+   */
+  FollowedLogs(SiteStore store, List<SourceStatus> shown, Duration quietTime) {
+    this.store = store;
+    this.shown = shown;
+    this.quietTime = quietTime;
+  }
+
+  SiteStore store() {
+    return store;
+  }
+
+  List<SourceStatus> shown() {
+    return shown;
+  }
+
+  Collection<Path> files() {
+    return files.values();
+  }
+
+  /** Returns false if another source follows the file in this format. */
+  boolean claim(FollowedPath log) {
+    return files.putIfAbsent(nameOf(log), log.path().toAbsolutePath().normalize()) == null;
+  }
+
+  void release(FollowedPath log) {
+    files.remove(nameOf(log));
+  }
+
+  FileFollower newFollower(FollowedPath log, SourceStatus status) {
+    FileFollower follower =
+        new FileFollower(
+            log.path(), files(), log.format(), log.options(), store, status, quietTime);
+    follower.nameDevice(log.device());
+    return follower;
+  }
+
+  private static String nameOf(FollowedPath log) {
+    return Positions.sourceName(log.format(), log.path());
+  }
+}

@@ -1,0 +1,195 @@
+package org.muster.ingest.sources;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.muster.store.Gap;
+
+/**
+ * Follows all the logs whose names fit a pattern. Each is in the pattern's committed list before it
+ * is read, and stays there until it has been read to its end or has left a gap. For one thread at a
+ * time. See journal/patterns.md.
+ */
+final class PatternFollower implements Closeable {
+  /** The logs that were written to last keep their files open. */
+  private static final int MOST_OPEN = 256;
+
+  private static final Duration A_MOMENT = Duration.ofSeconds(10);
+
+  private final FollowedPath pattern;
+  private final FollowedLogs site;
+  private final PatternList list;
+  private final Predicate<Path> fits;
+  private final Map<Path, PatternLog> logs = new ConcurrentSkipListMap<>();
+
+  /** Those that have yet to take their step in this round, with the latest first. */
+  private final Deque<PatternLog> round = new ArrayDeque<>();
+
+  private volatile List<Gap> unstoredGaps = List.of();
+  private @Nullable FolderListing listing;
+  private long listedAtMillis;
+  private long sinceMillis = System.currentTimeMillis();
+  private boolean isLoaded;
+  private boolean isCommitted;
+  private int stepsInRound;
+  private boolean hasMore;
+
+  PatternFollower(FollowedPath pattern, FollowedLogs site) {
+    this.pattern = pattern;
+    this.site = site;
+    list = new PatternList(pattern, site.store());
+    fits = pattern.matcher();
+  }
+
+  /** Looks for new, changed and ended logs, and commits the list if its names have changed. */
+  void listFolder() throws IOException {
+    if (!isLoaded) {
+      load();
+    }
+    // A log that has ended may yet have to tell a new one how far their file was read.
+    boolean mayDrop = listing != null && round.isEmpty();
+    long now = System.currentTimeMillis();
+    FolderListing found = new FolderListing(pattern.folder(), fits, site.files(), sinceMillis);
+    listing = found;
+    for (Path log : found.logs()) {
+      mayDrop &= !add(log, 0);
+    }
+    for (PatternLog log : logs.values()) {
+      log.update(found, now - listedAtMillis < A_MOMENT.toMillis());
+      if (mayDrop && log.hasEnded()) {
+        drop(log);
+      }
+    }
+    listedAtMillis = now;
+    commit();
+  }
+
+  boolean isAmidRound() {
+    return !round.isEmpty();
+  }
+
+  /** Gives the next log its turn. Returns false after a round in which all reached their ends. */
+  boolean step() throws IOException {
+    if (logs.isEmpty() && requireNonNull(listing).logs().stream().noneMatch(fits)) {
+      throw new IOException("no file fits the pattern");
+    }
+    if (round.isEmpty()) {
+      logs.values().stream()
+          .sorted(comparingLong(PatternLog::writtenMillis).reversed())
+          .forEach(round::add);
+      stepsInRound = 0;
+      hasMore = false;
+    }
+    if (!round.isEmpty()) {
+      step(round.removeFirst(), stepsInRound++ < MOST_OPEN);
+    }
+    if (round.isEmpty()) {
+      unstoredGaps =
+          logs.values().stream()
+              .flatMap(log -> log.unstoredGaps().stream())
+              .reduce(Gap::and)
+              .stream()
+              .toList();
+    }
+    return hasMore || isAmidRound();
+  }
+
+  private void step(PatternLog log, boolean staysOpen) throws IOException {
+    boolean hasChanged = !log.isRead();
+    boolean more = log.step(staysOpen);
+    hasMore |= more;
+    if (hasChanged && log.isRead() && requireNonNull(listing).hasRotation(log.file(), fits)) {
+      for (Path other : log.logsAmongRotations(sinceMillis)) {
+        if (add(other, 0)) {
+          log.reopen();
+          listFolder();
+          hasMore = true;
+        }
+      }
+    }
+    if (!staysOpen) {
+      log.rest();
+    }
+  }
+
+  /** Returns at once, on any thread. */
+  List<Gap> unstoredGaps() {
+    return unstoredGaps;
+  }
+
+  private void load() throws IOException {
+    Optional<PatternFiles> committed = list.committed();
+    PatternFiles files = committed.isPresent() ? committed.get() : list.first(sinceMillis);
+    sinceMillis = files.getSinceMillis();
+    for (int i = 0; i < files.getNamesCount(); i++) {
+      add(pattern.folder().resolve(files.getNames(i)), files.getStamps(i));
+    }
+    // Bookmarks outlive their files, so those that have none at first tell of no loss.
+    listedAtMillis = committed.isPresent() ? 0 : Long.MAX_VALUE;
+    isCommitted = committed.isPresent();
+    if (logs.isEmpty()) {
+      // The folder may not be there yet.
+      commit();
+    }
+    isLoaded = true;
+  }
+
+  private boolean add(Path file, long readStamp) {
+    if (logs.containsKey(file) || !fits.test(file)) {
+      return false;
+    }
+    FollowedPath source = pattern.at(pattern.path().resolveSibling(Rotations.nameOf(file)));
+    if (!site.claim(source)) {
+      return false;
+    }
+    logs.put(
+        file,
+        new PatternLog(
+            source,
+            readStamp,
+            site.shown(),
+            status -> {
+              FileFollower follower = site.newFollower(source, status);
+              follower.joinPattern(fits, sinceMillis);
+              return follower;
+            }));
+    isCommitted = false;
+    return true;
+  }
+
+  private void drop(PatternLog log) throws IOException {
+    logs.remove(log.file());
+    site.release(log.source);
+    isCommitted = false;
+    log.close();
+  }
+
+  private void commit() throws IOException {
+    if (!isCommitted) {
+      PatternFiles.Builder files = PatternFiles.newBuilder().setSinceMillis(sinceMillis);
+      logs.forEach(
+          (file, log) -> files.addNames(Rotations.nameOf(file)).addStamps(log.stampToCommit()));
+      list.commit(files.build());
+      isCommitted = true;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (PatternLog log : logs.values()) {
+      drop(log);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package org.muster.ingest.sources;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.muster.store.Gap;
+
+/**
+ * One of a pattern's logs. While it rests it needs no follower, and a stamp tells of any change.
+ */
+final class PatternLog implements Closeable {
+  final FollowedPath source;
+  private final Path file;
+  private final List<SourceStatus> shown;
+  private final Function<SourceStatus, FileFollower> followers;
+  private @Nullable SourceStatus status;
+  private @Nullable FileFollower follower;
+  private volatile List<Gap> unstoredGaps = List.of();
+  private long stamp;
+  private long writtenMillis;
+
+  /** The stamp that its files had before they were last read to their end; 0 if they were not. */
+  private long readStamp;
+
+  private boolean isGone;
+  private boolean wentWhenRead;
+  private boolean endsMalformed;
+
+  PatternLog(
+      FollowedPath source,
+      long readStamp,
+      List<SourceStatus> shown,
+      Function<SourceStatus, FileFollower> followers) {
+    this.source = source;
+    this.readStamp = readStamp;
+    this.shown = shown;
+    this.followers = followers;
+    file = source.path().toAbsolutePath().normalize();
+  }
+
+  /**
+   * @param sawAll the last listing was a moment ago, so what has gone since had no time to grow
+   */
+  void update(FolderListing listing, boolean sawAll) {
+    isGone = !listing.logs().contains(file);
+    wentWhenRead = isGone && (wentWhenRead || (sawAll && isRead()));
+    stamp = listing.stampOf(file);
+    writtenMillis = listing.writtenMillis(file).orElse(writtenMillis);
+  }
+
+  Path file() {
+    return file;
+  }
+
+  long writtenMillis() {
+    return writtenMillis;
+  }
+
+  boolean isRead() {
+    return stamp == readStamp;
+  }
+
+  /** Returns whether it has no file left, and nothing to report. */
+  boolean hasEnded() {
+    return isGone && isRead() && !isOpen() && !hasTrouble();
+  }
+
+  /** A later run must look at the log again if it has anything to report or to retry. */
+  long stampToCommit() {
+    return endsMalformed || hasTrouble() ? 0 : readStamp;
+  }
+
+  List<Gap> unstoredGaps() {
+    return unstoredGaps;
+  }
+
+  /**
+   * Stores one batch at most. Returns true if there may be more to read at once.
+   *
+   * @param staysOpen if so, its lines are read even if it is deleted before the next listing
+   */
+  boolean step(boolean staysOpen) {
+    if (isRead() && (follower == null ? !staysOpen : staysOpen && !isOpen())) {
+      return false;
+    }
+    if (status == null) {
+      status = new SourceStatus(source.name());
+      shown.add(status);
+    }
+    SourceStatus own = status;
+    if (follower == null) {
+      follower = followers.apply(own);
+    }
+    FileFollower reader = follower;
+    readStamp = 0;
+    try {
+      reader.mayBeGone(wentWhenRead);
+      boolean more = reader.step();
+      readStamp = !more && reader.takeLastLine() ? stamp : 0;
+      unstoredGaps = reader.unstoredGaps();
+      endsMalformed = reader.endsMalformed();
+      own.working();
+      return more;
+    } catch (IOException | RuntimeException e) {
+      own.failing(e);
+      return false;
+    }
+  }
+
+  /** See {@link FileFollower#logsAmongRotations}. */
+  List<Path> logsAmongRotations(long sinceMillis) {
+    try {
+      FileFollower reader = requireNonNull(follower);
+      if (reader.isBehind()) {
+        // Some may yet turn out to be rotations, so this is asked again.
+        readStamp = 0;
+      }
+      return reader.logsAmongRotations(sinceMillis);
+    } catch (IOException amidARotation) {
+      readStamp = 0;
+      return List.of();
+    }
+  }
+
+  /** Has the log choose its file anew. */
+  void reopen() throws IOException {
+    readStamp = 0;
+    rest();
+  }
+
+  /** Closes its file. Once that is read, it is listed among the sources only if it has trouble. */
+  void rest() throws IOException {
+    FileFollower last = follower;
+    follower = null;
+    if (isRead() && !hasTrouble()) {
+      hide();
+    }
+    if (last != null) {
+      last.close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    hide();
+    rest();
+  }
+
+  private void hide() {
+    if (status != null) {
+      shown.remove(status);
+      status = null;
+    }
+  }
+
+  private boolean isOpen() {
+    return follower != null && follower.hasOpenFile();
+  }
+
+  private boolean hasTrouble() {
+    return status != null && status.trouble().isPresent();
+  }
+}

@@ -1,0 +1,320 @@
+package org.muster.ingest.sources;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Table;
+import org.muster.core.query.CoveredSite;
+import org.muster.ingest.FirewallLog;
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Period;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+
+/** Each line of a pattern's files is stored once, and only a deletion leaves a gap. */
+@Timeout(300)
+class PatternFollowerTest {
+  private static final LineOptions OPTIONS = new LineOptions(Clock.systemUTC(), null);
+
+  @TempDir Path top;
+  private final List<SourceStatus> shown = new CopyOnWriteArrayList<>();
+  private Path folder;
+  private SiteStore store;
+  private PatternFollower follower;
+  private String pattern = "*.log";
+  private final LogFormat format = LogFormat.NETFILTER;
+  private int written;
+  private long fileClock;
+
+  @BeforeEach
+  void open() throws IOException {
+    store = SiteStore.open(top.resolve("store"), "site");
+    folder = Files.createDirectories(top.resolve("first/logs"));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    stop();
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.log", "*"})
+  void noHistoryWithoutADeletionLosesALineOrLeavesAGap(String glob) throws Exception {
+    pattern = glob;
+    for (int seed = 0; seed < Integer.getInteger("histories", 30); seed++) {
+      Random random = new Random(7_919L * seed);
+      folder = Files.createDirectories(top.resolve(seed + "/logs"));
+      List<String> history = new ArrayList<>();
+      write("fw.log");
+      run();
+      for (int step = 0; step < 6; step++) {
+        String log = random.nextInt(3) == 0 ? "gw.log" : "fw.log";
+        history.add(act(random.nextInt(8), log, step) + " " + log);
+        if (follower != null) {
+          run();
+        }
+      }
+      run();
+      assertThat(FirewallLog.stored(store))
+          .as("%s", history)
+          .isEqualTo(IntStream.range(0, written).boxed().toList());
+      assertThat(gaps()).as("%s", history).isEmpty();
+      stop();
+    }
+  }
+
+  private String act(int kind, String log, int step) throws IOException {
+    String dated = log.replace(".log", "_0" + step + ".log");
+    String rotated = log + "-2027010" + step;
+    write(log);
+    switch (kind) {
+      case 0 -> move(log, dated);
+      case 1 -> move(log, rotated);
+      case 2 -> compress(log, dated + ".gz");
+      case 3 -> compress(log, rotated + ".gz");
+      case 4 -> {
+        touch(Files.copy(folder.resolve(log), folder.resolve(dated)));
+        touch(Files.writeString(folder.resolve(log), ""));
+      }
+      case 5, 6 -> stop();
+      default -> run();
+    }
+    return List.of("date", "rotate", "date+pack", "rotate+pack", "copy", "stop", "stop", "start")
+        .get(kind);
+  }
+
+  @Test
+  void filesThatWereMadeAndRotatedDuringAStopAreRead() throws Exception {
+    write("monday.log");
+    write("quiet.log");
+    run();
+    stop();
+    for (String day : List.of("monday.log", "tuesday.log")) {
+      write(day);
+      compress(day, day + ".gz");
+    }
+    write("quiet.log");
+    move("quiet.log", "quiet.log.1");
+    write("new.log");
+    move("new.log", "new.log.1");
+    write("new.log");
+    assertComplete();
+  }
+
+  @Test
+  void archivesFromBeforeThePatternAreLeftAlone() throws Exception {
+    for (String name : List.of("fw.log.1", "gone.log.1")) {
+      Path old = Files.writeString(folder.resolve(name), FirewallLog.lines(name, 900, 905));
+      Files.setLastModifiedTime(old, FileTime.fromMillis(1_000));
+    }
+    write("fw.log");
+    assertComplete();
+  }
+
+  /** That release ran a follower of a single file for each name, and kept no list. */
+  @Test
+  void theBookmarksOfTheLastReleaseAreTakenOver() throws Exception {
+    List<Path> files = List.of(write("same.log"), write("rotated.log"), write("deleted.log"));
+    for (Path file : files) {
+      try (FileFollower former =
+          new FileFollower(
+              file, files, format, OPTIONS, store, new SourceStatus("old"), Duration.ZERO)) {
+        former.step();
+      }
+    }
+    assertThat(FirewallLog.stored(store)).hasSize(written);
+    write("same.log");
+    write("rotated.log");
+    compress("rotated.log", "rotated.log.1.gz");
+    Files.delete(files.getLast());
+    write("new.log.1");
+    assertComplete();
+  }
+
+  @Test
+  void aDeletionIsAGapOnlyIfTheFilesEndWasNotSeen() throws Exception {
+    Path seen = write("seen.log");
+    Path unseen = write("unseen.log");
+    run();
+    write("seen.log");
+    Files.delete(seen);
+    assertComplete();
+    stop();
+    write("unseen.log");
+    Files.delete(unseen);
+    for (int start = 0; start < 2; start++) {
+      run();
+      assertThat(gaps()).containsExactly("missed_file");
+      assertThat(shown).singleElement().matches(status -> status.trouble().isPresent());
+      stop();
+    }
+  }
+
+  @Test
+  void aFileThatIsNamedLikeARotationAndGrowsIsALog() throws Exception {
+    pattern = "*";
+    write("fw");
+    Files.setLastModifiedTime(write("fw-2"), FileTime.fromMillis(1_000));
+    run();
+    for (int round = 0; round < 2; round++) {
+      write("fw");
+      write("fw-2");
+      write("fw-3");
+      assertComplete();
+      stop();
+    }
+  }
+
+  @Test
+  void theNewestAndTheOldestOfManyFilesAreRead() throws Exception {
+    write("oldest.log");
+    for (int hour = 0; hour < 260; hour++) {
+      touch(Files.createFile(folder.resolve("h" + hour + ".log")));
+    }
+    run();
+    write("z.log");
+    write("oldest.log");
+    assertComplete();
+  }
+
+  @Test
+  void aPatternHasOneThreadWhichAnotherSourceDoesNotDisturb() throws Exception {
+    for (int host = 0; host < 5; host++) {
+      write(host + "h.log");
+    }
+    FollowedPath source = new FollowedPath(folder.resolve(pattern), format, OPTIONS, "");
+    try (Followers followers = new Followers(store, shown)) {
+      followers.follow(List.of(source));
+      List<Thread> before = threads();
+      followers.follow(List.of(source, source.at(top.resolve("other.log"))));
+      assertThat(threads()).hasSize(1).isEqualTo(before);
+    }
+  }
+
+  private List<Thread> threads() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().contains(folder.toString()))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aLastLineWithoutItsNewlineIsStoredOnceHoweverItGoesOn(int linesBefore) throws Exception {
+    for (String ending : List.of("", " URGP=0")) {
+      for (boolean restarts : List.of(false, true)) {
+        String name = "f" + written + ".log";
+        append(name, FirewallLog.lines("fw", written, written + linesBefore));
+        written += linesBefore;
+        append(name, FirewallLog.line("fw", written, written++).strip() + " URGP=0");
+        assertComplete();
+        if (restarts) {
+          stop();
+          move(name, "moved" + name);
+          name = "moved" + name;
+          assertComplete();
+        }
+        append(name, ending);
+        assertComplete();
+        append(name, ending + "\n");
+        write(name);
+        assertComplete();
+      }
+    }
+  }
+
+  @Test
+  void aLastLineThatMayBeCutIsAGapUntilItIsWhole() throws Exception {
+    String line = FirewallLog.line("fw", 0, written++);
+    append("fw.log", line.substring(0, line.indexOf("PT=")));
+    run();
+    assertThat(gaps()).containsExactly("malformed");
+    append("fw.log", line.substring(line.indexOf("PT=")));
+    assertComplete();
+  }
+
+  private void assertComplete() throws Exception {
+    run();
+    assertThat(FirewallLog.stored(store)).isEqualTo(IntStream.range(0, written).boxed().toList());
+    assertThat(gaps()).isEmpty();
+  }
+
+  private List<String> gaps() throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      return snapshot.covered(() -> Map.of(Table.FIREWALL, Period.ALWAYS)).getGapsList().stream()
+          .map(CoveredSite.Gap::getCause)
+          .toList();
+    }
+  }
+
+  private void run() throws IOException {
+    if (follower == null) {
+      follower =
+          new PatternFollower(
+              new FollowedPath(folder.resolve(pattern), format, OPTIONS, ""),
+              new FollowedLogs(store, shown, Duration.ZERO));
+    }
+    for (int listings = 0; listings < 2; listings += follower.step() ? 0 : 1) {
+      if (!follower.isAmidRound()) {
+        follower.listFolder();
+      }
+    }
+  }
+
+  private void stop() throws IOException {
+    if (follower != null) {
+      follower.close();
+      follower = null;
+    }
+  }
+
+  private Path write(String name) throws IOException {
+    written += 3;
+    return append(name, FirewallLog.lines("fw", written - 3, written));
+  }
+
+  private Path append(String name, String text) throws IOException {
+    return touch(Files.writeString(folder.resolve(name), text, CREATE, APPEND));
+  }
+
+  /** The file system's clock is too coarse to order these steps. */
+  private Path touch(Path file) throws IOException {
+    fileClock = Math.max(fileClock, System.currentTimeMillis()) + 1;
+    return Files.setLastModifiedTime(file, FileTime.fromMillis(fileClock));
+  }
+
+  private void move(String name, String to) throws IOException {
+    Files.move(folder.resolve(name), folder.resolve(to));
+  }
+
+  private void compress(String name, String to) throws IOException {
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(to)))) {
+      Files.copy(folder.resolve(name), out);
+    }
+    Files.setLastModifiedTime(folder.resolve(to), Files.getLastModifiedTime(folder.resolve(name)));
+    Files.delete(folder.resolve(name));
+  }
+}
