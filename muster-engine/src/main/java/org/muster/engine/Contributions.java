@@ -79,10 +79,14 @@ final class Contributions {
       if (Snapshots.isStale(snapshot.head().newestTimelyRecord(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
-      CoveredSite covered =
-          query.getFullManifest()
-              ? snapshot.covered(() -> ScanPeriods.of(query.getPlan()))
-              : snapshot.covered();
+      CoveredSite covered = snapshot.covered(() -> ScanPeriods.of(query.getPlan()));
+      if (!query.getFullManifest()) {
+        // That asker cannot show gaps, so its answer would look complete.
+        if (covered.getGapsCount() > 0) {
+          return absent(MissingSite.Reason.OUTDATED);
+        }
+        covered = snapshot.covered();
+      }
       Contribution.Rows rows =
           rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);
       return Contribution.newBuilder().setRows(rows.toBuilder().mergeSnapshot(covered)).build();

@@ -23,6 +23,7 @@ final class Downtime implements Closeable {
   private static final Duration NOTE_EVERY = Duration.ofSeconds(1);
 
   private final SiteStore store;
+  private final long sequenceAtStart;
   private final List<RowQueue> queues = new CopyOnWriteArrayList<>();
   private Optional<Gap> leftByLastRun = Optional.empty();
   private boolean hasStarted;
@@ -32,12 +33,16 @@ final class Downtime implements Closeable {
 
   Downtime(SiteStore store) {
     this.store = store;
+    sequenceAtStart = store.head().sequence();
   }
 
   /** Call it once the queue's listener is listening. */
   void endsFor(RowQueue queue) throws IOException {
     if (noting == null && !hasStarted) {
       leftByLastRun = store.unstoredGaps().lastNote();
+      if (leftByLastRun.isEmpty()) {
+        leftByLastRun = leftByReleaseWithoutNotes();
+      }
     }
     leftByLastRun.map(Downtime::untilNow).ifPresent(queue::remark);
     queues.add(queue);
@@ -71,6 +76,17 @@ final class Downtime implements Closeable {
         var _ = store.unstoredGaps().show(() -> gaps);
       }
     }
+  }
+
+  /** If release 0.1.0 made the last batch, its listeners may have lost anything since. */
+  private Optional<Gap> leftByReleaseWithoutNotes() throws StoreException {
+    if (store.upgrade().filter(upgrade -> upgrade.lastSequence() >= sequenceAtStart).isEmpty()) {
+      return Optional.empty();
+    }
+    return store.batches(sequenceAtStart + 1, 1, null).stream()
+        .map(last -> Gap.notListening(last.committedAtMillis(), last.committedAtMillis()))
+        .map(gap -> gap.reachingBack(Gap.LONGEST_LAG.toMillis()))
+        .findFirst();
   }
 
   private static Gap untilNow(Gap left) {

@@ -42,6 +42,7 @@ public final class Sources implements Closeable {
   private final Followers followers;
   private final Map<LogFormat, SourceStatus> shippers = new ConcurrentHashMap<>();
   private final Downtime downtime;
+  private final ClosedPorts closedPorts;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
 
@@ -56,6 +57,7 @@ public final class Sources implements Closeable {
   public Sources(SiteStore store, Disk exporters) {
     this.exporters = exporters;
     this.store = store;
+    closedPorts = new ClosedPorts(exporters);
     downtime = closer.register(new Downtime(store));
     followers = closer.register(new Followers(store, statuses));
   }
@@ -102,6 +104,7 @@ public final class Sources implements Closeable {
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
     return listen(
         "netflow " + listener,
+        listener,
         (queue, name) -> {
           DatagramReceiver.Handler handler = collector.handlerFor(queue);
           try {
@@ -118,6 +121,7 @@ public final class Sources implements Closeable {
   public Listener collectSamples(ListeningAddress listener, Clock clock) throws IOException {
     return listen(
         "sflow " + listener,
+        listener,
         (queue, name) ->
             new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)),
         (receiver, address, _) -> receiver.allow(address));
@@ -127,6 +131,7 @@ public final class Sources implements Closeable {
       throws IOException {
     return listen(
         format + " " + listener,
+        listener,
         (queue, name) -> new SyslogServer(listener, name, format, options, queue),
         SyslogServer::reconfigure);
   }
@@ -134,6 +139,7 @@ public final class Sources implements Closeable {
   /** Call it once all of the site's sources have been added. */
   public void started() throws IOException {
     downtime.settleIfNoneListens();
+    closedPorts.closeOthers();
   }
 
   /** Returns the status of each source, in a thread-safe list that follows later changes. */
@@ -148,7 +154,8 @@ public final class Sources implements Closeable {
     closer.close();
   }
 
-  private <T extends Closeable> Listener listen(String name, Binding<T> binding, Change<T> change)
+  private <T extends Closeable> Listener listen(
+      String name, ListeningAddress listener, Binding<T> binding, Change<T> change)
       throws IOException {
     SourceStatus status = add(name, true);
     Closer parts = Closer.create();
@@ -165,6 +172,8 @@ public final class Sources implements Closeable {
               .formatted(name, taken.getMessage()),
           taken);
     }
+    int port = listener.address().getPort();
+    closedPorts.opened(port).ifPresent(queue::remark);
     downtime.endsFor(queue);
     return new Listener() {
       @Override
@@ -176,6 +185,7 @@ public final class Sources implements Closeable {
       public void close() throws IOException {
         queue.retire();
         removal.close();
+        closedPorts.closed(port, queue.atRisk(System.currentTimeMillis()));
         downtime.forget(queue);
       }
     };

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.Findings;
+import org.muster.store.Gap;
 import org.muster.store.HeldRecord;
 
 /** Whose templates, sampling rate and boot time a flow gets, and when it must wait for them. */
@@ -46,6 +47,8 @@ class ExporterOptionsTest {
     flowAtUptime(1, 5 * 86_400 - 240);
     sequences.put(1, 9_000);
     flowAtUptime(1, 5 * 86_400 - 30);
+    decoder.endFile();
+    assertThat(found.remarks.removeFirst()).isInstanceOf(Gap.class);
     assertThat(starts()).containsExactly(-240L, -30L);
   }
 

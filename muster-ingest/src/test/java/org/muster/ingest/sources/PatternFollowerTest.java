@@ -263,10 +263,13 @@ class PatternFollowerTest {
   }
 
   private List<String> gaps() throws Exception {
+    Runnable hide = store.unstoredGaps().show(follower::unstoredGaps);
     try (Snapshot snapshot = store.pin()) {
       return snapshot.covered(() -> Map.of(Table.FIREWALL, Period.ALWAYS)).getGapsList().stream()
           .map(CoveredSite.Gap::getCause)
           .toList();
+    } finally {
+      hide.run();
     }
   }
 

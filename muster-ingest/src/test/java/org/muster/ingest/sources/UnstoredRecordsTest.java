@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
 import org.muster.ingest.Exports;
 import org.muster.ingest.Findings;
+import org.muster.ingest.LocalSite;
 import org.muster.ingest.files.LogFormat;
 import org.muster.runtime.files.FileDisk;
 import org.muster.store.HotCopy;
@@ -159,6 +161,31 @@ class UnstoredRecordsTest {
     crash(StoreLimits.DEFAULT);
     listen(LogFormat.NETFLOW);
     assertThat(causesAt(1_000L * yesterday)).containsExactly("not_listening");
+  }
+
+  @Test
+  void theTimeBetweenAListenersRemovalAndItsReturnIsAGap() throws Exception {
+    sources.collectSamples(new ListeningAddress(address, List.of()), Clock.systemUTC()).close();
+    long whileRemoved = System.currentTimeMillis();
+    stop();
+    open(logs, StoreLimits.DEFAULT);
+    sources.started();
+    assertThat(causesAt(whileRemoved)).isEmpty();
+
+    listen(LogFormat.NETFILTER);
+    assertThat(causesAt(whileRemoved)).containsExactly("not_listening");
+  }
+
+  @Test
+  void theStopOfAReleaseThatKeptNoNoteIsAGap() throws Exception {
+    store.append(SampleRows.flows(0, 1));
+    new LocalSite(store).forgetWhatFormat2DidNotKeep(Duration.ZERO);
+    stop();
+    long whileDown = System.currentTimeMillis();
+
+    open(logs, StoreLimits.DEFAULT);
+    listen(LogFormat.NETFILTER);
+    assertThat(causesAt(whileDown)).containsExactly("not_listening");
   }
 
   private void open(Path path, StoreLimits limits) throws IOException {

@@ -66,6 +66,10 @@ class WarningsIT {
       ts BETWEEN now() - INTERVAL '90 days' AND now() - INTERVAL '30 days' | partial_window | those of 2 none
       proto = 6 AND ts > now() - INTERVAL '1 day'                      | partial_window | those of 1 a part
       proto = 6 AND ts > now() - INTERVAL '30 minutes'                 | partial_window | logs of 1 of 2
+      proto = 6 AND ts > now() - INTERVAL '1 month'                    | partial_window | no plain bound
+      ts::date = '2001-01-01'                                          | partial_window | no plain bound
+      proto = 6 AND ts > (SELECT now() - INTERVAL '30 days')           | partial_window | those of 1 a part
+      ts > now() - INTERVAL '30 days' AND dst_port IN (SELECT dst_port FROM firewall) AND proto = 6 | partial_window | those of 1 a part
       dst_ip <<= '10.0.0.0/8'                                          | masked         | private address
       """)
   void anEmptyAnswerHasJustTheWarningThatExplainsIt(String test, String code, String words)

@@ -1,12 +1,10 @@
 package org.muster.peer.process;
 
-import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Plan;
-import org.muster.core.plan.Table;
 import org.muster.core.query.Cautions;
 import org.muster.core.query.Query;
 import org.muster.core.query.Warning;
@@ -18,7 +16,6 @@ import org.muster.sql.explain.DoubtfulTests;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Request;
 import org.muster.sql.tree.QueryTree;
-import org.muster.store.Period;
 
 /** Gathers what an answer may have to warn of, while its question is planned. */
 final class Cautioner {
@@ -33,16 +30,14 @@ final class Cautioner {
 
   /** Adds the times that the plan reads. */
   Cautions about(Plan plan, long asOfMillis) {
-    Period read =
-        Maps.filterKeys(ScanPeriods.of(plan), table -> table != Table.BLOCKLIST).values().stream()
-            .reduce(Period::span)
-            .orElse(Period.ALWAYS);
-    return read.fromMicros() <= Period.ALWAYS.fromMicros()
-        ? ofText
-        : ofText.toBuilder()
-            .setFromMillis(Math.ceilDiv(read.fromMicros(), 1000))
-            .setUntilMillis(Math.min(asOfMillis, read.untilMicros() / 1000))
-            .build();
+    return ScanPeriods.windowOf(plan)
+        .map(
+            read ->
+                ofText.toBuilder()
+                    .setFromMillis(Math.ceilDiv(read.fromMicros(), 1000))
+                    .setUntilMillis(Math.min(asOfMillis, read.untilMicros() / 1000))
+                    .build())
+        .orElse(ofText);
   }
 
   void planIfExplained(Questions.Question question, QueryTree tree) {

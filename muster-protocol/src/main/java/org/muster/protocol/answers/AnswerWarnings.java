@@ -22,6 +22,7 @@ import org.muster.core.query.Query;
 import org.muster.core.query.Snapshots;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
+import org.muster.core.schema.Timestamps;
 
 /** What a reader should know about an answer, besides its manifest. */
 final class AnswerWarnings {
@@ -140,7 +141,10 @@ final class AnswerWarnings {
                     + (covered - whole - none)
                     + " a part, and those of "
                     + none
-                    + " none of it. The manifest gives each site's oldest and newest record."));
+                    + " none of it. The manifest gives each site's oldest and newest record."
+                    + (cautions.getFromMillis() <= Timestamps.MIN_MILLIS
+                        ? " A condition on time is no plain bound on ts, so all times count."
+                        : "")));
   }
 
   /** Nobody but a site knows whether an address is its own, so any comparison may be affected. */

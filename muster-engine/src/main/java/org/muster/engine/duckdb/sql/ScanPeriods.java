@@ -1,7 +1,9 @@
 package org.muster.engine.duckdb.sql;
 
 import com.google.common.math.LongMath;
+import com.google.protobuf.Message;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +30,38 @@ public final class ScanPeriods {
    */
   public static Map<Table, Period> of(Plan plan) {
     Map<Table, Period> periods = new EnumMap<>(Table.class);
-    RelationTrees.roots(plan).forEach(relation -> collect(relation, periods));
+    RelationTrees.roots(plan)
+        .forEach(
+            relation ->
+                collect(
+                    relation,
+                    false,
+                    (table, period, _) -> periods.merge(table, period, Period::span)));
     return periods;
   }
 
-  private static void collect(Relation relation, Map<Table, Period> periods) {
+  /**
+   * Spans the scans of logs that the question gives a start. A condition on time that cannot be
+   * read may give any, so it counts as the earliest.
+   */
+  public static Optional<Period> windowOf(Plan plan) {
+    List<Period> windows = new ArrayList<>();
+    Visitor visitor =
+        (table, period, hasOtherBounds) -> {
+          if (table != Table.BLOCKLIST
+              && (hasOtherBounds || period.fromMicros() > Period.ALWAYS.fromMicros())) {
+            windows.add(period);
+          }
+        };
+    RelationTrees.roots(plan).forEach(relation -> collect(relation, false, visitor));
+    return windows.stream().reduce(Period::span);
+  }
+
+  private interface Visitor {
+    void visit(Table table, Period period, boolean hasOtherBounds);
+  }
+
+  private static void collect(Relation relation, boolean isBoundedAbove, Visitor visitor) {
     List<Expression> filters = new ArrayList<>();
     Relation input = relation;
     for (; input.hasFilter(); input = input.getFilter().getInput()) {
@@ -40,9 +69,45 @@ public final class ScanPeriods {
     }
     Scan scan = input.getScan();
     if (input.hasScan() && (isOfLog(scan) || scan.getTable() == Table.BLOCKLIST)) {
-      periods.merge(scan.getTable(), passedByAll(filters, scan), Period::span);
+      visitor.visit(
+          scan.getTable(),
+          passedByAll(filters, scan),
+          isBoundedAbove || filters.stream().anyMatch(test -> isOtherBound(test, scan)));
     }
-    RelationTrees.inputs(input).forEach(below -> collect(below, periods));
+    List<Relation> inputs = RelationTrees.inputs(input);
+    // A bound may come from a table of constants, such as a WITH query.
+    boolean bounds =
+        input.hasJoin()
+            && inputs.stream().anyMatch(ScanPeriods::isConstant)
+            && (testsTime(input.getJoin()) || testsTime(filters));
+    inputs.forEach(below -> collect(below, isBoundedAbove || bounds, visitor));
+  }
+
+  private static boolean isOtherBound(Expression condition, Scan scan) {
+    Call call = condition.getCall();
+    return condition.hasCall() && call.getOperator() == Call.Operator.AND
+        ? call.getArgumentsList().stream().anyMatch(part -> isOtherBound(part, scan))
+        : passedBy(call, scan).isEmpty() && testsTime(condition);
+  }
+
+  /** Whether a part of a plan reads a column of times, apart from its inputs. */
+  private static boolean testsTime(Object part) {
+    return switch (part) {
+      case Relation _ -> false;
+      case Expression value when value.hasLiteral() -> false;
+      case Expression value when value.hasColumn() ->
+          value.getType().getKind() == Type.Kind.TIMESTAMP
+              || value.getType().getKind() == Type.Kind.DATE;
+      case Message message -> testsTime(message.getAllFields().values());
+      case Collection<?> parts -> parts.stream().anyMatch(ScanPeriods::testsTime);
+      default -> false;
+    };
+  }
+
+  private static boolean isConstant(Relation relation) {
+    return !relation.hasScan()
+        && !relation.hasReceive()
+        && RelationTrees.inputs(relation).stream().allMatch(ScanPeriods::isConstant);
   }
 
   private static boolean isOfLog(Scan scan) {

@@ -1,0 +1,75 @@
+package org.muster.ingest.sources;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Optional;
+import org.muster.core.runtime.Disk;
+import org.muster.store.Gap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers when each port lost its listener, so that the time until it gets one again is a gap.
+ */
+final class ClosedPorts {
+  private static final Logger LOG = LoggerFactory.getLogger(ClosedPorts.class);
+
+  /** A port's file is empty while it has a listener, and afterwards holds the time of its end. */
+  private static final String PREFIX = "listened-";
+
+  private final Disk disk;
+  private final Multiset<String> open = HashMultiset.create();
+
+  ClosedPorts(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Returns the time for which the port has been closed, if it had a listener before. */
+  Optional<Gap> opened(int port) {
+    String name = PREFIX + port;
+    open.add(name);
+    Optional<Gap> gap = Optional.empty();
+    try {
+      gap = closedAt(name).map(millis -> Gap.notListening(millis, System.currentTimeMillis()));
+      if (gap.isPresent() || !disk.has(name)) {
+        disk.write(name, ByteString.EMPTY);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot note that port {} has a listener: {}", port, e.toString());
+    }
+    return gap;
+  }
+
+  /** Notes a listener's removal, given the times of the records that were about to come. */
+  void closed(int port, Gap atRisk) {
+    open.remove(PREFIX + port);
+    close(PREFIX + port, atRisk.fromMillis());
+  }
+
+  /** Notes the listeners that were removed while the peer was down. */
+  void closeOthers() throws IOException {
+    for (String name : disk.names()) {
+      if (name.startsWith(PREFIX) && !open.contains(name)) {
+        close(name, System.currentTimeMillis());
+      }
+    }
+  }
+
+  /** A full disk must not keep a peer from starting. The next start notes what this could not. */
+  private void close(String name, long millis) {
+    try {
+      if (closedAt(name).isEmpty()) {
+        disk.write(name, ByteString.copyFromUtf8(Long.toString(millis)));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot note that a listener has been removed: {}", e.toString());
+    }
+  }
+
+  private Optional<Long> closedAt(String name) throws IOException {
+    return disk.read(name).map(ByteString::toStringUtf8).map(Longs::tryParse);
+  }
+}
