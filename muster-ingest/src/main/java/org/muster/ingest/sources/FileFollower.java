@@ -130,6 +130,11 @@ final class FileFollower implements Closeable {
     return current != null && !current.log().isStillAt(live);
   }
 
+  /** Returns whether later lines wait until an earlier file has been quiet for long enough. */
+  synchronized boolean hasLinesWaiting() throws IOException {
+    return current != null && isBehind() && (hasLiveLines() || hasLaterRotation(current.log()));
+  }
+
   /** Returns whether the file ends in lines that other options might make readable. */
   synchronized boolean endsMalformed() {
     return history.position().hasMalformedFile() || !gapOfLastLine.isEmpty();

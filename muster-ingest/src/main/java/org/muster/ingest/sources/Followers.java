@@ -25,6 +25,9 @@ final class Followers implements Closeable {
   private static final Duration LIST_EVERY = Duration.ofSeconds(2);
   private static final Duration QUIET_TIME = Duration.ofSeconds(2);
 
+  /** A pattern's idle logs must not each wait for another source's batch. */
+  private static final Duration TURN = Duration.ofMillis(200);
+
   /** One batch is parsed while another is stored. More would only wait, and fill the heap. */
   private static final int MOST_BATCHES = 2;
 
@@ -129,7 +132,12 @@ final class Followers implements Closeable {
               pattern.listFolder();
               listAtNanos = System.nanoTime() + LIST_EVERY.toNanos();
             }
-            return pattern.step();
+            long began = System.nanoTime();
+            boolean more;
+            do {
+              more = pattern.step();
+            } while (pattern.isAmidRound() && System.nanoTime() - began < TURN.toNanos());
+            return more;
           };
     }
 

@@ -101,7 +101,7 @@ final class PatternLog implements Closeable {
     try {
       reader.mayBeGone(wentWhenRead);
       boolean more = reader.step();
-      readStamp = !more && reader.takeLastLine() ? stamp : 0;
+      readStamp = !more && reader.takeLastLine() && !reader.hasLinesWaiting() ? stamp : 0;
       unstoredGaps = reader.unstoredGaps();
       endsMalformed = reader.endsMalformed();
       own.working();

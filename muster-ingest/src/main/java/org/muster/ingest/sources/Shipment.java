@@ -9,11 +9,13 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -25,6 +27,7 @@ import org.muster.ingest.lines.LineReader;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.ShippedRecords;
+import org.muster.store.Gap;
 import org.muster.store.Origin;
 import org.muster.store.Receipt;
 import org.muster.store.RequestKey;
@@ -44,6 +47,7 @@ public final class Shipment {
   private final @Nullable String field;
   private final SourceStatus status;
   private final RecordDraft sink = new Sink();
+  private final Supplier<List<Gap>> lastGaps = Suppliers.memoize(() -> sink.takeGaps(0));
   private final List<String> problems = new ArrayList<>();
   private long malformed;
   private long rows;
@@ -128,12 +132,19 @@ public final class Shipment {
             transaction -> {
               isNew.set(true);
               records.admit(transaction, origin);
+              if (rows > 0) {
+                transaction.appendNewGaps(lastGaps.get(), origin);
+              }
             });
     if (!isNew.get()) {
       if (isSendersKey || !records.mayRecur()) {
         return new Stored(receipt, true);
       }
       receipt = store.transact(null, transaction -> records.hold(transaction, origin));
+    }
+    if (rows == 0 && malformed > 0) {
+      // This leaves the key unused, so that the batch may come again with other options.
+      store.transact(null, transaction -> transaction.appendNewGaps(lastGaps.get(), origin));
     }
     status.stored(receipt);
     status.tally().addHeld(receipt.heldRecords());
@@ -201,6 +212,10 @@ public final class Shipment {
   }
 
   private final class Sink extends RecordDraft {
+    Sink() {
+      comesAfter(System.currentTimeMillis());
+    }
+
     @Override
     public void skipped() {
       status.tally().addSkipped();
@@ -208,6 +223,7 @@ public final class Shipment {
 
     @Override
     public void malformed(String place, MalformedException problem) {
+      super.malformed(place, problem);
       status.malformed(place, problem);
       if (malformed++ < MOST_PROBLEMS_NAMED) {
         problems.add(RecordTally.describe(place, problem));

@@ -21,12 +21,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.muster.core.plan.Table;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.store.Period;
 import org.muster.store.Receipt;
 import org.muster.store.RequestKey;
 import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
 
 /** A shipper restarts, and sends some of its records again in another batch. */
 class ShipmentTest {
@@ -39,6 +42,21 @@ class ShipmentTest {
 
   ShipmentTest(@TempDir Path folder) throws IOException {
     store = SiteStore.open(folder.resolve("store"), "site");
+  }
+
+  @Test
+  void badLinesAreCountedInAGapOnceThoughTheirBatchIsRetried() throws Exception {
+    String good = yesterday.plusMillis(5) + " fw " + PACKET.formatted(1);
+    String bad = good.replace("SRC=", "SRC=x");
+    for (String body :
+        List.of(bad, bad + "\n" + good + "\n" + bad, bad + "\n" + good + "\n" + bad)) {
+      ship(body, LogFormat.NETFILTER, null, at(now));
+    }
+    try (Snapshot snapshot = store.pin()) {
+      assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, Period.ALWAYS)).getGapsList())
+          .singleElement()
+          .matches(gap -> gap.getRecords() == 3);
+    }
   }
 
   @Test

@@ -107,11 +107,16 @@ class BatchesIT {
         .map(Answer.Warning::code)
         .containsExactly("partial_window", "gaps");
     assertThat(lacking.manifest().covered().getLast().gaps())
-        .containsExactly(new Answer.Gap(when, when, "queue_full", 7L));
+        .containsExactly(
+            new Answer.Gap(when, when, "held", 1L), new Answer.Gap(when, when, "queue_full", 7L));
+    assertThat(lacking.warnings().getLast().message())
+        .contains("held: 1 counted at 1 site; queue_full: 7 counted at 1 site");
     assertThat(new DescribedApi(site).call("GET /v1/answers/" + lacking.id(), "").text())
         .contains("\"held_records\":1");
     assertThat(muster(site, "verify", lacking.id())).contains("is sound");
-    assertThat(ask("SELECT count(*) FROM firewall").warnings()).isEmpty();
+    assertThat(ask("SELECT count(*) FROM firewall").manifest().covered().getLast().gaps())
+        .map(Answer.Gap::cause)
+        .containsExactly("held");
     assertThat(
             ask("""
         WITH widespread AS (SELECT src_ip FROM flows WHERE ts >= now() - INTERVAL '15' MINUTE

@@ -25,6 +25,7 @@ import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
 
@@ -79,6 +80,14 @@ class WarningsIT {
     assertThat(answer.rows()).isEmpty();
     assertThat(answer.warnings()).extracting(Answer.Warning::code).containsExactly(code);
     assertThat(answer.warnings().getFirst().message()).contains(words);
+  }
+
+  @Test
+  @ExpectedFailure("stray-old-row-silences-the-warning-about-a-window")
+  void aQuestionAboutAnEmptyLogWarnsOfItsWindow() throws IOException {
+    String sql = "SELECT count(*) FROM firewall WHERE ts > now() - INTERVAL '30 minutes'";
+    assertThat(pact.site(0).client().ask(Question.of(sql)).warnings())
+        .anyMatch(warning -> warning.message().contains("those of 2 none"));
   }
 
   @Test
