@@ -25,6 +25,7 @@ import org.muster.client.Answer;
 import org.muster.client.MusterClient;
 import org.muster.client.PeerException;
 import org.muster.client.Question;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.RunningPact;
 
@@ -66,6 +67,10 @@ class WarningsIT {
       ts BETWEEN now() - INTERVAL '90 days' AND now() - INTERVAL '30 days' | partial_window | those of 2 none
       proto = 6 AND ts > now() - INTERVAL '1 day'                      | partial_window | those of 1 a part
       proto = 6 AND ts > now() - INTERVAL '30 minutes'                 | partial_window | logs of 1 of 2
+      proto = 6 AND ts > now() - INTERVAL '1 month'                    | partial_window | no plain bound
+      ts::date = '2001-01-01'                                          | partial_window | no plain bound
+      proto = 6 AND ts > (SELECT now() - INTERVAL '30 days')           | partial_window | those of 1 a part
+      ts > now() - INTERVAL '30 days' AND dst_port IN (SELECT dst_port FROM firewall) AND proto = 6 | partial_window | those of 1 a part
       dst_ip <<= '10.0.0.0/8'                                          | masked         | private address
       """)
   void anEmptyAnswerHasJustTheWarningThatExplainsIt(String test, String code, String words)
@@ -75,6 +80,14 @@ class WarningsIT {
     assertThat(answer.rows()).isEmpty();
     assertThat(answer.warnings()).extracting(Answer.Warning::code).containsExactly(code);
     assertThat(answer.warnings().getFirst().message()).contains(words);
+  }
+
+  @Test
+  @ExpectedFailure("stray-old-row-silences-the-warning-about-a-window")
+  void aQuestionAboutAnEmptyLogWarnsOfItsWindow() throws IOException {
+    String sql = "SELECT count(*) FROM firewall WHERE ts > now() - INTERVAL '30 minutes'";
+    assertThat(pact.site(0).client().ask(Question.of(sql)).warnings())
+        .anyMatch(warning -> warning.message().contains("those of 2 none"));
   }
 
   @Test
