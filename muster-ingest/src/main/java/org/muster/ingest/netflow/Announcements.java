@@ -30,17 +30,31 @@ final class Announcements {
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_VALUES).build();
   private final Cache<Sender, Boot> boots = Numbering.bounded();
   private final Cache<Exporter, Sender> lastBooted = Numbering.bounded();
-  private final Cache<Sender, Boolean> ratesAnnounced = Numbering.bounded();
+
+  /** The era in which each sender has last announced a rate. */
+  private final Cache<Sender, Long> ratesAnnounced = Numbering.bounded();
 
   /** For each address, the port of each of its domains that has last announced a value. */
   private final Cache<String, Map<Exporter, Sender>> announcers = Numbering.bounded();
 
+  private final Runs runs;
   private long changes;
+
+  Announcements(Runs runs) {
+    this.runs = runs;
+  }
 
   void learn(Message message, DataRecord options) {
     Sender sender = message.header().sender();
     Integer rate = options.statedRate();
     if (rate != null) {
+      if (hasOutdatedRates(sender)) {
+        values
+            .asMap()
+            .keySet()
+            .removeIf(key -> key.sender().equals(sender) && key.kind() == Kind.RATE);
+      }
+      ratesAnnounced.put(sender, runs.era());
       remember(keyOf(sender, Kind.RATE, options), rate);
     }
     if (options.has(Element.BIFLOW_DIRECTION)) {
@@ -82,6 +96,12 @@ final class Announcements {
       agreed = rate != null ? rate : agreed;
     }
     return agreed;
+  }
+
+  /** Returns whether the sender has restarted, and has yet to announce its rates again. */
+  boolean hasOutdatedRates(Sender sender) {
+    Long era = ratesAnnounced.getIfPresent(sender);
+    return era != null && runs.isOutdated(era, sender);
   }
 
   boolean hasAnyRate(Sender sender) {
@@ -129,6 +149,7 @@ final class Announcements {
                   .setKind(key.kind())
                   .setScope(key.scope())
                   .setId(key.id())
+                  .setEra(ratesAnnounced.asMap().getOrDefault(key.sender(), 0L))
                   .setValue(value);
             });
     boots
@@ -155,6 +176,9 @@ final class Announcements {
           new Sender(
               new Exporter(each.getSender(), each.getVersion(), each.getDomain()), each.getPort());
       remember(new Key(sender, each.getKind(), each.getScope(), each.getId()), each.getValue());
+      if (each.getKind() == Kind.RATE) {
+        ratesAnnounced.put(sender, each.getEra());
+      }
     }
     for (SavedTemplates.Boot each : saved.getBootsList()) {
       int version = each.getVersion9() ? Exporter.NETFLOW_V9 : Exporter.IPFIX;
@@ -191,9 +215,6 @@ final class Announcements {
 
   private void remember(Key key, Integer value) {
     changes += value.equals(values.asMap().put(key, value)) ? 0 : 1;
-    if (key.kind() == Kind.RATE) {
-      ratesAnnounced.put(key.sender(), true);
-    }
     noteAnnouncer(key.sender());
   }
 

@@ -130,6 +130,9 @@ final class ExporterOptions {
     Integer rate = rateOf(header, announcer, flow);
     Integer direction =
         Counters.areTwoWay(flow) ? find(header, announcer, Kind.BIFLOW_DIRECTION, flow) : null;
+    if (rate != null && flow.statedRate() == null && announcements.hasOutdatedRates(own)) {
+      return new Applied(null, direction, 0, await(rateSubject(own), header));
+    }
     boolean lacksRate =
         rate == null
             && mayBeRestartOf(header, announcer)

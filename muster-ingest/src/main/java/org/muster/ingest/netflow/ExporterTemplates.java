@@ -17,19 +17,39 @@ final class ExporterTemplates {
    */
   private record PortKey(Key key, int port) {}
 
-  private final Cache<PortKey, Template> templates =
+  private record Learned(Template template, long era) {}
+
+  private final Runs runs;
+  private final Cache<PortKey, Learned> templates =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MOST_TEMPLATE_BYTES)
-          .<PortKey, Template>weigher((_, template) -> OVERHEAD_BYTES + template.record().size())
+          .<PortKey, Learned>weigher((_, each) -> OVERHEAD_BYTES + each.template().record().size())
           .build();
   private final Cache<Sender.Socket, Boolean> sendersOfFlows = Numbering.bounded();
   private final Cache<Sender.Socket, Boolean> sendersOfOptions = Numbering.bounded();
   private long changes;
 
-  @Nullable Template find(Key key, int port) {
-    Template latest = templates.getIfPresent(new PortKey(key, 0));
-    Template own = templates.getIfPresent(new PortKey(key, port));
+  ExporterTemplates(Runs runs) {
+    this.runs = runs;
+  }
+
+  /** Returns the template, unless it has not come in the sender's present run. */
+  @Nullable Template find(Sender sender, int id) {
+    Learned known = ofAnyRun(sender, id);
+    return known == null || runs.isOutdated(known.era(), sender) ? null : known.template();
+  }
+
+  /** Returns whether the last template of this number was the same, in whichever run. */
+  boolean isUnchanged(Sender sender, Template template) {
+    Learned known = ofAnyRun(sender, template.id());
+    return known != null && known.template().equals(template);
+  }
+
+  private @Nullable Learned ofAnyRun(Sender sender, int id) {
+    Key key = new Key(sender.exporter(), id);
+    Learned latest = templates.getIfPresent(new PortKey(key, 0));
+    Learned own = templates.getIfPresent(new PortKey(key, sender.port()));
     return own != null ? own : latest;
   }
 
@@ -44,17 +64,17 @@ final class ExporterTemplates {
 
   void learn(Exporter exporter, int port, Template template) {
     Key key = new Key(exporter, template.id());
-    remember(new PortKey(key, port), template);
-    remember(new PortKey(key, 0), template);
+    remember(new PortKey(key, port), template, runs.era());
+    remember(new PortKey(key, 0), template, runs.era());
   }
 
-  private void remember(PortKey key, Template template) {
+  private void remember(PortKey key, Template template, long era) {
     if (key.port() != 0) {
       (template.options() ? sendersOfOptions : sendersOfFlows)
           .put(new Sender(key.key().exporter(), key.port()).socket(), true);
     }
-    if (!template.equals(templates.getIfPresent(key))) {
-      templates.put(key, template);
+    Learned learned = new Learned(template, era);
+    if (!learned.equals(templates.asMap().put(key, learned))) {
       changes++;
     }
   }
@@ -67,15 +87,16 @@ final class ExporterTemplates {
     templates
         .asMap()
         .forEach(
-            (known, template) ->
+            (known, learned) ->
                 saved
                     .addEntriesBuilder()
                     .setSender(known.key().exporter().sender())
                     .setVersion(known.key().exporter().version())
                     .setDomain(known.key().exporter().domain())
                     .setPort(known.port())
-                    .setOptions(template.options())
-                    .setRecord(template.record()));
+                    .setEra(learned.era())
+                    .setOptions(learned.template().options())
+                    .setRecord(learned.template().record()));
   }
 
   void restore(SavedTemplates saved) {
@@ -84,7 +105,8 @@ final class ExporterTemplates {
       Template template =
           Template.parse(
               entry.getRecord().asReadOnlyByteBuffer(), exporter.isIpfix(), entry.getOptions());
-      remember(new PortKey(new Key(exporter, template.id()), entry.getPort()), template);
+      remember(
+          new PortKey(new Key(exporter, template.id()), entry.getPort()), template, entry.getEra());
     }
   }
 }

@@ -71,8 +71,9 @@ public final class NetflowDecoder {
 
   private final RecordSink sink;
   private final @Nullable Consumer<String> collector;
-  private final ExporterTemplates templates = new ExporterTemplates();
-  private final Announcements announcements = new Announcements();
+  private final Runs runs;
+  private final ExporterTemplates templates;
+  private final Announcements announcements;
   private final Replies replies;
   private final Numbering numbering;
   private final DataSets dataSets;
@@ -81,8 +82,10 @@ public final class NetflowDecoder {
   /** A file's records that lack an option, by their subjects. */
   private final ListMultimap<String, HeldRecord> awaiting = LinkedListMultimap.create();
 
+  private record Learnt(Template template, boolean isUnchanged) {}
+
   /** The templates that the present message has brought. */
-  private final List<Template> learnt = new ArrayList<>();
+  private final List<Learnt> learnt = new ArrayList<>();
 
   /** The subjects that the present message has settled. */
   private final SequencedSet<String> settled = new LinkedHashSet<>();
@@ -102,6 +105,9 @@ public final class NetflowDecoder {
   public NetflowDecoder(RecordSink sink, @Nullable Consumer<String> collector) {
     this.sink = sink;
     this.collector = collector;
+    runs = new Runs(collector != null);
+    templates = new ExporterTemplates(runs);
+    announcements = new Announcements(runs);
     replies = new Replies(collector != null);
     Consumer<Gap> gaps = collector == null ? _ -> {} : sink::remark;
     numbering =
@@ -170,11 +176,16 @@ public final class NetflowDecoder {
 
   /** Returns a number that rises whenever {@link #saveTemplates} would give anything new. */
   public long templateChanges() {
-    return templates.changes() + announcements.changes() + numbering.changes() + replies.changes();
+    return runs.changes()
+        + templates.changes()
+        + announcements.changes()
+        + numbering.changes()
+        + replies.changes();
   }
 
   public SavedTemplates saveTemplates() {
     SavedTemplates.Builder saved = SavedTemplates.newBuilder();
+    runs.saveInto(saved);
     templates.saveInto(saved);
     announcements.saveInto(saved);
     numbering.saveInto(saved);
@@ -190,6 +201,7 @@ public final class NetflowDecoder {
   }
 
   public void restoreTemplates(SavedTemplates saved) {
+    runs.restore(saved);
     templates.restore(saved);
     announcements.restore(saved);
     numbering.restore(saved);
@@ -271,6 +283,7 @@ public final class NetflowDecoder {
   private void sets(Header header, ByteBuffer bytes, Supplier<String> place, long now) {
     boolean ipfix = header.exporter().isIpfix();
     List<DataSet> data = new ArrayList<>();
+    runs.note(header);
     try {
       // A version 9 message has no length field, and exporters get its count wrong. No set has the
       // number 9, so that value begins the next message.
@@ -281,12 +294,7 @@ public final class NetflowDecoder {
         ByteBuffer set =
             CheckedReads.take(bytes, CheckedReads.unsigned16(bytes) - SET_HEADER_BYTES);
         if (id >= Template.FIRST_ID) {
-          data.add(
-              new DataSet(
-                  id,
-                  templates.find(
-                      new ExporterTemplates.Key(header.exporter(), id), header.sender().port()),
-                  set));
+          data.add(new DataSet(id, templates.find(header.sender(), id), set));
         } else {
           templateSet(header, id, set, place);
         }
@@ -296,12 +304,7 @@ public final class NetflowDecoder {
           set ->
               set.template() != null
                   ? set
-                  : new DataSet(
-                      set.id(),
-                      templates.find(
-                          new ExporterTemplates.Key(header.exporter(), set.id()),
-                          header.sender().port()),
-                      set.bytes()));
+                  : new DataSet(set.id(), templates.find(header.sender(), set.id()), set.bytes()));
       read(header, data, place, now);
     }
   }
@@ -318,8 +321,8 @@ public final class NetflowDecoder {
         Template template = Template.parse(set, exporter.isIpfix(), id != ofFlows);
         // RFC 7011 has a collector ignore withdrawals over UDP, where they may be out of order.
         if (!template.fields().isEmpty()) {
+          learnt.add(new Learnt(template, templates.isUnchanged(header.sender(), template)));
           templates.learn(exporter, header.sender().port(), template);
-          learnt.add(template);
         }
       }
     } catch (MalformedException e) {
@@ -327,8 +330,13 @@ public final class NetflowDecoder {
     }
   }
 
-  private void readWaiting(Exporter exporter, Template template, long now) {
+  private void readWaiting(Exporter exporter, Learnt fresh, long now) {
+    Template template = fresh.template();
     for (Waiting early : waiting.take(new ExporterTemplates.Key(exporter, template.id()))) {
+      if (!fresh.isUnchanged() && runs.isOutdated(early.era(), early.message().header().sender())) {
+        waiting.giveUp(early);
+        continue;
+      }
       sink.late(early.arrivedAt() < now);
       dataSets.read(
           early.message(),
@@ -346,9 +354,9 @@ public final class NetflowDecoder {
         place(header, data.stream().map(DataSet::count).reduce(Count.NONE, Count::plus), now);
     // Options go first, so that they hold for the flows that come with them or have waited.
     for (boolean options : new boolean[] {true, false}) {
-      for (Template template : learnt) {
-        if (template.options() == options) {
-          readWaiting(header.exporter(), template, now);
+      for (Learnt each : learnt) {
+        if (each.template().options() == options) {
+          readWaiting(header.exporter(), each, now);
         }
       }
       for (DataSet set : data) {
@@ -356,7 +364,13 @@ public final class NetflowDecoder {
           dataSets.read(message, set.template(), set.bytes(), place, sink, this::await);
         } else if (set.template() == null && !options) {
           waiting.add(
-              new Waiting(message, set.id(), ByteString.copyFrom(set.bytes()), place.get(), now));
+              new Waiting(
+                  message,
+                  set.id(),
+                  ByteString.copyFrom(set.bytes()),
+                  place.get(),
+                  now,
+                  runs.era()));
         }
       }
     }

@@ -20,7 +20,8 @@ final class WaitingSets {
   private static final long MOST_BYTES = 8 << 20;
   private static final int OVERHEAD_BYTES = 256;
 
-  record Waiting(Message message, int templateId, ByteString set, String place, long arrivedAt) {}
+  record Waiting(
+      Message message, int templateId, ByteString set, String place, long arrivedAt, long era) {}
 
   private final LinkedListMultimap<ExporterTemplates.Key, Waiting> sets =
       LinkedListMultimap.create();
@@ -55,12 +56,17 @@ final class WaitingSets {
       }
       oldestFirst.remove();
       bytes -= weight(waiting);
-      gaps.accept(gapOf(waiting));
-      sink.malformed(
-          waiting.place(),
-          new MalformedException(
-              DropReason.NO_TEMPLATE, "a set of template " + waiting.templateId()));
+      giveUp(waiting);
     }
+  }
+
+  /** Reports a set that has been taken, and cannot be read. */
+  void giveUp(Waiting waiting) {
+    gaps.accept(gapOf(waiting));
+    sink.malformed(
+        waiting.place(),
+        new MalformedException(
+            DropReason.NO_TEMPLATE, "a set of template " + waiting.templateId()));
   }
 
   /** Spans all the sets that wait. */

@@ -20,10 +20,10 @@ public final class SequenceGaps {
   public static final long PATIENCE_MILLIS = 2_000;
 
   /** A message whose clock is further behind was not overtaken: the clock has begun again. */
-  private static final long LONGEST_DELAY_MILLIS = 60_000;
+  public static final long LONGEST_DELAY_MILLIS = 60_000;
 
   /** A longer step that passes zero is a restart from a high number, and no loss. */
-  private static final int LONGEST_STEP_PAST_ZERO = 1 << 24;
+  public static final int LONGEST_STEP_PAST_ZERO = 1 << 24;
 
   private static final int MOST_AWAITED = 64;
 

@@ -1,0 +1,112 @@
+package org.muster.ingest.netflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.muster.ingest.Exports.data;
+import static org.muster.ingest.Exports.flow;
+import static org.muster.ingest.Exports.flowSets;
+import static org.muster.ingest.Exports.ipfix;
+import static org.muster.ingest.Exports.optionSets;
+import static org.muster.ingest.Exports.template;
+import static org.muster.ingest.Exports.words;
+
+import com.google.common.primitives.Bytes;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.muster.core.schema.Flow;
+import org.muster.ingest.Findings;
+
+/** What an exporter has announced lasts as long as its run, whatever the collector goes through. */
+class RebootsTest {
+  private static final int NOON = 1_799_064_000;
+
+  /** These have one length, and each reads as nonsense by the other's template. */
+  private static final Map<Integer, Number> OLD = flow(Map.of(23, 70));
+
+  private static final Map<Integer, Number> NEW = flow(Map.of(1, 60));
+
+  private final Findings found = new Findings();
+  private NetflowDecoder decoder = new NetflowDecoder(found, _ -> {});
+
+  @ParameterizedTest(name = "version {0}, next from port {1} with number {2}")
+  @CsvSource({"9, 1, 3", "9, 2, 3", "9, 1, 9000", "10, 1, 3", "10, 2, 3"})
+  void dataAwaitsTheTemplatesOfItsOwnRun(int version, int port, int sequence) {
+    for (String collector : new String[] {"runs", "stops", "crashes"}) {
+      decoder = new NetflowDecoder(found, _ -> {});
+      found.rows.clear();
+      int templates = version == 9 ? 0 : 2;
+      decode(1, message(version, 0, 86_400, 5_000, template(templates, OLD)));
+      undergo(collector);
+      decode(port, message(version, 600, 60, sequence, data(256, NEW)));
+      assertThat(found.rows).as(collector).isEmpty();
+      decode(port, message(version, 601, 61, sequence + 1, template(templates, NEW)));
+      undergo(collector);
+      decode(port, message(version, 602, 62, sequence + 2, data(256, NEW)));
+      assertThat(found.rows)
+          .as(collector)
+          .map(row -> ((Flow) row).bytes())
+          .containsExactly(60L, 60L);
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a clock is set ahead, 9000000, 4294001, 5001",
+    "a clock is set back, -9000, 4294001, 5001",
+    "the uptime wraps, 1000, 33, 5009",
+    "a message is overtaken, -1, 4293999, 4999"
+  })
+  void theseAreNoReboot(String event, int second, int uptime, int sequence) {
+    decode(1, message(9, 0, 4_294_000, 5_000, template(0, NEW)));
+    decode(1, message(9, second, uptime, sequence, data(256, NEW)));
+    assertThat(found.rows).as(event).hasSize(1);
+  }
+
+  @Test
+  void twoNumberingsThatTakeTurnsAreNoReboot() {
+    decode(1, ipfix(NOON, 50_000, 0, template(2, NEW)));
+    for (int i = 1; i <= 3; i++) {
+      decode(1, ipfix(NOON + 2 * i, i, 0, optionSets(Map.of(34, 100))));
+      decode(1, ipfix(NOON + 2 * i + 1, 50_000 + i, 0, data(256, NEW)));
+    }
+    assertThat(found.rows).hasSize(3);
+  }
+
+  @Test
+  void dataFromBeforeARebootIsNotReadByALaterTemplate() {
+    decode(1, ipfix(NOON, 5_000, 0, data(256, OLD)));
+    decode(1, ipfix(NOON + 60, 0, 0, template(2, NEW)));
+    assertThat(found.rows).isEmpty();
+    assertThat(found.problems).singleElement().asString().contains("no_template");
+  }
+
+  @Test
+  void aRateFromBeforeARebootIsNotUsed() {
+    decode(1, ipfix(NOON, 5_000, 0, optionSets(Map.of(34, 100))));
+    undergo("crashes");
+    decode(1, ipfix(NOON + 60, 0, 0, flowSets(Map.of(1, 60))));
+    decode(1, ipfix(NOON + 61, 1, 0, optionSets(Map.of(34, 1_000))));
+    found.held.forEach(held -> decoder.readAgain(held.raw(), found));
+    assertThat(found.rows).map(row -> ((Flow) row).sampling()).containsExactly(1_000);
+  }
+
+  private void undergo(String event) {
+    if (!event.equals("runs")) {
+      SavedTemplates saved = event.equals("stops") ? decoder.saveAll() : decoder.saveTemplates();
+      decoder = new NetflowDecoder(found, _ -> {});
+      decoder.restoreTemplates(saved);
+    }
+  }
+
+  private static byte[] message(int version, int second, int uptime, int sequence, byte[] set) {
+    return version == 9
+        ? Bytes.concat(words(9 << 16 | 1, 1_000 * uptime, NOON + second, sequence, 0), set)
+        : ipfix(NOON + second, sequence, 0, set);
+  }
+
+  private void decode(int port, byte[] message) {
+    decoder.decode("192.0.2.1", port, "router", ByteBuffer.wrap(message), 0);
+  }
+}
