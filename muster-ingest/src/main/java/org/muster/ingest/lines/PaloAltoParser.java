@@ -2,13 +2,17 @@ package org.muster.ingest.lines;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
 import org.muster.ingest.DropReason;
@@ -20,8 +24,24 @@ public final class PaloAltoParser extends LineParser {
   private static final String TYPE = ",TRAFFIC,";
   private static final Pattern MARK = Pattern.compile(TYPE + "[a-z]++,\\d*+,\\d{4}/");
 
-  /** A header, a reserved value, the time of receipt and the serial number. */
-  private static final Pattern BEFORE_THE_TYPE = Pattern.compile("[^,]*+,[\\d/: ]*+,[^,]*+");
+  /**
+   * A header, a reserved value, the time of receipt and the serial number. A relay takes all up to
+   * that time's space for a tag, which it may set apart or leave out.
+   */
+  private static final Pattern BEFORE_THE_TYPE =
+      Pattern.compile(
+          "[^,]*+(?:,\\d{4}/\\d\\d/\\d\\d[^,]*+|,[\\d/: ]*+|(?<=\\d\\d:\\d\\d)),[^,]*+");
+
+  private static final Pattern OTHER_TYPE = Pattern.compile(",[A-Z][-A-Z_]++,");
+
+  private static final String TIME_AND_OFFSET =
+      "(\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d)(?:\\.\\d{1,9})?(Z|[-+]\\d\\d:?\\d\\d)";
+
+  /** The high resolution timestamp of PAN-OS 10, and else the header's, which may be a relay's. */
+  private static final ImmutableList<Pattern> STATED_TIMES =
+      ImmutableList.of(
+          Pattern.compile("," + TIME_AND_OFFSET + "(?=,|$)"),
+          Pattern.compile("^(?:<\\d{1,3}>(?:1 )?)?" + TIME_AND_OFFSET));
 
   private static final Pattern VALUE = Pattern.compile("\\G,(?:\"((?:[^\"]++|\"\")*+)\"|([^,]*+))");
 
@@ -52,11 +72,11 @@ public final class PaloAltoParser extends LineParser {
   private static final int MOST_REPEATS = 1_000;
 
   private final SyslogTime times;
-  private final ZoneId zone;
+  private final ZoneId given;
 
   public PaloAltoParser(LineOptions options) {
     times = new SyslogTime(options);
-    zone = options.clock().getZone();
+    given = options.clock().getZone();
   }
 
   @Override
@@ -78,9 +98,14 @@ public final class PaloAltoParser extends LineParser {
   @Override
   void parse(String line, ParsedRecord parsed) {
     int type = line.indexOf(TYPE);
-    if (type < 0
-        || !BEFORE_THE_TYPE.matcher(line).region(0, type).matches()
-        || SyslogTag.isQuotedByAProcess(line.substring(0, line.indexOf(',')))) {
+    if (type < 0 || SyslogTag.isQuotedByAProcess(line.substring(0, line.indexOf(',')))) {
+      parsed.skipped();
+      return;
+    }
+    if (!BEFORE_THE_TYPE.matcher(line).region(0, type).matches()) {
+      if (MARK.matcher(line).find() && !OTHER_TYPE.matcher(line).region(0, type).find()) {
+        throw new MalformedException(DropReason.BAD_SYNTAX, "unknown values come before TRAFFIC");
+      }
       parsed.skipped();
       return;
     }
@@ -90,9 +115,9 @@ public final class PaloAltoParser extends LineParser {
       // The session's end is logged too, with all its bytes.
       parsed.skipped();
     } else if (action.equals("allow")) {
-      session(fields, parsed).forEach(parsed::row);
+      session(fields, statedOffset(line, fields), parsed).forEach(parsed::row);
     } else {
-      FirewallEvent denial = denial(fields, verdict(action), parsed);
+      FirewallEvent denial = denial(fields, verdict(action), statedOffset(line, fields), parsed);
       long repeats = Math.max(1, fields.numberOrZero("repeatcnt"));
       Collections.nCopies((int) Math.min(repeats, MOST_REPEATS), denial).forEach(parsed::row);
       if (repeats > MOST_REPEATS) {
@@ -112,10 +137,11 @@ public final class PaloAltoParser extends LineParser {
     };
   }
 
-  private FirewallEvent denial(Fields fields, String verdict, ParsedRecord parsed) {
+  private FirewallEvent denial(
+      Fields fields, String verdict, @Nullable String offset, ParsedRecord parsed) {
     int protocol = Protocols.number(fields.text("proto"));
     return new FirewallEvent(
-        generated(fields, parsed),
+        generated(fields, offset, parsed),
         fields.address("src"),
         fields.address("dst"),
         fields.port("sport", protocol),
@@ -125,11 +151,11 @@ public final class PaloAltoParser extends LineParser {
         fields.find("rule"));
   }
 
-  private List<Flow> session(Fields fields, ParsedRecord parsed) {
+  private List<Flow> session(Fields fields, @Nullable String offset, ParsedRecord parsed) {
     int protocol = Protocols.number(fields.text("proto"));
     long millis = Math.multiplyExact(fields.numberOrZero("elapsed"), 1000);
     return new Flow(
-            start(fields, generated(fields, parsed) - millis),
+            start(fields, offset, generated(fields, offset, parsed), millis),
             Flow.duration(millis),
             fields.address("src"),
             fields.address("dst"),
@@ -147,7 +173,18 @@ public final class PaloAltoParser extends LineParser {
   }
 
   /** A session is logged only once it has aged out, so the log's time less its duration is late. */
-  private long start(Fields fields, long latestMillis) {
+  private long start(
+      Fields fields, @Nullable String offset, long loggedMillis, long elapsedMillis) {
+    long latestMillis = loggedMillis - elapsedMillis;
+    // The source's zone, if it is the device's, also knows the offset before the clocks changed.
+    ZoneId zone =
+        offset == null
+                || given
+                    .getRules()
+                    .getOffset(Instant.ofEpochMilli(loggedMillis))
+                    .equals(ZoneOffset.of(offset))
+            ? given
+            : ZoneOffset.of(offset);
     return TimeValues.millis(
         fields.text("start").replace('/', '-'),
         local -> {
@@ -157,8 +194,25 @@ public final class PaloAltoParser extends LineParser {
         });
   }
 
-  private long generated(Fields fields, ParsedRecord parsed) {
-    return times.ofField(fields.text("time_generated").replace('/', '-'), null, parsed);
+  private long generated(Fields fields, @Nullable String offset, ParsedRecord parsed) {
+    return times.ofField(fields.text("time_generated").replace('/', '-'), offset, parsed);
+  }
+
+  /** Returns the offset of a time in the line that is by the same clock as the line's values. */
+  private static @Nullable String statedOffset(String line, Fields fields) {
+    for (Pattern form : STATED_TIMES) {
+      Matcher stated = form.matcher(line);
+      if (stated.find()
+          && LocalTimes.areNear(asUtc(stated.group(1)), asUtc(fields.text("time_generated")))) {
+        return stated.group(2);
+      }
+    }
+    return null;
+  }
+
+  private static long asUtc(String time) {
+    return TimeValues.millis(
+        time.replace('/', '-'), local -> local.toInstant(ZoneOffset.UTC).toEpochMilli());
   }
 
   private static Fields fields(String fromTheType) {
