@@ -89,25 +89,62 @@ class ShippersIT {
 
   @Test
   void eachShippersBatchIsStoredOnceHoweverOftenItIsSent() throws Exception {
+    String bare = earlier(4, packet(1)) + "\n" + earlier(5, packet(1));
     for (int attempt = 0; attempt < 2; attempt++) {
       List<HttpResponse<String>> replies =
           List.of(
               post(
                   "logs/netfilter?field=message",
-                  "[{\"message\":\"%1$s\"},{\"message\":\"%1$s\"}]".formatted(packet(1))),
+                  "[{\"message\":\"%1$s\"},{\"message\":\"%1$s\"},{\"message\":\"%2$s\"}]"
+                      .formatted(packet(1), earlier(1, packet(1)))),
               post(
                   "logs/netfilter?field=log",
-                  "{\"date\":1.5,\"log\":\"%s\"}\n".formatted(packet(1))),
-              post("logs/netfilter", packet(1)),
-              post("logs/jsonl?map=ts=@timestamp,src_ip=source.ip", "[" + event(1, 1) + "]"));
+                  "{\"date\":1.5,\"log\":\"%s\"}\n"
+                      .repeat(2)
+                      .formatted(earlier(2, packet(1)), earlier(3, packet(1)))),
+              post("logs/netfilter", bare),
+              post(
+                  "logs/jsonl?map=ts=@timestamp,src_ip=source.ip",
+                  "[" + event(1, 1) + "," + earlier(1, event(1, 1)) + "]"));
       for (HttpResponse<String> reply : replies) {
         assertThat(reply.headers().firstValue("Idempotent-Replayed"))
             .as(reply.body())
             .contains(Boolean.toString(attempt > 0));
       }
     }
-    assertThat(post("logs/netfilter?time_zone=Asia/Tokyo", packet(1)).statusCode()).isEqualTo(422);
-    assertThat(count(1)).isEqualTo(5);
+    assertThat(post("logs/netfilter?time_zone=Asia/Tokyo", bare).body())
+        .contains("\"rows\":0,", "\"held_records\":2");
+    assertThat(count(1)).isEqualTo(9);
+  }
+
+  @Test
+  void aLineWithoutATimeIsDatedByItsWrapperOrHeld() throws Exception {
+    Instant then = now.minusSeconds(7_200);
+    String record = "{\"%s\":%s,\"log\":\"" + undated(16) + "\"}\n";
+    String quoted = "\"" + then + "\"";
+    post(
+        "logs/netfilter?field=log",
+        record.formatted("timestamp", quoted)
+            + record.formatted("@timestamp", quoted)
+            + record.formatted("date", then.getEpochSecond() + ".999"));
+    post("logs/netfilter?field=log&time_field=seen", record.formatted("seen", quoted));
+    assertThat(post("logs/netfilter?field=log", record.formatted("other", quoted)).body())
+        .contains("\"held_records\":1");
+    assertThat(
+            peer.ask("SELECT count(*) FROM firewall WHERE dst_port = 16 AND ts = '" + then + "'"))
+        .isEqualTo("4");
+    assertThat(count(16)).isEqualTo(4);
+  }
+
+  @Test
+  void aBatchThatWasUnreadableIsStoredOnceItsUrlIsCorrected() throws Exception {
+    String path = "logs/zeek?field=";
+    String body =
+        "{\"log\":\"{\\\"ts\\\":%d,\\\"id.orig_h\\\":\\\"::1\\\",\\\"id.orig_p\\\":1,\\\"id.resp_h\\\":\\\"::2\\\",\\\"id.resp_p\\\":17,\\\"proto\\\":\\\"udp\\\",\\\"conn_state\\\":\\\"S0\\\",\\\"orig_pkts\\\":1,\\\"orig_ip_bytes\\\":60}\"}"
+            .formatted(now.getEpochSecond());
+    assertThat(post(path + "lgo", body).body()).contains("\"malformed_records\":1");
+    assertThat(troubleOf("zeek over HTTP")).contains("none of its records gives a row");
+    assertThat(post(path + "log", body).body()).contains("\"rows\":1,");
   }
 
   @Test
@@ -149,12 +186,7 @@ class ShippersIT {
 
   /** See journal/bugs/shipped-records-counted-wrongly.md. */
   @Test
-  void anEqualBatchOfOneMillisecondIsTakenForARetryAndALineWithoutATimeForANewOne()
-      throws Exception {
-    post("logs/netfilter", packet(11));
-    assertThat(post("logs/netfilter", packet(11)).body()).doesNotContain("held_records");
-    assertThat(count(11)).isEqualTo(1);
-
+  void aBareLineWithoutATimeIsNewInALaterSecond() throws Exception {
     post("logs/netfilter", undated(12));
     long sent = Instant.now().getEpochSecond();
     await().until(() -> Instant.now().getEpochSecond() > sent);
@@ -169,8 +201,8 @@ class ShippersIT {
           post(
               "logs/jsonl?map=ts=@timestamp,src_ip=source.ip",
               event(2, 1) + event(2, 999) + event(2, 3));
-      assertThat(reply.statusCode()).isEqualTo(400);
-      assertThat(reply.body()).contains("bad_record", "line 2: ", "192.0.2.999");
+      assertThat(reply.statusCode()).isEqualTo(200);
+      assertThat(reply.body()).contains("\"malformed_records\":1", "line 2: ", "192.0.2.999");
     }
     assertThat(count(2)).isEqualTo(2);
   }
@@ -256,6 +288,20 @@ class ShippersIT {
     }
   }
 
+  /** A sender that closes with a ticket unread is reset, and loses its last messages. */
+  @Test
+  void aSenderOverTlsIsSentNoTicket() throws Exception {
+    for (String version : List.of("-tls1_3", "-tls1_2")) {
+      shell(
+          "(echo '%s'; sleep 1) | openssl s_client %s -msg -cert tls.pem -key tls.key -connect 127.0.0.1:%d > talk"
+              .formatted(packet(18), version, tlsPort));
+      assertThat(Files.readString(folder.resolve("talk")))
+          .contains("Finished")
+          .doesNotContain("NewSessionTicket");
+    }
+    await().until(() -> count(18) == 2);
+  }
+
   @Test
   void aSenderWithoutACertificateIsRefused() throws Exception {
     shell("echo '%s' | openssl s_client -connect 127.0.0.1:%d; true".formatted(packet(6), tlsPort));
@@ -294,6 +340,10 @@ class ShippersIT {
 
   private String packet(int port) {
     return now + " fw " + undated(port);
+  }
+
+  private String earlier(int millis, String record) {
+    return record.replace(now.toString(), now.minusMillis(millis).toString());
   }
 
   private static String undated(int port) {

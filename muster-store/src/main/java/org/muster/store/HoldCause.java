@@ -12,6 +12,9 @@ public enum HoldCause {
   REPEATED_HOUR(
       "Their local time occurred twice, as the clocks went back. Stored, they get the first."),
 
+  UNKNOWN_TIME(
+      "Each line has no time, and its shipper's was not found: set time_field. Stored, it gets that of its arrival."),
+
   TWO_HEADERS("Each line has two syslog headers, so it was either relayed or joined to a cut one."),
 
   INTERFACE_OR_ADDRESS(

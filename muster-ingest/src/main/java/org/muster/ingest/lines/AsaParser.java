@@ -1,7 +1,5 @@
 package org.muster.ingest.lines;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.InetAddresses;
 import java.util.Locale;
@@ -10,7 +8,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.muster.core.schema.FirewallEvent;
 import org.muster.core.schema.Flow;
-import org.muster.core.schema.IpAddress;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.NamedNumbers;
@@ -25,8 +22,6 @@ import org.muster.store.HoldCause;
  * began, so the parser remembers those.
  */
 public final class AsaParser extends LineParser {
-  private static final int REMEMBERED_CONNECTIONS = 65_536;
-
   private static final NamedNumbers PORTS = new NamedNumbers("port", "asa-ports.txt");
 
   private static final Pattern TAG =
@@ -94,18 +89,6 @@ public final class AsaParser extends LineParser {
 
   private final SyslogTime times;
 
-  /** For each open connection, whether the side that its messages list first began it. */
-  private final Cache<Connection, Boolean> beganByFirst =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(REMEMBERED_CONNECTIONS).build();
-
-  /** Several firewalls may share a log, so a connection's number alone does not identify it. */
-  private record Connection(String id, IpAddress first, IpAddress second) {
-    static Connection of(Fields message) {
-      return new Connection(
-          message.text("id"), message.address("source"), message.address("destination"));
-    }
-  }
-
   public AsaParser(LineOptions options) {
     times = new SyslogTime(options);
   }
@@ -137,7 +120,7 @@ public final class AsaParser extends LineParser {
     switch (number) {
       case "302013", "302015" -> {
         Fields built = match(BUILT, number, text, parsed);
-        beganByFirst.put(Connection.of(built), built.text("way").equals("in"));
+        memory().connections.built(built, built.text("way").equals("in"));
         parsed.skipped();
       }
       case "302014", "302016" ->
@@ -172,7 +155,7 @@ public final class AsaParser extends LineParser {
     int protocol = Protocols.number(teardown.text("protocol"));
     long minutes = 60 * teardown.number("hours") + teardown.number("minutes");
     long millis = 1000 * (60 * minutes + teardown.number("seconds"));
-    Boolean firstBegan = beganByFirst.asMap().remove(Connection.of(teardown));
+    Boolean firstBegan = memory().connections.tornDown(teardown);
     boolean swap = Boolean.FALSE.equals(firstBegan);
     return new Flow(
         times.millis(line, parsed) - millis,

@@ -105,7 +105,8 @@ public final class ColumnMapping {
     return sources.isEmpty();
   }
 
-  Set<String> fields() {
+  /** Names all the fields that are read. */
+  public Set<String> fields() {
     return ImmutableSet.copyOf(fieldNames.values());
   }
 
@@ -149,12 +150,18 @@ public final class ColumnMapping {
   Map<String, List<String>> statedFields() {
     Map<String, List<String>> fields = new LinkedHashMap<>();
     for (String column : stated) {
-      List<String> names = fieldNames.get(column);
-      if (!names.isEmpty() && names.stream().noneMatch(ColumnMapping::isConstant)) {
-        fields.put(column, names);
+      if (isExpected(column)) {
+        fields.put(column, fieldNames.get(column));
       }
     }
     return fields;
+  }
+
+  private boolean isExpected(String column) {
+    List<String> names = fieldNames.get(column);
+    return stated.contains(column)
+        && !names.isEmpty()
+        && names.stream().noneMatch(ColumnMapping::isConstant);
   }
 
   private static List<String> spelling(String name, List<String> header) {
@@ -189,6 +196,14 @@ public final class ColumnMapping {
       return;
     }
     String action = fields.find("action") == null ? null : verdict(fields.text("action"));
+    if (action == null
+        && isExpected("action")
+        && fieldNames.get("action").stream().allMatch(record::lacks)) {
+      throw new MalformedException(
+          DropReason.NO_VERDICT,
+          "no field for action=%s; correct the map, or add |: if such records are flows"
+              .formatted(sources.get("action")));
+    }
     long start = start(fields, times, parsed);
     int protocol = Protocols.number(fields.text("proto"));
     if (action == null || (action.equals("allow") && fields.find("bytes") != null)) {

@@ -42,6 +42,11 @@ interface Fields {
     return null;
   }
 
+  /** Returns whether neither the record nor a header has the name, even with an empty value. */
+  default boolean lacks(String name) {
+    return false;
+  }
+
   /** The object that ends the line, after a syslog header if there is one. */
   static JsonNode jsonObject(String line) {
     return jsonObject(line, JSON::readTree);

@@ -43,7 +43,6 @@ public final class FortiGateParser extends LineParser {
   private static final ImmutableSet<String> OWN_ROLES = ImmutableSet.of("lan", "dmz");
 
   private final SyslogTime times;
-  private final CutMessages cuts = new CutMessages();
 
   public FortiGateParser(LineOptions options) {
     times = new SyslogTime(options);
@@ -63,7 +62,9 @@ public final class FortiGateParser extends LineParser {
   void parse(String line, ParsedRecord parsed) {
     Fields fields = pairs(line.substring(start(line)));
     if (fields.find("logid") != null) {
-      cuts.judge(Strings.nullToEmpty(fields.findFirst("devid", List.of("devname"))), line, parsed);
+      memory()
+          .cuts
+          .judge(Strings.nullToEmpty(fields.findFirst("devid", List.of("devname"))), line, parsed);
     }
     if (!"traffic".equals(fields.find("type"))
         || SyslogTag.isQuotedByAProcess(

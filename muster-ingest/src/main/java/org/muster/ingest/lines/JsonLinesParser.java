@@ -51,6 +51,11 @@ public final class JsonLinesParser extends LineParser {
     }
 
     @Override
+    public boolean lacks(String name) {
+      return !found.containsKey(name);
+    }
+
+    @Override
     public @Nullable String find(String name) {
       JsonNode value = at(name);
       if (value == null || value.size() > 1) {

@@ -3,6 +3,8 @@ package org.muster.ingest.lines;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Clock;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.schema.FirewallEvent;
 
@@ -18,6 +20,8 @@ import org.muster.core.schema.FirewallEvent;
  * @param twoWay whether the "out" counters of nfdump are a reply even if they equal the "in" ones
  * @param lastMillis the time of the line before the first that is read; 0 if it is not known
  * @param importedTimes gives each local time of a finished file its instant; null for other logs
+ * @param wrapperTime dates a shipped line that has no time, while that is parsed. If it gives
+ *     nothing, the line is held
  */
 public record LineOptions(
     Clock clock,
@@ -26,7 +30,8 @@ public record LineOptions(
     boolean live,
     boolean twoWay,
     long lastMillis,
-    @Nullable ImportedTimes importedTimes) {
+    @Nullable ImportedTimes importedTimes,
+    @Nullable Supplier<OptionalLong> wrapperTime) {
   public LineOptions {
     checkArgument(
         defaultAction == null || FirewallEvent.ACTIONS.contains(defaultAction),
@@ -35,26 +40,36 @@ public record LineOptions(
   }
 
   public LineOptions(Clock clock, @Nullable String defaultAction) {
-    this(clock, defaultAction, ColumnMapping.NONE, false, false, 0, null);
+    this(clock, defaultAction, ColumnMapping.NONE, false, false, 0, null, null);
   }
 
   public LineOptions withColumns(ColumnMapping mapping) {
-    return new LineOptions(clock, defaultAction, mapping, live, twoWay, lastMillis, importedTimes);
+    return new LineOptions(
+        clock, defaultAction, mapping, live, twoWay, lastMillis, importedTimes, wrapperTime);
   }
 
   public LineOptions asLive() {
-    return new LineOptions(clock, defaultAction, columns, true, twoWay, lastMillis, importedTimes);
+    return new LineOptions(
+        clock, defaultAction, columns, true, twoWay, lastMillis, importedTimes, wrapperTime);
   }
 
   public LineOptions withTwoWay(boolean both) {
-    return new LineOptions(clock, defaultAction, columns, live, both, lastMillis, importedTimes);
+    return new LineOptions(
+        clock, defaultAction, columns, live, both, lastMillis, importedTimes, wrapperTime);
   }
 
   public LineOptions after(long millis) {
-    return new LineOptions(clock, defaultAction, columns, live, twoWay, millis, importedTimes);
+    return new LineOptions(
+        clock, defaultAction, columns, live, twoWay, millis, importedTimes, wrapperTime);
+  }
+
+  public LineOptions datedBy(Supplier<OptionalLong> wrapper) {
+    return new LineOptions(
+        clock, defaultAction, columns, live, twoWay, lastMillis, importedTimes, wrapper);
   }
 
   LineOptions placedBy(ImportedTimes times) {
-    return new LineOptions(clock, defaultAction, columns, live, twoWay, lastMillis, times);
+    return new LineOptions(
+        clock, defaultAction, columns, live, twoWay, lastMillis, times, wrapperTime);
   }
 }

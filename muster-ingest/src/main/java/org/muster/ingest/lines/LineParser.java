@@ -34,8 +34,18 @@ public abstract class LineParser {
   /** One line gives no more rows than this, so that a sender cannot fill the site with a few. */
   private static final int MOST_REPEATS = 1_000;
 
-  private final Relays relays = new Relays();
+  private SenderMemory memory = new SenderMemory();
   private volatile boolean lastWasAMessage;
+
+  /** Has a new parser go on from what earlier ones have learned of the sender, and returns it. */
+  public final LineParser knowing(SenderMemory learned) {
+    memory = learned;
+    return this;
+  }
+
+  final SenderMemory memory() {
+    return memory;
+  }
 
   /** Gives the sink the line's rows, or its problem. Never throws on account of the line. */
   public final void accept(String line, Supplier<String> place, RecordSink sink) {
@@ -116,7 +126,7 @@ public abstract class LineParser {
     Matcher mark = pattern.matcher(line);
     boolean isMessage = findMark(mark, line, 0);
     int second = SyslogHeaders.next(line, 1, isMessage ? mark.end() : line.length());
-    boolean mayBeJoined = second > 0 && !relays.isRelayed(line, second, parsed);
+    boolean mayBeJoined = second > 0 && !memory.relays.isRelayed(line, second, hashCode(), parsed);
     if (isMessage) {
       unwrap(line, mark.end(), parsed);
     } else {

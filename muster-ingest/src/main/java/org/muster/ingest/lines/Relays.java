@@ -19,18 +19,22 @@ final class Relays {
   private static final int MOST_PAIRS = 10_000;
   private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
 
-  private final Cache<String, Long> linesByPair =
+  private record Seen(int firstLineHash, int reading, long lines) {}
+
+  private final Cache<String, Seen> linesByPair =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_PAIRS).build();
 
   /**
    * Returns whether the line is known to be relayed, and has it held if not.
    *
    * @param second where its second header begins
+   * @param reading differs from parser to parser
    */
-  boolean isRelayed(String line, int second, ParsedRecord parsed) {
+  boolean isRelayed(String line, int second, int reading, ParsedRecord parsed) {
     String writers = writer(line.substring(0, second)) + " " + writer(line.substring(second));
     String pair = Hashing.farmHashFingerprint64().hashString(writers, UTF_8).toString();
-    long lines = linesByPair.asMap().merge(pair, 1L, Long::sum);
+    long lines =
+        linesByPair.asMap().merge(pair, new Seen(line.hashCode(), reading, 1), Relays::sum).lines();
     if (lines == 1) {
       parsed.doubt(HoldCause.TWO_HEADERS, pair);
     } else if (LongMath.isPowerOfTwo(lines)) {
@@ -38,6 +42,15 @@ final class Relays {
       parsed.remark(Settlement.store(HoldCause.TWO_HEADERS, pair));
     }
     return lines > 1;
+  }
+
+  /** A line that is sent again does not bear itself out. */
+  private static Seen sum(Seen before, Seen next) {
+    boolean isResent =
+        before.lines() == 1
+            && before.firstLineHash() == next.firstLineHash()
+            && before.reading() != next.reading();
+    return isResent ? next : new Seen(before.firstLineHash(), before.reading(), before.lines() + 1);
   }
 
   private static String writer(String header) {

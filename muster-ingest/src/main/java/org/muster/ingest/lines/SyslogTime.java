@@ -6,11 +6,14 @@ import java.time.LocalTime;
 import java.time.MonthDay;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
+import org.muster.store.HoldCause;
 
 /** The time at the start of a syslog line, in the form of RFC 3164, of RFC 5424, or of a vendor. */
 final class SyslogTime {
@@ -70,7 +73,7 @@ final class SyslogTime {
     Matcher traditional = TRADITIONAL.matcher(line);
     if (!traditional.lookingAt()) {
       if (options.live()) {
-        return options.clock().millis();
+        return ofUndatedLine(parsed);
       }
       throw new MalformedException(DropReason.MISSING_FIELD, "the line does not start with a time");
     }
@@ -88,6 +91,18 @@ final class SyslogTime {
       throw new MalformedException(
           DropReason.BAD_VALUE, "'" + traditional.group() + "' is no time");
     }
+  }
+
+  private long ofUndatedLine(ParsedRecord parsed) {
+    Supplier<OptionalLong> wrapper = options.wrapperTime();
+    if (wrapper != null) {
+      OptionalLong stated = wrapper.get();
+      if (stated.isPresent()) {
+        return stated.getAsLong();
+      }
+      parsed.doubt(HoldCause.UNKNOWN_TIME, "");
+    }
+    return options.clock().millis();
   }
 
   /** The general parser is slow, and only a fraction needs it. */

@@ -1,19 +1,22 @@
 package org.muster.ingest.progress;
 
-import com.google.common.collect.Iterables;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.store.HeldRecord;
@@ -30,14 +33,15 @@ import org.muster.store.Transaction;
  * Judgement}, no repeat is a sure copy: each is held. See journal/shippers.md.
  */
 public final class ShippedRecords {
-  private record Shipped(FileRecord record, long hash) {}
+  /** A hash by which a record is known, and the number under which it is indexed. */
+  private record Mark(long stamp, long hash) {}
+
+  private record Shipped(FileRecord record, List<Mark> marks) {}
 
   private final long sender;
   private final long arrivalMillis;
   private final boolean areWrapped;
-  private final List<FileRecord> records = new ArrayList<>();
-  private final Map<Table, Long2ObjectMap<List<Shipped>>> byTableAndStamp =
-      new EnumMap<>(Table.class);
+  private final List<Shipped> records = new ArrayList<>();
 
   /**
    * @param sender records of different senders are never compared
@@ -50,30 +54,50 @@ public final class ShippedRecords {
     this.areWrapped = areWrapped;
   }
 
-  /** Adds a record, with its text as it was shipped. */
-  public void add(FileRecord record, String shipped) {
+  /** Returns whether the text has anything like a time of day, or a Unix time. */
+  public static boolean hasATime(String text) {
+    return Stamps.of(text) != Stamps.NONE;
+  }
+
+  /**
+   * Adds a record, which is a repeat if either of its texts is.
+   *
+   * @param lasting the part of the shipped text that stays if the shipper reads the record again
+   */
+  public void add(FileRecord record, String shipped, String lasting) {
+    add(
+        record,
+        shipped,
+        lasting.equals(shipped) ? null : new Mark(Stamps.of(lasting), FileRecord.hash(lasting)));
+  }
+
+  private void add(FileRecord record, String shipped, @Nullable Mark lasting) {
     long stamp = Stamps.of(shipped);
     // A poll gives the same bare line again and again, so only its arrival tells it from the last.
     boolean isKnownByArrival =
         stamp == Stamps.NONE && !areWrapped && record.timeMillis() == arrivalMillis;
-    records.add(record);
-    byTableAndStamp
-        .computeIfAbsent(record.table(), _ -> new Long2ObjectLinkedOpenHashMap<>())
-        .computeIfAbsent(isKnownByArrival ? record.writtenSeconds() : stamp, _ -> new ArrayList<>())
-        .add(new Shipped(record, FileRecord.hash(shipped)));
+    Mark whole =
+        new Mark(isKnownByArrival ? record.writtenSeconds() : stamp, FileRecord.hash(shipped));
+    records.add(new Shipped(record, lasting == null ? List.of(whole) : List.of(whole, lasting)));
+  }
+
+  /** Adds a line whose place in its file is known, and which so repeats no line from elsewhere. */
+  public void addAt(long offset, FileRecord record, String shipped, String line) {
+    long stamp = hasATime(line) ? Stamps.of(line) : Stamps.ofOffset(offset);
+    add(record, shipped, new Mark(stamp, FileRecord.hash(offset + " " + line)));
   }
 
   /**
    * Returns whether other events can give the very same batch. They cannot if a clock has moved on
-   * within it, or counts fractions of a second.
+   * within it.
    */
   public boolean mayRecur() {
     Map<Short, Long> clocks = new HashMap<>();
-    for (FileRecord record : records) {
+    for (FileRecord record : Lists.transform(records, Shipped::record)) {
       long time = record.timeMillis();
       if (time != arrivalMillis
-          && (time % 1_000 != 0
-              || clocks.computeIfAbsent(record.hostDigest(), _ -> time) != time)) {
+          && !record.possibleRows().isEmpty()
+          && clocks.computeIfAbsent(record.hostDigest(), _ -> time) != time) {
         return false;
       }
     }
@@ -85,8 +109,7 @@ public final class ShippedRecords {
     if (records.isEmpty()) {
       return;
     }
-    Set<Long> stamps = new HashSet<>();
-    byTableAndStamp.values().forEach(byStamp -> stamps.addAll(byStamp.keySet()));
+    Set<Long> stamps = marks().map(Mark::stamp).collect(toSet());
     Long2IntMap earlier = counts(0);
     new ShippedHashes(transaction, sender)
         .forEach(
@@ -107,21 +130,28 @@ public final class ShippedRecords {
 
   private Long2IntMap counts(int ofEachHash) {
     Long2IntMap counts = new Long2IntOpenHashMap(records.size());
-    for (Long2ObjectMap<List<Shipped>> byStamp : byTableAndStamp.values()) {
-      byStamp.values().forEach(group -> group.forEach(each -> counts.put(each.hash(), ofEachHash)));
-    }
+    marks().forEach(mark -> counts.put(mark.hash(), ofEachHash));
     return counts;
+  }
+
+  private Stream<Mark> marks() {
+    return records.stream().flatMap(each -> each.marks().stream());
   }
 
   private void write(Long2IntMap earlier, Transaction transaction, Origin origin)
       throws SQLException, StoreException {
-    for (Table table : byTableAndStamp.keySet()) {
-      Long2ObjectMap<List<Shipped>> byStamp = byTableAndStamp.get(table);
+    Map<Table, List<Shipped>> byTable = new EnumMap<>(Table.class);
+    records.forEach(
+        each -> byTable.computeIfAbsent(each.record().table(), _ -> new ArrayList<>()).add(each));
+    for (Map.Entry<Table, List<Shipped>> ofTable : byTable.entrySet()) {
       List<Row> rows = new ArrayList<>();
       List<Remark> remarks = new ArrayList<>();
-      for (Shipped each : Iterables.concat(byStamp.values())) {
+      for (Shipped each : ofTable.getValue()) {
         FileRecord record = each.record();
-        boolean isRepeat = earlier.mergeInt(each.hash(), -1, Integer::sum) >= 0;
+        boolean isRepeat = false;
+        for (Mark mark : each.marks()) {
+          isRepeat |= earlier.mergeInt(mark.hash(), -1, Integer::sum) >= 0;
+        }
         if (isRepeat && !record.possibleRows().isEmpty()) {
           remarks.add(
               new HeldRecord(HoldCause.REPEATED_RECORDS, "", record.text(), record.possibleRows()));
@@ -130,19 +160,25 @@ public final class ShippedRecords {
           remarks.addAll(record.remarks());
         }
       }
-      new ShippedHashes(transaction, sender).add(transaction.nextSequence(), hashesOf(byStamp));
-      transaction.append(LogBatch.of(table, rows).withRemarks(remarks).from(origin));
+      new ShippedHashes(transaction, sender)
+          .add(transaction.nextSequence(), hashesOf(ofTable.getValue()));
+      transaction.append(LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin));
     }
   }
 
-  private static List<ShippedHashes.Group> hashesOf(Long2ObjectMap<List<Shipped>> byStamp) {
+  private static List<ShippedHashes.Group> hashesOf(List<Shipped> records) {
+    Map<Long, List<Long>> hashes = new LinkedHashMap<>();
+    Long2LongMap newest = new Long2LongOpenHashMap();
+    for (Shipped each : records) {
+      for (Mark mark : each.marks()) {
+        hashes.computeIfAbsent(mark.stamp(), _ -> new ArrayList<>()).add(mark.hash());
+        newest.mergeLong(mark.stamp(), each.record().writtenSeconds(), Math::max);
+      }
+    }
     List<ShippedHashes.Group> groups = new ArrayList<>();
-    byStamp.forEach(
-        (stamp, group) -> {
-          long newest =
-              group.stream().mapToLong(each -> each.record().writtenSeconds()).max().orElseThrow();
-          groups.add(new ShippedHashes.Group(stamp, newest, Lists.transform(group, Shipped::hash)));
-        });
+    hashes.forEach(
+        (stamp, group) ->
+            groups.add(new ShippedHashes.Group(stamp, newest.get(stamp.longValue()), group)));
     return groups;
   }
 }

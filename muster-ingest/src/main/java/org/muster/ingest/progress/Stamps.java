@@ -29,6 +29,11 @@ final class Stamps {
     return unixTime.find() ? digits(text, unixTime.start(), unixTime.end()) : NONE;
   }
 
+  /** For a line without a time. Those in the same 64 KB of their files share a stamp. */
+  static long ofOffset(long offset) {
+    return NONE - 1 - (offset >>> 16);
+  }
+
   /** A MAC address has further colons at the same intervals. */
   private static boolean isInATimeOfDay(String text, int firstColon) {
     return text.charAt(firstColon + 3) == ':'

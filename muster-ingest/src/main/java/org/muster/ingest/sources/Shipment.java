@@ -2,17 +2,20 @@ package org.muster.ingest.sources;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
@@ -22,6 +25,7 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
+import org.muster.ingest.lines.Wrapper;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.ShippedRecords;
@@ -36,39 +40,73 @@ public final class Shipment {
   public static final int MOST_ROWS = 250_000;
 
   private static final int MOST_PROBLEMS_NAMED = 10;
-  private static final ObjectMapper JSON =
-      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  /** It only finds where an array's records end, so that one's fault is not that of the rest. */
+  private static final JsonFactory SPLITTER =
+      JsonFactory.builder()
+          .enable(
+              JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS,
+              JsonReadFeature.ALLOW_LEADING_ZEROS_FOR_NUMBERS,
+              JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS,
+              JsonReadFeature.ALLOW_BACKSLASH_ESCAPING_ANY_CHARACTER,
+              JsonReadFeature.ALLOW_TRAILING_COMMA)
+          .build();
+
+  /**
+   * The members of the JSON object in which a shipper wraps each line.
+   *
+   * @param time dates a line that has no time; null for the usual ones
+   */
+  public record Members(String line, @Nullable String time) {}
+
+  private final Shipper shipper;
   private final ShippedRecords records;
   private final LineParser parser;
-  private final @Nullable String field;
+  private final @Nullable Members members;
+  private final Clock arrival;
+
+  /** The members in which a shipper may stamp a JSON record, and which give no column. */
+  private final List<String> unreadStamps;
+
   private final SourceStatus status;
   private final RecordDraft sink = new Sink();
   private final List<String> problems = new ArrayList<>();
   private long malformed;
+  private long skipped;
   private long rows;
+
+  /** That of the line which is being parsed. */
+  private @Nullable Wrapper wrapper;
+
+  private boolean lineLacksTime;
 
   /**
    * @param body lines, or a JSON array of objects
    * @param sender names those whose batches may repeat each other's records
    * @param options their clock must stand still, at the batch's arrival
-   * @param field the member of the shipper's JSON object that holds the log's line; null if the
-   *     records are not wrapped
+   * @param members null if the records are not wrapped
    */
   public Shipment(
-      byte[] body,
-      String sender,
-      LogFormat format,
-      LineOptions options,
-      @Nullable String field,
-      SourceStatus status)
+      byte[] body, Shipper shipper, String sender, LineOptions options, @Nullable Members members)
       throws IOException {
-    this.field = field;
-    this.status = status;
-    records = new ShippedRecords(sender, options.clock().millis(), field != null);
-    parser = format.newParser("", options.asLive());
+    this.shipper = shipper;
+    this.members = members;
+    status = shipper.status();
+    arrival = options.clock();
+    LogFormat format = shipper.format();
+    Set<String> read =
+        format == LogFormat.SURICATA ? Set.of("timestamp") : options.columns().fields();
+    unreadStamps =
+        Wrapper.STAMPS.stream()
+            .filter(stamp -> read.stream().noneMatch(stamp::equalsIgnoreCase))
+            .toList();
+    records = new ShippedRecords(sender, arrival.millis(), members != null);
+    parser =
+        format
+            .newParser("", options.asLive().datedBy(this::timeOfUndatedLine))
+            .knowing(shipper.memory());
     boolean isJson =
-        field != null
+        members != null
             || format == LogFormat.JSONL
             || format == LogFormat.ZEEK
             || format == LogFormat.SURICATA;
@@ -95,14 +133,12 @@ public final class Shipment {
 
   /**
    * Tells the source's status which mappings found their fields, and returns those that did not.
-   *
-   * @param shipper stays the same from batch to batch, which the sender need not
    */
-  public List<String> reportMappings(String shipper) {
+  public List<String> reportMappings() {
     if (rows == 0) {
       return List.of();
     }
-    status.mapped(shipper, parser.mappingMatches());
+    status.mapped(shipper.name(), parser.mappingMatches());
     return parser.unmatchedMappings();
   }
 
@@ -137,6 +173,7 @@ public final class Shipment {
     }
     status.stored(receipt);
     status.tally().addHeld(receipt.heldRecords());
+    status.shippers().note(shipper.name(), rows, skipped, malformed);
     return new Stored(receipt, false);
   }
 
@@ -152,12 +189,14 @@ public final class Shipment {
 
   private void readArray(byte[] body) throws IOException {
     long count = 0;
-    try (JsonParser array = JSON.createParser(body)) {
+    char[] text = CharMatcher.is('\uFEFF').trimLeadingFrom(new String(body, UTF_8)).toCharArray();
+    try (JsonParser array = SPLITTER.createParser(text)) {
       array.nextToken();
       while (array.nextToken() != JsonToken.END_ARRAY && !hasTooManyRows()) {
-        int start = (int) array.currentTokenLocation().getByteOffset();
-        int end = (int) array.skipChildren().currentLocation().getByteOffset();
-        read(new String(body, start, end - start, UTF_8), "record ", ++count);
+        int start = (int) array.currentTokenLocation().getCharOffset();
+        array.skipChildren().finishToken();
+        int end = (int) array.currentLocation().getCharOffset();
+        read(new String(text, start, end - start), "record ", ++count);
       }
       if (array.nextToken() != null && !hasTooManyRows()) {
         sink.malformed(
@@ -170,29 +209,54 @@ public final class Shipment {
   }
 
   private void read(String record, String unit, long number) {
-    parse(record, unit, number);
+    wrapper = null;
+    lineLacksTime = false;
+    String line = record;
+    try {
+      if (members != null && !record.isBlank() && record.length() <= LineReader.MAX_LINE_BYTES) {
+        wrapper = new Wrapper(record);
+        line = wrapper.line(members.line());
+      }
+      parser.accept(line, () -> unit + number, sink);
+    } catch (MalformedException problem) {
+      sink.malformed(unit + number, problem);
+    }
     FileRecord parsed = sink.end(false);
-    if (parsed != null) {
-      rows += parsed.possibleRows().size();
-      records.add(parsed, record);
+    if (parsed == null) {
+      return;
+    }
+    rows += parsed.possibleRows().size();
+    Long offset = wrapper == null ? null : wrapper.offset();
+    if (offset != null) {
+      records.addAt(offset, parsed, record, line);
+    } else if (wrapper == null) {
+      records.add(parsed, record, unstamped(record));
+    } else {
+      records.add(parsed, record, lineLacksTime ? record : line);
     }
   }
 
-  private void parse(String record, String unit, long number) {
-    if (field == null || record.isBlank() || record.length() > LineReader.MAX_LINE_BYTES) {
-      parser.accept(record, () -> unit + number, sink);
-      return;
+  /** Only a record with no time anywhere in it is dated by its arrival. */
+  private OptionalLong timeOfUndatedLine() {
+    lineLacksTime = true;
+    if (wrapper == null || members == null) {
+      return OptionalLong.of(arrival.millis());
     }
+    if (members.time() != null) {
+      return wrapper.millis(List.of(members.time()), arrival.getZone());
+    }
+    return ShippedRecords.hasATime(wrapper.without(List.of(members.line())))
+        ? wrapper.millis(Wrapper.STAMPS, arrival.getZone())
+        : OptionalLong.of(arrival.millis());
+  }
+
+  private String unstamped(String record) {
     try {
-      JsonNode line = JSON.readTree(record).path(field);
-      if (line.isTextual()) {
-        parser.accept(line.asText().stripTrailing(), () -> unit + number, sink);
-      } else {
-        sink.malformed(
-            unit + number, new MalformedException(DropReason.MISSING_FIELD, "no text in " + field));
-      }
-    } catch (JsonProcessingException broken) {
-      sink.malformed(unit + number, notJson(broken));
+      return unreadStamps.stream().anyMatch(name -> record.contains('"' + name + '"'))
+          ? new Wrapper(record).without(unreadStamps)
+          : record;
+    } catch (MalformedException noObject) {
+      return record;
     }
   }
 
@@ -203,6 +267,7 @@ public final class Shipment {
   private final class Sink extends RecordDraft {
     @Override
     public void skipped() {
+      skipped++;
       status.tally().addSkipped();
     }
 

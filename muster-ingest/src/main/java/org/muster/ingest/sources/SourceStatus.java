@@ -33,6 +33,7 @@ public final class SourceStatus {
   private final Ticker ticker;
   private final RecordTally tally = new RecordTally();
   private final Exporters exporters;
+  private final ShipperYields shippers;
   private final UnmatchedMappings unmatched = new UnmatchedMappings();
   private volatile @Nullable String trouble;
   private @Nullable String missing;
@@ -55,6 +56,7 @@ public final class SourceStatus {
     this.continuous = continuous;
     this.ticker = ticker;
     exporters = new Exporters(ticker);
+    shippers = new ShipperYields(ticker, LOSS_IS_REPORTED_FOR);
     storedAtNanos = ticker.read();
     periodStartNanos = storedAtNanos;
   }
@@ -73,13 +75,18 @@ public final class SourceStatus {
     return exporters;
   }
 
+  ShipperYields shippers() {
+    return shippers;
+  }
+
   /** Returns what keeps the source from working at present. It quotes no log line. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble)
         .or(this::missingRecords)
         .or(() -> continuous ? lackOfRows() : Optional.empty())
         .or(exporters::trouble)
-        .or(unmatched::trouble);
+        .or(unmatched::trouble)
+        .or(shippers::trouble);
   }
 
   private synchronized Optional<String> missingRecords() {

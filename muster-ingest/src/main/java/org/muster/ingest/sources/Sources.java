@@ -40,7 +40,8 @@ public final class Sources implements Closeable {
   private final SiteStore store;
   private final Disk exporters;
   private final Followers followers;
-  private final Map<LogFormat, SourceStatus> shippers = new ConcurrentHashMap<>();
+  private final Map<LogFormat, SourceStatus> shipped = new ConcurrentHashMap<>();
+  private final SenderMemories memories;
   private final Downtime downtime;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
@@ -56,6 +57,7 @@ public final class Sources implements Closeable {
   public Sources(SiteStore store, Disk exporters) {
     this.exporters = exporters;
     this.store = store;
+    memories = closer.register(new SenderMemories(exporters));
     downtime = closer.register(new Downtime(store));
     followers = closer.register(new Followers(store, statuses));
   }
@@ -79,9 +81,10 @@ public final class Sources implements Closeable {
     return removable(status, new Poller(status, FEEDS_TRIED_EVERY, feed::step));
   }
 
-  /** Returns the status that all shippers of a format share. Thread-safe. */
-  public SourceStatus statusOfShippers(LogFormat format) {
-    return shippers.computeIfAbsent(format, _ -> add(format + " over HTTP", false));
+  /** Returns the shipper that sends this format with the token of this name. Thread-safe. */
+  public Shipper shipper(String name, LogFormat format) {
+    SourceStatus status = shipped.computeIfAbsent(format, _ -> add(format + " over HTTP", true));
+    return new Shipper(name, format, status, memories.of(format + " from " + name));
   }
 
   /**
@@ -127,7 +130,8 @@ public final class Sources implements Closeable {
       throws IOException {
     return listen(
         format + " " + listener,
-        (queue, name) -> new SyslogServer(listener, name, format, options, queue),
+        (queue, name) ->
+            new SyslogServer(listener, name, format, options, memories.of(name), queue),
         SyslogServer::reconfigure);
   }
 

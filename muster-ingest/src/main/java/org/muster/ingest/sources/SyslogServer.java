@@ -7,7 +7,9 @@ import static java.util.Map.Entry.comparingByValue;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -29,6 +31,7 @@ import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.lines.LineParser;
 import org.muster.ingest.lines.LineReader;
+import org.muster.ingest.lines.SenderMemory;
 
 /**
  * Takes syslog messages over UDP and over TCP, in either framing of RFC 6587, on one port. With
@@ -68,11 +71,17 @@ final class SyslogServer implements Closeable {
   private final Map<Socket, Long> connections = new ConcurrentHashMap<>();
 
   SyslogServer(
-      ListeningAddress listener, String name, LogFormat format, LineOptions options, RowQueue queue)
+      ListeningAddress listener,
+      String name,
+      LogFormat format,
+      LineOptions options,
+      SenderMemory memory,
+      RowQueue queue)
       throws IOException {
     this.listener = listener;
     this.options = options;
-    parsersFor = chosen -> new SyslogParsers(() -> format.newParser(name, chosen.asLive()));
+    parsersFor =
+        chosen -> new SyslogParsers(() -> format.newParser(name, chosen.asLive()).knowing(memory));
     parsers = parsersFor.apply(options);
     this.queue = queue;
     try {
@@ -195,6 +204,11 @@ final class SyslogServer implements Closeable {
       }
     } catch (MalformedException e) {
       queue.malformed(sender, e);
+    } catch (SSLException broken) {
+      queue.malformed(
+          sender,
+          new MalformedException(
+              DropReason.TRUNCATED, "the TLS stream broke off: " + broken.getMessage()));
     } catch (IOException hungUp) {
       // Syslog has no acknowledgements, so there is nothing to do but let the sender dial again.
     } finally {
@@ -216,6 +230,8 @@ final class SyslogServer implements Closeable {
     secure.setNeedClientAuth(tls.checksSenders());
     try {
       secure.startHandshake();
+      // Sessions do not expire here, so none may be resumed.
+      secure.getSession().invalidate();
     } catch (SSLException refused) {
       throw new MalformedException(
           DropReason.TLS, "the TLS handshake failed: " + refused.getMessage());
@@ -248,11 +264,41 @@ final class SyslogServer implements Closeable {
   }
 
   private static @Nullable String countedFrame(InputStream in) throws IOException {
-    int length = 0;
-    for (int next = in.read(); next != ' '; next = in.read()) {
-      if (next < 0 && length == 0) {
-        return null;
+    int first = in.read();
+    // Some senders also end each frame as they would a line.
+    while (first == '\r' || first == '\n' || first == 0) {
+      first = in.read();
+    }
+    try {
+      return switch (first) {
+        case -1 -> null;
+        case '<' -> "<" + restOfLine(in);
+        default -> restOfFrame(first, in);
+      };
+    } catch (IOException hungUp) {
+      throw new MalformedException(DropReason.TRUNCATED, "the connection broke inside a frame");
+    }
+  }
+
+  /** RFC 6587 lets the framing change with each message. Of one too long, the start is kept. */
+  private static String restOfLine(InputStream in) throws IOException {
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    for (int next = in.read(); next != '\n' && next != 0; next = in.read()) {
+      if (next < 0) {
+        throw new EOFException();
       }
+      if (line.size() < LONGEST_MESSAGE_BYTES) {
+        line.write(next);
+      }
+    }
+    return line.size() < LONGEST_MESSAGE_BYTES
+        ? line.toString(UTF_8).strip()
+        : line.toString(ISO_8859_1);
+  }
+
+  private static String restOfFrame(int first, InputStream in) throws IOException {
+    int length = 0;
+    for (int next = first; next != ' '; next = in.read()) {
       length = 10 * length + next - '0';
       if (next < '0' || next > '9' || length > LineReader.MAX_LINE_BYTES) {
         throw new MalformedException(

@@ -1,5 +1,6 @@
 package org.muster.ingest.sources;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.ZoneOffset.UTC;
 import static java.time.temporal.ChronoUnit.DAYS;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.lines.SenderMemory;
 import org.muster.store.Receipt;
 import org.muster.store.RequestKey;
 import org.muster.store.SiteStore;
@@ -35,6 +37,8 @@ class ShipmentTest {
 
   private final Instant now = Instant.now();
   private final Instant yesterday = now.minus(1, DAYS).truncatedTo(MINUTES).plusSeconds(1);
+  private final SenderMemory memory = new SenderMemory();
+  private final SourceStatus status = new SourceStatus("a");
   @AutoClose private final SiteStore store;
 
   ShipmentTest(@TempDir Path folder) throws IOException {
@@ -84,6 +88,93 @@ class ShipmentTest {
     assertThat(again.heldRecords()).isEqualTo(7_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%s fw |", "%s fw |,\"offset\":7", "|,\"log\":{\"offset\":7}"})
+  void aLineThatIsStampedAnewIsHeld(String form) throws IOException {
+    String record =
+        "{\"timestamp\":\"%s\",\"message\":\""
+            + form.formatted(yesterday).replace("|", PACKET.formatted(1) + '"')
+            + "}";
+    ship(record.formatted(yesterday), LogFormat.NETFILTER, "message", at(now));
+    Receipt again = ship(record.formatted(now), LogFormat.NETFILTER, "message", at(now));
+    assertThat(again.rows()).isZero();
+    assertThat(again.heldRecords()).isEqualTo(1);
+  }
+
+  @Test
+  void aJsonRecordThatIsStampedAnewIsHeld() throws IOException {
+    String record = flow("\"date\":%d");
+    ship(record.formatted(yesterday.getEpochSecond()), LogFormat.JSONL, null, at(now));
+    assertThat(
+            ship(record.formatted(now.getEpochSecond()), LogFormat.JSONL, null, at(now))
+                .heldRecords())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void anEqualLineAtAnotherOffsetIsStored() throws IOException {
+    String record = "{\"offset\":%d,\"log\":\"" + yesterday + " fw " + PACKET.formatted(1) + "\"}";
+    ship(record.formatted(0), LogFormat.NETFILTER, "log", at(now));
+    assertThat(ship(record.formatted(140), LogFormat.NETFILTER, "log", at(now)).rows())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void anEqualBatchOfOneMillisecondIsHeld() throws IOException {
+    String batch = (yesterday.plusMillis(250) + " fw " + PACKET.formatted(1) + "\n").repeat(3);
+    ship(batch, LogFormat.NETFILTER, null, at(now));
+    assertThat(ship(batch, LogFormat.NETFILTER, null, at(now)).heldRecords()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"Büro\"", "NaN", "\"a\tb\"", "\"\\x\"", "007"})
+  void aFaultInAnArrayCostsAtMostItsRecord(String value) throws IOException {
+    String body =
+        "[%s,%s,\"text\",%s]".formatted(flow("\"n\":1"), flow("\"n\":" + value), flow("\"n\":3"));
+    Shipment shipment = parse(body.getBytes(ISO_8859_1), LogFormat.JSONL, null, at(now));
+    long rows = shipment.store(store, new RequestKey(body, null), false).receipt().rows();
+    assertThat(rows).isGreaterThanOrEqualTo(2);
+    assertThat(rows + shipment.malformed()).isEqualTo(4);
+  }
+
+  @Test
+  void aRecordWithoutItsMappedActionIsNoFlowUnlessTheMapSaysSo() throws IOException {
+    String denial = flow("\"verdict\":\"deny\"");
+    Shipment misspelt = parse(denial.getBytes(UTF_8), LogFormat.JSONL, null, withAction("verdcit"));
+    assertThat(misspelt.problems())
+        .singleElement()
+        .asString()
+        .contains("action=verdcit", "no_verdict");
+    assertThat(ship(flow("\"n\":1"), LogFormat.JSONL, null, withAction("verdict|:")).rows())
+        .isEqualTo(1);
+    assertThat(ship(flow("\"verdict\":null"), LogFormat.JSONL, null, withAction("verdict")).rows())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aSoundShipperDoesNotHideOneWhoseRecordsGiveNoRow() throws IOException {
+    ship("some other log", LogFormat.NETFILTER, null, at(now));
+    status.shippers().note("b", 100, 0, 0);
+    assertThat(status.trouble()).get().asString().contains("the token a ");
+    ship(PACKET.formatted(1), LogFormat.NETFILTER, null, at(now));
+    assertThat(status.trouble()).isEmpty();
+  }
+
+  private LineOptions withAction(String fields) {
+    return at(now).withColumns(ColumnMapping.of(Map.of("action", fields)));
+  }
+
+  private String flow(String member) {
+    return "{\"ts\":\"%s\",\"src_ip\":\"::1\",\"dst_ip\":\"::2\",\"proto\":6,\"bytes\":60,%s}"
+        .formatted(yesterday, member);
+  }
+
+  private Shipment parse(
+      byte[] body, LogFormat format, Shipment.@Nullable Members members, LineOptions options)
+      throws IOException {
+    return new Shipment(body, new Shipper("a", format, status, memory), "a", options, members);
+  }
+
   private void holdsTheRepeat(
       String record, LogFormat format, @Nullable String field, LineOptions first, LineOptions later)
       throws IOException {
@@ -95,7 +186,11 @@ class ShipmentTest {
 
   private Receipt ship(String body, LogFormat format, @Nullable String field, LineOptions options)
       throws IOException {
-    return new Shipment(body.getBytes(UTF_8), "a", format, options, field, new SourceStatus("a"))
+    return parse(
+            body.getBytes(UTF_8),
+            format,
+            field == null ? null : new Shipment.Members(field, null),
+            options)
         .store(store, new RequestKey(body, null), false)
         .receipt();
   }

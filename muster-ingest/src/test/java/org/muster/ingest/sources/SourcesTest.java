@@ -94,6 +94,21 @@ class SourcesTest {
   }
 
   @Test
+  void countedFramesMayHaveLineEndsAndPlainLinesBetweenThem() throws Exception {
+    sources.serveSyslog(
+        new ListeningAddress(address, List.of()), LogFormat.NETFILTER, Findings.OPTIONS);
+    String message = "<4>" + PACKET + " SYN";
+    String frame = message.length() + " " + message;
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      socket
+          .getOutputStream()
+          .write((frame + "\r\n" + frame + "\0" + message + "\n" + frame + "\n").getBytes(UTF_8));
+    }
+    await(() -> tally().stored() == 4 || tally().malformedInAll() > 0);
+    assertThat(tally().malformed()).isEmpty();
+  }
+
+  @Test
   void aRunningTotalInDoubtIsHeld() throws Exception {
     sources.collectFlows(new ListeningAddress(address, List.of()), templates);
     send(total(0, 1_000));

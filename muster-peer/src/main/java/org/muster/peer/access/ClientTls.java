@@ -16,6 +16,8 @@ import org.muster.peer.configuration.SiteConfiguration;
 
 /** TLS for the servers that a site's own clients talk to. */
 public final class ClientTls {
+  private static final String STATELESS_TICKETS = "jdk.tls.server.enableSessionTicketExtension";
+
   private ClientTls() {}
 
   /**
@@ -40,13 +42,25 @@ public final class ClientTls {
   }
 
   /**
-   * Returns the context for a server of plain sockets that has a certificate of its own.
+   * Returns the context for a server of plain sockets that has a certificate of its own, and whose
+   * clients never read. It sends no session ticket: a socket that is closed with one unread is
+   * reset, and loses what it has yet to send.
    *
    * @param clientAuthority the certificates that sign those of clients, if clients have any
    */
-  public static SSLContext withCertificate(
+  public static synchronized SSLContext withCertificate(
       Path certificate, Path key, @Nullable Path clientAuthority) throws IOException {
-    return ((JdkSslContext) context(certificate, key, clientAuthority)).context();
+    // The JDK reads this as it makes a context. Without it, TLS 1.2 would promise a ticket.
+    System.setProperty(STATELESS_TICKETS, "false");
+    try {
+      SSLContext context = ((JdkSslContext) context(certificate, key, clientAuthority)).context();
+      // A session that outlives any ticket gets none.
+      context.getServerSessionContext().setSessionTimeout(Integer.MAX_VALUE);
+      context.getServerSessionContext().setSessionCacheSize(1);
+      return context;
+    } finally {
+      System.clearProperty(STATELESS_TICKETS);
+    }
   }
 
   private static SslContext context(Path certificate, Path key, @Nullable Path clientAuthority)

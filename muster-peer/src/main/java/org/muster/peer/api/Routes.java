@@ -51,6 +51,10 @@ public final class Routes implements RequestRouter {
    */
   public interface Endpoint {
     void serve(Call call) throws HttpException, IOException;
+
+    default int statusOfFailingDisk() {
+      return HttpException.FAILING_DISK;
+    }
   }
 
   private record Route(
@@ -128,6 +132,7 @@ public final class Routes implements RequestRouter {
     return new Action(
         route.maxBodyBytes(),
         true,
+        route.endpoint().statusOfFailingDisk(),
         exchange -> {
           exchange.assignTo(caller.name());
           route.endpoint().serve(new Call(exchange, caller, parameter));

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.time.Clock;
 import java.time.DateTimeException;
@@ -14,40 +15,48 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.muster.ingest.files.LogFormat;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
 import org.muster.ingest.sources.Shipment;
-import org.muster.ingest.sources.SourceStatus;
+import org.muster.ingest.sources.Shipper;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
 import org.muster.peer.http.Exchange;
 import org.muster.peer.http.HttpException;
+import org.muster.store.KeyReusedException;
 import org.muster.store.RequestKey;
 
 /** The HTTP call with which log shippers send records in the format that their devices wrote. */
-public final class ShipperCalls {
+public final class ShipperCalls implements Routes.Endpoint {
   private static final long MOST_BYTES = 16 << 20;
   private static final Pattern MAPPING = Pattern.compile("(\\w+)=(.*)");
 
   private final BatchCalls.Logs logs;
-  private final Function<LogFormat, SourceStatus> statuses;
+  private final BiFunction<String, LogFormat, Shipper> shippers;
 
-  private ShipperCalls(BatchCalls.Logs logs, Function<LogFormat, SourceStatus> statuses) {
+  private ShipperCalls(BatchCalls.Logs logs, BiFunction<String, LogFormat, Shipper> shippers) {
     this.logs = logs;
-    this.statuses = statuses;
+    this.shippers = shippers;
   }
 
   public static void addTo(
-      Routes routes, BatchCalls.Logs logs, Function<LogFormat, SourceStatus> statuses) {
+      Routes routes, BatchCalls.Logs logs, BiFunction<String, LogFormat, Shipper> shippers) {
     routes.add(
-        "POST /v1/logs/{format}", Right.INGEST, MOST_BYTES, new ShipperCalls(logs, statuses)::take);
+        "POST /v1/logs/{format}", Right.INGEST, MOST_BYTES, new ShipperCalls(logs, shippers));
   }
 
-  private void take(Call call) throws HttpException {
+  /** Logstash drops a batch that gets a 507. */
+  @Override
+  public int statusOfFailingDisk() {
+    return 503;
+  }
+
+  @Override
+  public void serve(Call call) throws HttpException {
     Exchange exchange = call.exchange();
     LogFormat format;
     LineOptions options;
@@ -57,7 +66,12 @@ public final class ShipperCalls {
     } catch (IllegalArgumentException | DateTimeException mistake) {
       throw HttpException.badRequest(String.valueOf(mistake.getMessage()));
     }
-    String field = exchange.parameter("field").orElse(null);
+    String timeField = exchange.parameter("time_field").orElse(null);
+    Shipment.Members members =
+        exchange.parameter("field").map(line -> new Shipment.Members(line, timeField)).orElse(null);
+    if (members == null && timeField != null) {
+      throw HttpException.badRequest("time_field needs field. For jsonl, map the column ts.");
+    }
     UnpackedBody body = new UnpackedBody(exchange);
     // Shippers send no key of their own, or always the same one, so a retry is known by its
     // content.
@@ -75,8 +89,8 @@ public final class ShipperCalls {
           } catch (HttpException refusal) {
             return () -> exchange.reply(refusal);
           }
-          Shipment shipment =
-              new Shipment(bytes, sender, format, options, field, statuses.apply(format));
+          Shipper shipper = shippers.apply(call.caller().name(), format);
+          Shipment shipment = new Shipment(bytes, shipper, sender, options, members);
           if (shipment.hasTooManyRows()) {
             return () ->
                 exchange.reply(
@@ -85,40 +99,35 @@ public final class ShipperCalls {
                         "too_large",
                         "Nothing was stored: a batch may give " + Shipment.MOST_ROWS + " rows."));
           }
-          Shipment.Stored stored =
-              shipment.store(
-                  store,
-                  new RequestKey(
-                      sender + Hashing.sha256().hashBytes(bytes),
-                      () -> Hashing.sha256().hashUnencodedChars(reading.toString())),
-                  key.isPresent());
-          List<String> unmatched = shipment.reportMappings(call.caller().name());
-          return reply(exchange, stored, shipment.malformed(), shipment.problems(), unmatched);
+          String content = sender + Hashing.sha256().hashBytes(bytes);
+          HashCode parameters = Hashing.sha256().hashUnencodedChars(reading.toString());
+          Shipment.Stored stored;
+          try {
+            stored =
+                shipment.store(store, new RequestKey(content, () -> parameters), key.isPresent());
+          } catch (KeyReusedException readOtherwiseBefore) {
+            // Its stored records are known by their hashes, and the others may be readable now.
+            stored =
+                shipment.store(
+                    store, new RequestKey(content + parameters, () -> parameters), key.isPresent());
+          }
+          return reply(exchange, shipment, stored);
         };
     Replies.whenDone(exchange, logs.change(work), Runnable::run);
   }
 
-  /** A shipper logs a 400 and drops the batch, which is why the good records have been stored. */
-  private static Runnable reply(
-      Exchange exchange,
-      Shipment.Stored stored,
-      long malformed,
-      List<String> problems,
-      List<String> unmatched) {
-    if (malformed == 0) {
-      ObjectNode receipt = Replies.receipt(stored.receipt());
-      if (!unmatched.isEmpty()) {
-        unmatched.forEach(receipt.putArray("unmatched_mappings")::add);
-      }
-      return () -> TableCalls.acknowledge(exchange, receipt, stored.replayed());
+  /** Bad records get a 200 too: after any other status, some shippers send them again for ever. */
+  private static Runnable reply(Exchange exchange, Shipment shipment, Shipment.Stored stored) {
+    ObjectNode receipt = Replies.receipt(stored.receipt());
+    List<String> unmatched = shipment.reportMappings();
+    if (!unmatched.isEmpty()) {
+      unmatched.forEach(receipt.putArray("unmatched_mappings")::add);
     }
-    HttpException error =
-        new HttpException(
-            400,
-            "bad_record",
-            "%d of the records cannot be read, and the others gave %d rows, which are stored: %s"
-                .formatted(malformed, stored.receipt().rows(), String.join("; ", problems)));
-    return () -> exchange.reply(error);
+    if (shipment.malformed() > 0) {
+      receipt.put("malformed_records", shipment.malformed());
+      shipment.problems().forEach(receipt.putArray("problems")::add);
+    }
+    return () -> TableCalls.acknowledge(exchange, receipt, stored.replayed());
   }
 
   private static LineOptions optionsOf(Exchange exchange, LogFormat format) throws HttpException {

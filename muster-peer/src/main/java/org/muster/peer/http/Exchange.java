@@ -46,6 +46,7 @@ public final class Exchange {
   private boolean replied;
   private final CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
   private volatile boolean streaming;
+  private volatile int statusOfFailingDisk = HttpException.FAILING_DISK;
 
   /**
    * @param isLast whether the reply ends the connection
@@ -67,6 +68,10 @@ public final class Exchange {
     this.memory = memory;
     this.whenReplying = whenReplying;
     this.whenWritten = whenWritten;
+  }
+
+  void reportFailingDiskAs(int status) {
+    statusOfFailingDisk = status;
   }
 
   /** Counts the reply towards what this holder of a token has. */
@@ -148,7 +153,9 @@ public final class Exchange {
     if (streaming) {
       endEvents("error", json);
     } else {
-      HttpResponse response = response(error.status(), JSON, json);
+      int status =
+          error.status() == HttpException.FAILING_DISK ? statusOfFailingDisk : error.status();
+      HttpResponse response = response(status, JSON, json);
       error.headers().forEach(response.headers()::set);
       end(response, json, json.size());
     }

@@ -120,6 +120,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         throw HttpException.badRequest("This is not an HTTP request, or its headers are too long.");
       }
       Action action = router.route(head);
+      exchange.reportFailingDiskAs(action.statusOfFailingDisk());
       if (action.isAuthenticated()) {
         place.authenticate();
       }

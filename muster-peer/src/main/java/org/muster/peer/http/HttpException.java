@@ -10,6 +10,9 @@ import java.util.Map;
  * it.
  */
 public final class HttpException extends Exception {
+  /** The usual status if the disk is full or failing. A call may put another in its place. */
+  public static final int FAILING_DISK = 507;
+
   private final int status;
   private final Map<String, String> headers = new HashMap<>();
   private final ObjectNode body = JsonNodeFactory.instance.objectNode();

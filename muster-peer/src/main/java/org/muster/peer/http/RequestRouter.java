@@ -12,7 +12,12 @@ public interface RequestRouter {
    *
    * @param isAuthenticated whether the request has shown a token
    */
-  record Action(long maxBodyBytes, boolean isAuthenticated, Handler handler) {}
+  record Action(
+      long maxBodyBytes, boolean isAuthenticated, int statusOfFailingDisk, Handler handler) {
+    public Action(long maxBodyBytes, boolean isAuthenticated, Handler handler) {
+      this(maxBodyBytes, isAuthenticated, HttpException.FAILING_DISK, handler);
+    }
+  }
 
   /** Handles one request. It must not block, and replies through the exchange, at once or later. */
   interface Handler {

@@ -172,7 +172,7 @@ final class ClientServices {
     PeerIntake intake = new PeerIntake(parts.store(), parts.loop(), stack.recovery(), resources);
     TableCalls.Intake metered = parts.metrics().measure(intake, parts.logs().statuses());
     TableCalls.addTo(routes, metered, resources.ingestThreads);
-    ShipperCalls.addTo(routes, intake, parts.logs()::statusOfShippers);
+    ShipperCalls.addTo(routes, intake, parts.logs()::shipper);
     BatchCalls.addTo(routes, intake);
     ImportCalls.addTo(routes, metered, parts.store()::positions, resources.ingestThreads);
     SourceCalls.addTo(routes, parts.logs().statuses());

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.sources.Shipper;
 import org.muster.ingest.sources.SourceStatus;
 import org.muster.ingest.sources.Sources;
 import org.muster.peer.configuration.LogRetention;
@@ -123,8 +124,8 @@ final class PeerLogs implements Closeable {
     return sources.statuses();
   }
 
-  SourceStatus statusOfShippers(LogFormat format) {
-    return sources.statusOfShippers(format);
+  Shipper shipper(String name, LogFormat format) {
+    return sources.shipper(name, format);
   }
 
   @Override

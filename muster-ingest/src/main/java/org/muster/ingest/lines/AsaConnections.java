@@ -1,0 +1,68 @@
+package org.muster.ingest.lines;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** For an ASA's latest connections, whether the side that is listed first began. Thread-safe. */
+final class AsaConnections {
+  private static final int MOST = 65_536;
+  private static final int SAVED_BYTES = Long.BYTES + 1;
+
+  private final Long2ObjectLinkedOpenHashMap<Boolean> open = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** A teardown may be sent again. These are kept apart, so that they displace no open one. */
+  private final Long2ObjectLinkedOpenHashMap<Boolean> closed = new Long2ObjectLinkedOpenHashMap<>();
+
+  synchronized void built(Fields message, boolean firstBegan) {
+    remember(open, keyOf(message), firstBegan);
+  }
+
+  /** Returns whether the first side began; null if that is not known. */
+  synchronized @Nullable Boolean tornDown(Fields message) {
+    long key = keyOf(message);
+    if (open.containsKey(key)) {
+      remember(closed, key, open.remove(key));
+    }
+    return closed.get(key);
+  }
+
+  /** Returns the open connections, oldest first. */
+  synchronized ByteString save() {
+    ByteBuffer saved = ByteBuffer.allocate(SAVED_BYTES * open.size());
+    open.forEach((key, firstBegan) -> saved.putLong(key).put((byte) (firstBegan ? 1 : 0)));
+    return ByteString.copyFrom(saved.flip());
+  }
+
+  synchronized void restore(ByteString saved) {
+    for (ByteBuffer bytes = saved.asReadOnlyByteBuffer(); bytes.remaining() >= SAVED_BYTES; ) {
+      remember(open, bytes.getLong(), bytes.get() == 1);
+    }
+  }
+
+  private static void remember(
+      Long2ObjectLinkedOpenHashMap<Boolean> connections, long key, Boolean firstBegan) {
+    connections.putAndMoveToLast(key, firstBegan);
+    if (connections.size() > MOST) {
+      connections.removeFirst();
+    }
+  }
+
+  /**
+   * Several firewalls may share a log, so a connection's number alone does not identify it. Keys
+   * are stored, so this must not change.
+   */
+  private static long keyOf(Fields message) {
+    Hasher key = Hashing.farmHashFingerprint64().newHasher();
+    for (String part : List.of("id", "source", "destination")) {
+      key.putString(message.text(part), UTF_8).putChar(' ');
+    }
+    return key.hash().asLong();
+  }
+}

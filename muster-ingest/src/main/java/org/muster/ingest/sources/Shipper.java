@@ -1,0 +1,11 @@
+package org.muster.ingest.sources;
+
+import org.muster.ingest.files.LogFormat;
+import org.muster.ingest.lines.SenderMemory;
+
+/**
+ * What lasts from batch to batch, for the holder of one token and one format.
+ *
+ * @param status all shippers of the format share it
+ */
+public record Shipper(String name, LogFormat format, SourceStatus status, SenderMemory memory) {}
