@@ -104,14 +104,12 @@ final class Contributions {
       throws SQLException, IOException {
     try (Snapshot snapshot =
         store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
-      if (earlier.getMasked() == profile.pseudonyms().masks()) {
-        return rows(view(snapshot, profile.pseudonyms(), memory, false), computation);
-      }
-      if (earlier.getMasked()) {
+      if (earlier.getMasked() && !profile.pseudonyms().masks()) {
         throw new QueryException(NO_LONGER_MASKED);
       }
-      // The site began to mask after that answer, so the rows in memory are of no use.
-      return rows(view(snapshot, Pseudonyms.NONE, noMemory(), false), computation);
+      Pseudonyms pseudonyms = earlier.getMasked() ? profile.pseudonyms() : Pseudonyms.NONE;
+      // Old batches less later withdrawals are no state from which the shared copy can go on.
+      return rows(view(snapshot, pseudonyms, noMemory(), false), computation);
     }
   }
 

@@ -195,7 +195,26 @@ class SharedWorkTest {
     }
   }
 
-  /** The copy in memory has gone on, so the later replays read its first rows. */
+  @Test
+  void replaysBringNoWithdrawnRowIntoLaterAnswers(@TempDir Path directory) throws IOException {
+    try (LocalPact pact = new LocalPact(directory, 1)) {
+      Query query = Query.newBuilder().setPlan(buckets(0)).build();
+      List<Contribution.Rows> earlier = new ArrayList<>();
+      for (int round = 0; round < 2; round++) {
+        append(List.of(pact), flows(START, 10 * MINUTE, 500));
+        earlier.add(pact.contribute(0, query).getRows());
+      }
+      pact.store(0).withdraw(Withdrawal.ofBatches(List.of(2L)));
+      for (Contribution.Rows rows : earlier) {
+        LocalPact.<Contribution.Rows>value(
+            done -> pact.engine(0).replay(query, rows.getSnapshot(), done));
+      }
+
+      assertThat(pact.contribute(0, query).getRows().getBundle())
+          .isEqualTo(earlier.getFirst().getBundle());
+    }
+  }
+
   @Test
   void anEarlierSnapshotOfTheLogsInMemoryLacksTheLaterBatches(@TempDir Path directory)
       throws IOException {
