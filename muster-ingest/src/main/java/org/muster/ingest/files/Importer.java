@@ -352,9 +352,7 @@ public final class Importer implements RecordSink {
   /** Returns how many of the file's first rows state format 3 stored, and accounts for them. */
   private long formerRows(String kind, Path path, LineOptions options) {
     Optional<FormerLog> former =
-        about.getDevice().isEmpty()
-            ? FormerImport.find(site, kind, sink -> lookahead.read(path, options, sink))
-            : Optional.empty();
+        FormerImport.find(site, kind, sink -> lookahead.read(path, options, sink));
     long rows = former.map(FormerLog::storedRows).orElse(0L);
     if (replacement != null) {
       former.ifPresent(replacement::supersede);

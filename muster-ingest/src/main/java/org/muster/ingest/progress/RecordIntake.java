@@ -151,7 +151,6 @@ public final class RecordIntake {
       } else if (hash.fate() == Fate.HELD && !rows.isEmpty()) {
         part.remarks.add(new HeldRecord(HoldCause.REPEATED_RECORDS, "", record.text(), rows));
       } else if (!rows.isEmpty()
-          && offer.device().isEmpty()
           && retainedFrom <= record.timeMillis()
           && record.timeMillis() <= newestUnhashed + formerError.toMillis()) {
         part.remarks.add(new HeldRecord(HoldCause.BEFORE_UPGRADE, "", record.text(), rows));

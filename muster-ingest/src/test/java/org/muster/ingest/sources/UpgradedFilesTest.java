@@ -133,6 +133,23 @@ class UpgradedFilesTest {
   }
 
   @Test
+  void namingADeviceStoresNoOldLineAgain() throws Exception {
+    List<String> old = Files.readAllLines(file("imported.log"));
+    Files.write(file("piece"), old.subList(40, 60));
+    append("imported.log", 2_100, 2_110);
+    for (String name : List.of("imported.log", "imported.log", "piece")) {
+      Importer importer = new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {});
+      importer.nameDevice("east");
+      importer.read(file(name), Findings.OPTIONS);
+      importer.finish();
+    }
+
+    assertThat(stored(store)).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(store.held()).map(HeldGroup::cause).containsExactly(HoldCause.BEFORE_UPGRADE);
+    assertThat(store.head().heldRecords()).isEqualTo(20);
+  }
+
+  @Test
   void anOldImportWhoseBatchIsWithdrawnCanBeRunAgain() throws Exception {
     store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence())));
     assertThat(stored(store)).doesNotContain(3_000);
