@@ -9,7 +9,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 import org.muster.core.schema.Row;
@@ -68,7 +67,7 @@ public final class CutLines {
     // A line that turns out to give nothing is succeeded by this withdrawal, which is final.
     long successor = hashes.batchWith(grown).orElse(transaction.nextSequence());
     Sql.update(connection, "UPDATE cut_lines SET successor = ? WHERE batch = ?", successor, batch);
-    transaction.supersede(List.of(batch), Set.of(TABLE, SharedBatches.TABLE));
+    transaction.outgrow(batch);
   }
 
   /** Stores the lines again whose successors have just been withdrawn. */

@@ -133,6 +133,17 @@ record HeldArea(DuckDBConnection connection) {
     return drop(some);
   }
 
+  /** Returns the rows of so many records at most, with the newest first. */
+  List<Row> newestRows(Filter filter, int most) throws SQLException {
+    String sql =
+        "SELECT source, import_id, rows FROM held WHERE %s ORDER BY dated DESC LIMIT %d"
+            .formatted(filter.condition(), most);
+    return Sql.list(connection, sql, HeldArea::released, filter.parameters().toArray()).stream()
+        .flatMap(List::stream)
+        .map(Released::row)
+        .toList();
+  }
+
   /** Removes the earliest records, and returns them as they came. */
   List<String> takeRaw(Filter filter, int most) throws SQLException {
     String sql =

@@ -249,7 +249,7 @@ public final class RecordHashes {
                     .formatted(column, range.lowerEndpoint(), range.upperEndpoint()));
   }
 
-  private static RecordHash record(ResultSet row) throws SQLException {
+  static RecordHash record(ResultSet row) throws SQLException {
     return new RecordHash(
         row.getLong(1),
         row.getLong(2),
@@ -263,7 +263,7 @@ public final class RecordHashes {
         row.getLong(10));
   }
 
-  private static byte code(Fate fate) {
+  static byte code(Fate fate) {
     return (byte) FATES.indexOf(fate);
   }
 

@@ -45,7 +45,7 @@ public final class Replacing {
                 + " WHERE import_id IS NULL AND row_count > 0 AND sequence IN "
                 + Sql.numbers(batches),
             line -> Origin.source(line.getString(1))));
-    return transaction.supersede(batches, Set.of()).withdrawnRows();
+    return transaction.replace(batches).withdrawnRows();
   }
 
   /**

@@ -9,8 +9,8 @@ import java.util.List;
 import org.muster.core.schema.IpAddress;
 
 /**
- * Which other sources have left records out because an import's batch had them. Undoing that import
- * would take their only copy. See journal/undoing-and-replacing.md.
+ * Which other sources have left records out because a batch had them. Withdrawing it would take
+ * their only copy. See journal/undoing-and-replacing.md.
  */
 public final class SharedBatches {
   static final SideTable TABLE = new Definition();
@@ -35,7 +35,7 @@ public final class SharedBatches {
           """
           INSERT INTO shared_batches
           SELECT sequence, newest_record, $1::TEXT, $2::TEXT FROM ledger
-          WHERE sequence IN %s AND import_id <> coalesce($2::TEXT, '')
+          WHERE sequence IN %s AND coalesce(import_id, origin) <> coalesce($2::TEXT, $1::TEXT)
           EXCEPT FROM shared_batches WHERE batch IN %<s"""
               .formatted(Sql.numbers(batches)),
           sharer.source(),
@@ -70,10 +70,10 @@ public final class SharedBatches {
           sharers.stream().limit(SOURCES_NAMED).map(SharedBatches::describe).collect(joining(", "));
       int others = sharers.size() - SOURCES_NAMED;
       throw new RefusedException(
-          "Nothing was undone, since this import has the only copy of records that also came from "
+          "Nothing was undone, since that would take the only copy of records that also came from "
               + (others > 0 ? names + " and " + others + " more" : names)
               + ". Undo such imports first, or correct the rows with muster import --replace."
-              + " Or undo it --with-shared, and import those files again.");
+              + " Or add --with-shared, and import those files again.");
     }
   }
 

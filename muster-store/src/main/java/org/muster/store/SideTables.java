@@ -8,6 +8,7 @@ final class SideTables {
       ImmutableList.of(
           new Gaps(),
           new WithdrawalIds(),
+          new Bars(),
           new TotalsTable.Upkeep(),
           RecordHashes.TABLE,
           ShippedHashes.TABLE,

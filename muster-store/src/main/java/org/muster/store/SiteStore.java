@@ -157,42 +157,48 @@ public final class SiteStore implements Closeable {
   private Receipt commit(@Nullable RequestKey key, boolean addsRows, Transaction.Change change)
       throws StoreException {
     AtomicReference<Receipt> attempted = new AtomicReference<>();
-    List<SavedWithdrawal> withdrawn = new ArrayList<>();
-    Receipt committed =
-        storage.exclusively(
-            open -> {
-              Receipt first = attempted.get();
-              if (first != null && head().sequence() >= first.sequence()) {
-                // The first attempt failed only after its commit had reached the disk.
-                return first;
-              }
-              Optional<Receipt> earlier =
-                  key == null
-                      ? Optional.empty()
-                      : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
-              if (earlier.isPresent()) {
-                return earlier.get();
-              }
-              if (addsRows) {
-                storage.checkRoom(open, 0);
-              }
-              deleteReplacedBlocklists(open);
-              Transaction transaction = new Transaction(open, head(), networks);
-              Receipt receipt = transaction.prepare(key, change);
-              withdrawn.clear();
-              withdrawn.addAll(transaction.withdrawals());
-              if (receipt.sequence() > head().sequence()) {
-                attempted.set(receipt);
-              }
-              pins.publish(transaction.commit());
-              transaction
-                  .farAhead()
-                  .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
-              return receipt;
-            });
-    // The journal is on another disk, for which other batches must not wait.
-    withdrawn.forEach(withdrawals::add);
-    return committed;
+    return storage.exclusively(
+        open -> {
+          Receipt first = attempted.get();
+          if (first != null && head().sequence() >= first.sequence()) {
+            // The first attempt failed only after its commit had reached the disk.
+            withdrawals.settle(open.database().writer());
+            return first;
+          }
+          Optional<Receipt> earlier =
+              key == null
+                  ? Optional.empty()
+                  : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
+          if (earlier.isPresent()) {
+            return earlier.get();
+          }
+          if (addsRows) {
+            storage.checkRoom(open, 0);
+          }
+          deleteReplacedBlocklists(open);
+          withdrawals.settle(open.database().writer());
+          Transaction transaction = new Transaction(open, head(), networks);
+          Receipt receipt = transaction.prepare(key, change);
+          try {
+            withdrawals.draft(transaction.withdrawals());
+          } catch (StoreException noRoom) {
+            open.database().execute("ROLLBACK");
+            throw noRoom;
+          }
+          if (receipt.sequence() > head().sequence()) {
+            attempted.set(receipt);
+          }
+          Head after = transaction.commit();
+          try {
+            withdrawals.settle(open.database().writer());
+          } finally {
+            pins.publish(after);
+          }
+          transaction
+              .farAhead()
+              .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
+          return receipt;
+        });
   }
 
   /** Rows are hashed with their directions, and the site may have named its networks since. */

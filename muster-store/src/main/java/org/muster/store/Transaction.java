@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +58,10 @@ public final class Transaction {
   public Receipt append(LogBatch batch) throws SQLException, StoreException {
     int first = lines.size();
     open.ledger().checkReplaced(batch.bookmark());
+    if (WithdrawnLines.isWithdrawnList(connection(), batch)) {
+      return append(
+          LogBatch.of(Table.FLOWS, List.of()).withBookmark(batch.bookmark()).from(batch.origin()));
+    }
     SortedRemarks remarks = new SortedRemarks(batch);
     long sequence = nextSequence();
     boolean heldAny = head.heldRecords() > 0;
@@ -90,36 +93,47 @@ public final class Transaction {
     Receipt receipt = add(withdrawing.run(withdrawal));
     // The limit on size looks after a restored store by itself.
     if (!(withdrawal instanceof Withdrawal.Before)) {
-      withdrawals.add(withdrawing.saved());
-      WithdrawalIds.add(connection(), withdrawals.getLast().getId());
+      journal(withdrawing.saved());
     }
     new CutLines(this).restore();
     return receipt;
   }
 
-  /**
-   * Withdraws batches whose records this transaction stores anew. A restored backup must not repeat
-   * that, since it lacks the new rows.
-   */
-  Receipt supersede(Collection<Long> batches, Set<SideTable> spared) throws SQLException {
-    return add(
-        new Withdrawing(open.ledger(), connection(), head)
-            .sparing(spared)
-            .run(Withdrawal.ofBatches(batches)));
+  /** Withdraws batches whose records this transaction stores with other values. */
+  Receipt replace(Collection<Long> batches) throws SQLException {
+    Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
+    Receipt receipt = add(withdrawing.replace(batches));
+    journal(withdrawing.saved());
+    return receipt;
+  }
+
+  /** A restored backup must not repeat this, since it lacks the longer line. */
+  void outgrow(long batch) throws SQLException {
+    add(new Withdrawing(open.ledger(), connection(), head).outgrow(batch));
   }
 
   /** Carries out a withdrawal that another copy of this store has made. */
   void repeat(SavedWithdrawal saved) throws SQLException, StoreException {
-    Withdrawing withdrawing = new Withdrawing(open.ledger(), connection(), head);
-    Optional<Withdrawal> part = withdrawing.partHere(saved);
-    if (part.isPresent()) {
-      add(withdrawing.run(part.get()));
+    new Withdrawing(open.ledger(), connection(), head).repeat(saved).ifPresent(this::add);
+    if (saved.getReplaced()) {
+      new CutLines(this).forgetReplaced();
+    } else {
       new CutLines(this).restore();
     }
-    WithdrawalIds.add(connection(), saved.getId());
+    uphold(saved);
   }
 
-  /** Those that belong in the {@link WithdrawalJournal} once this is committed. */
+  private void journal(SavedWithdrawal saved) throws SQLException {
+    withdrawals.add(saved);
+    uphold(saved);
+  }
+
+  private void uphold(SavedWithdrawal saved) throws SQLException {
+    WithdrawalIds.add(connection(), saved.getId());
+    Bars.add(connection(), saved.getBarsList(), !saved.getAddress().isEmpty());
+  }
+
+  /** Those that the {@link WithdrawalJournal} must have before this is committed. */
   List<SavedWithdrawal> withdrawals() {
     return withdrawals;
   }
@@ -286,11 +300,13 @@ public final class Transaction {
         Multimaps.index(released, each -> new Destination(each.origin(), each.row().table()));
     for (Destination batch : batches.keySet()) {
       Iterable<Row> rows = Lists.transform(batches.get(batch), Released::row);
+      Bookmark copied = null;
       if (batch.table() == Table.BLOCKLIST) {
+        copied = new Bookmark(Withdrawing.COPIED_LIST, Long.toString(head.blocklistSequence()));
         rows =
             Iterables.concat(StoredTables.blocklist(connection(), head.blocklistSequence()), rows);
       }
-      write(LogBatch.of(batch.table(), rows).from(batch.origin()), 0);
+      write(LogBatch.of(batch.table(), rows).withBookmark(copied).from(batch.origin()), 0);
     }
   }
 

@@ -6,8 +6,12 @@ import org.muster.core.schema.IpAddress;
 
 /** Names rows of earlier batches that are to be taken back. */
 public sealed interface Withdrawal {
-  /** Withdrawing the blocklist that is in force brings back the one before it. */
-  record OfBatches(ImmutableSortedSet<Long> sequences) implements Withdrawal {}
+  /**
+   * Withdrawing the blocklist that is in force brings back the one before it.
+   *
+   * @param withShared as for an import
+   */
+  record OfBatches(ImmutableSortedSet<Long> sequences, boolean withShared) implements Withdrawal {}
 
   /**
    * All the batches whose {@link Origin} has this ID.
@@ -24,7 +28,7 @@ public sealed interface Withdrawal {
   record Before(long millis) implements Withdrawal {}
 
   static Withdrawal ofBatches(Collection<Long> sequences) {
-    return new OfBatches(ImmutableSortedSet.copyOf(sequences));
+    return new OfBatches(ImmutableSortedSet.copyOf(sequences), false);
   }
 
   static Withdrawal ofImport(String id) {

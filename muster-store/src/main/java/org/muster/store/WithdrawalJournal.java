@@ -4,10 +4,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.files.DurableFiles;
+import org.muster.core.schema.IpAddress;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
 import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 import org.slf4j.Logger;
@@ -15,34 +19,33 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a store's withdrawals in a file that is not restored with it, so that an older copy of the
- * store can repeat those that it lacks. Thread-safe.
+ * store can repeat those that it lacks. The file's next version is written before a withdrawal is
+ * committed, and takes its place before anyone sees the result. Both happen in the store's turn.
  */
 public final class WithdrawalJournal {
   private static final Logger LOG = LoggerFactory.getLogger(WithdrawalJournal.class);
 
   private final SiteStore store;
   private final CopyOnWriteArrayList<Long> carriedOut = new CopyOnWriteArrayList<>();
-  private SavedWithdrawals saved = SavedWithdrawals.getDefaultInstance();
-  private @Nullable Path file;
+  private volatile @Nullable Path file;
+  private volatile boolean isSettled = true;
 
   WithdrawalJournal(SiteStore store) {
     this.store = store;
   }
 
   /** Repeats the file's withdrawals that the store lacks. Call it before any batch or question. */
-  public synchronized void open(Path file) throws IOException {
-    carriedOut.addAllAbsent(store.onWriter(WithdrawalIds::all));
-    if (Files.exists(file)) {
-      saved = read(file);
-    }
-    for (SavedWithdrawal withdrawal : saved.getWithdrawalsList()) {
+  public void open(Path file) throws IOException {
+    this.file = file;
+    isSettled = false;
+    settle(store.onWriter(WithdrawalIds::all));
+    for (SavedWithdrawal withdrawal : read(file)) {
       if (!carriedOut.contains(withdrawal.getId())) {
         long rows = store.repeat(withdrawal).withdrawnRows();
         carriedOut.add(withdrawal.getId());
         LOG.info("Repeated a withdrawal that these logs lacked. It took {} rows.", rows);
       }
     }
-    this.file = file;
   }
 
   /** Stands for all the withdrawals that the store has carried out; 0 for none. Returns at once. */
@@ -59,27 +62,80 @@ public final class WithdrawalJournal {
     return rest == 0;
   }
 
-  /**
-   * Adds one that is committed. It stands even if the file's disk is full, since a withdrawal is
-   * how room is made.
-   */
-  synchronized void add(SavedWithdrawal withdrawal) {
-    carriedOut.add(withdrawal.getId());
-    if (file == null) {
+  /** Writes the file's next version, with withdrawals that are about to be committed. */
+  void draft(List<SavedWithdrawal> withdrawals) throws StoreException {
+    isSettled &= withdrawals.isEmpty();
+    Path journal = file;
+    if (journal == null || withdrawals.isEmpty()) {
       return;
     }
-    saved = saved.toBuilder().addWithdrawals(withdrawal).build();
     try {
-      DurableFiles.replace(file, saved.toByteString(), DurableFiles.OWNER_ONLY);
+      SavedWithdrawals next =
+          SavedWithdrawals.newBuilder()
+              .addAllWithdrawals(read(journal))
+              .addAllWithdrawals(withdrawals)
+              .build();
+      DurableFiles.replace(draftOf(journal), next.toByteString(), DurableFiles.OWNER_ONLY);
     } catch (IOException e) {
-      LOG.warn(
-          "Cannot write {}, so a restore would not repeat this withdrawal: {}", file, e.toString());
+      throw new StoreException(
+          "Nothing was withdrawn, since %s cannot be written (%s): make room on its disk."
+              .formatted(journal, e.getMessage()),
+          e);
     }
   }
 
-  private static SavedWithdrawals read(Path file) throws IOException {
+  /** Puts a draft in the file's place if its withdrawals were committed, or else deletes it. */
+  void settle(Connection connection) throws SQLException, StoreException {
+    if (!isSettled) {
+      settle(WithdrawalIds.all(connection));
+    }
+  }
+
+  private void settle(List<Long> committed) throws StoreException {
+    carriedOut.addAllAbsent(committed);
+    Path journal = file;
     try {
-      return SavedWithdrawals.parseFrom(Files.readAllBytes(file));
+      if (journal != null && Files.isRegularFile(draftOf(journal))) {
+        List<SavedWithdrawal> drafted = read(draftOf(journal));
+        if (!drafted.isEmpty() && committed.contains(drafted.getLast().getId())) {
+          DurableFiles.move(draftOf(journal), journal);
+        } else {
+          DurableFiles.delete(draftOf(journal));
+        }
+      }
+    } catch (IOException e) {
+      throw new StoreException(
+          "Cannot replace %s (%s): check its disk.".formatted(journal, e.getMessage()), e);
+    }
+    isSettled = true;
+  }
+
+  private static Path draftOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".next");
+  }
+
+  /**
+   * Release 0.2.0 saved only an erasure's address. It came no later than the file's last change.
+   */
+  private static SavedWithdrawal upgrade(SavedWithdrawal saved, long writtenMillis) {
+    if (saved.getAddress().isEmpty() || saved.getAtMillis() != 0) {
+      return saved;
+    }
+    return saved.toBuilder()
+        .setAtMillis(writtenMillis)
+        .addBars(ErasedRows.allOf(IpAddress.of(saved.getAddress().toByteArray()), writtenMillis))
+        .build();
+  }
+
+  private static List<SavedWithdrawal> read(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return List.of();
+    }
+    long written = Files.getLastModifiedTime(file).toMillis();
+    try {
+      return SavedWithdrawals.parseFrom(Files.readAllBytes(file)).getWithdrawalsList().stream()
+          .map(saved -> upgrade(saved, written))
+          .toList();
     } catch (InvalidProtocolBufferException damaged) {
       throw new IOException(
           file

@@ -21,14 +21,21 @@ import org.muster.core.schema.IpAddress;
 import org.muster.store.BatchEntry.Kind;
 import org.muster.store.HeldArea.Filter;
 import org.muster.store.WithdrawalMessages.SavedWithdrawal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out one {@link Withdrawal}, inside a transaction. It deletes no log record, since older
  * snapshots may be reading it, and leaves a {@link Tombstone} instead.
  */
 final class Withdrawing {
+  /** Names the bookmark by which a blocklist says which batch it was copied from. */
+  static final String COPIED_LIST = "copied blocklist";
+
   /** Before format 5 an import had no ID, and is known only by the name of its bookmark. */
   private static final String MAY_BE_IMPORTED = "import_id IS NOT NULL OR source LIKE 'log:%'";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Withdrawing.class);
 
   private final Ledger ledger;
   private final DuckDBConnection connection;
@@ -39,6 +46,7 @@ final class Withdrawing {
   private long blocklistSequence;
   private long completeFromMillis;
   private Set<SideTable> spared = Set.of();
+  private boolean isRepeat;
   private long rows;
   private long heldRecords;
 
@@ -51,20 +59,30 @@ final class Withdrawing {
     completeFromMillis = before.cuts().completeFromMillis();
   }
 
-  /** Leaves the withdrawn batches' entries in some side tables. */
-  Withdrawing sparing(Set<SideTable> tables) {
-    spared = tables;
-    return this;
+  /** Carries out what the operator or the limit on size asks for, unless it must be refused. */
+  Ledger.Line run(Withdrawal withdrawal) throws SQLException {
+    return line(
+        switch (withdrawal) {
+          case Withdrawal.OfBatches named -> asked(named.sequences(), named.withShared());
+          case Withdrawal.OfImport named -> asked(batchesOfImport(named.id()), named.withShared());
+          case Withdrawal.OfAddress named -> erase(named.address());
+          case Withdrawal.Before named -> recordsBefore(named.millis());
+        });
   }
 
-  Ledger.Line run(Withdrawal withdrawal) throws SQLException {
-    Kind kind =
-        switch (withdrawal) {
-          case Withdrawal.OfBatches named -> batches(named.sequences());
-          case Withdrawal.OfImport named -> batches(batchesOfImport(named));
-          case Withdrawal.OfAddress named -> address(named.address());
-          case Withdrawal.Before named -> recordsBefore(named.millis());
-        };
+  /** Withdraws batches whose records are about to be stored with other values. */
+  Ledger.Line replace(Collection<Long> batches) throws SQLException {
+    saved.setReplaced(true).addBars(WithdrawnLines.barOf(connection, batches, false));
+    return line(batches(batches));
+  }
+
+  /** Withdraws the batch of a cut line that has grown. It may be stored again. */
+  Ledger.Line outgrow(long batch) throws SQLException {
+    spared = Set.of(CutLines.TABLE, SharedBatches.TABLE);
+    return line(batches(List.of(batch)));
+  }
+
+  private Ledger.Line line(Kind kind) throws SQLException {
     // Members see the chain, and could find an erased address in its hash by trying them all.
     HashCode content = Hashing.sha256().hashString(UUID.randomUUID().toString(), UTF_8);
     Head after =
@@ -81,18 +99,46 @@ final class Withdrawing {
     return saved.build();
   }
 
-  /** The part of another copy's withdrawal that concerns this store, if any does. */
-  Optional<Withdrawal> partHere(SavedWithdrawal other) throws SQLException {
+  /** Carries out what concerns this store of another copy's withdrawal. It is never refused. */
+  Optional<Ledger.Line> repeat(SavedWithdrawal other) throws SQLException {
+    isRepeat = true;
     if (!other.getAddress().isEmpty() && before.sequence() > 0) {
-      return Optional.of(Withdrawal.ofAddress(IpAddress.of(other.getAddress().toByteArray())));
+      IpAddress address = IpAddress.of(other.getAddress().toByteArray());
+      return Optional.of(line(address(address, cameBy(other.getAtMillis(), address))));
     }
     Set<SavedWithdrawal.Batch> named = new HashSet<>(other.getBatchesList());
-    List<Long> here =
-        identify(named.stream().map(SavedWithdrawal.Batch::getSequence).toList()).stream()
-            .filter(named::contains)
-            .map(SavedWithdrawal.Batch::getSequence)
-            .toList();
-    return here.isEmpty() ? Optional.empty() : Optional.of(Withdrawal.ofBatches(here));
+    Set<Long> here = new HashSet<>(batchesOfImport(other.getImportId()));
+    identify(named.stream().map(SavedWithdrawal.Batch::getSequence).toList()).stream()
+        .filter(named::contains)
+        .forEach(batch -> here.add(batch.getSequence()));
+    return here.isEmpty() ? Optional.empty() : Optional.of(line(batches(here)));
+  }
+
+  /**
+   * Returns SQL that holds for an address's rows that the site had by a time. A later batch of a
+   * file may have read those again.
+   */
+  private String cameBy(long millis, IpAddress address) throws SQLException {
+    long firstLater =
+        Database.number(
+                connection,
+                "SELECT min(sequence) FROM ledger WHERE row_count IS NOT NULL AND committed_at > "
+                    + millis)
+            .orElse(sequence);
+    String ofFiles =
+        """
+        SELECT sequence FROM ledger
+        WHERE sequence >= %d AND coalesce(import_id, source) IS NOT NULL AND sequence IN (%s)"""
+            .formatted(firstLater, select("batch", naming(address), rowsOf(address)));
+    return "(batch < %d OR (batch%s AND ts <= %s))"
+        .formatted(
+            firstLater,
+            in(Sql.list(connection, ofFiles, line -> line.getLong(1))),
+            StoredTables.timestamp(millis));
+  }
+
+  private static String in(Collection<Long> batches) {
+    return batches.stream().map(batch -> ", " + batch).collect(joining("", " IN (0", ")"));
   }
 
   private List<SavedWithdrawal.Batch> identify(Collection<Long> batches) throws SQLException {
@@ -107,26 +153,43 @@ final class Withdrawing {
         connection.createArrayOf("BIGINT", batches.toArray()));
   }
 
-  private Collection<Long> batchesOfImport(Withdrawal.OfImport named) throws SQLException {
+  private Collection<Long> batchesOfImport(String id) throws SQLException {
+    saved.setImportId(id);
     List<Long> batches =
         Sql.list(
             connection,
             "SELECT sequence FROM ledger WHERE import_id = ?",
             line -> line.getLong(1),
-            named.id());
-    SharedBatches shared = new SharedBatches(connection);
+            id);
     // An import that found all its records stored has no batch.
-    if (!shared.release(named.id()) && batches.isEmpty()) {
+    if (!new SharedBatches(connection).release(id) && batches.isEmpty() && !isRepeat) {
       throw new NoSuchBatchException("such import");
-    }
-    if (!named.withShared()) {
-      shared.checkUnshared(batches);
     }
     return batches;
   }
 
-  private Kind batches(Collection<Long> batches) throws SQLException {
-    String listed = batches.stream().map(batch -> ", " + batch).collect(joining("", " IN (0", ")"));
+  private Kind asked(Collection<Long> batches, boolean withShared) throws SQLException {
+    if (!withShared) {
+      new SharedBatches(connection).checkUnshared(batches);
+    }
+    saved.addBars(WithdrawnLines.barOf(connection, batches, true));
+    return batches(batches);
+  }
+
+  /** Adds the blocklists that are one of these and some of its held entries. */
+  private List<Long> withCopiedLists(Collection<Long> batches) throws SQLException {
+    String sql =
+        """
+        WITH RECURSIVE lists(batch) AS (
+          %s UNION SELECT sequence FROM ledger, lists WHERE source = ? AND position = batch::TEXT)
+        FROM lists"""
+            .formatted(Sql.numbers(batches));
+    return Sql.list(connection, sql, line -> line.getLong(1), COPIED_LIST);
+  }
+
+  private Kind batches(Collection<Long> named) throws SQLException {
+    List<Long> batches = withCopiedLists(named);
+    String listed = in(batches);
     checkWithdrawable(batches, listed);
     saved.addAllBatches(identify(batches));
     hide("batch" + listed, Restriction.NONE, true);
@@ -184,25 +247,58 @@ final class Withdrawing {
       Optional<Head> earlier = ledger.headAt(blocklistSequence - 1);
       long restored = earlier.map(Head::blocklistSequence).orElse(0L);
       if ((earlier.isEmpty() && blocklistSequence > 1) || !ledger.keepsBlocklist(restored)) {
-        throw new RefusedException(
-            "The blocklist before that one is no longer kept: send the right one instead.");
+        if (!isRepeat) {
+          throw new RefusedException(
+              "The blocklist before that one is no longer kept: send the right one instead.");
+        }
+        LOG.warn("Every blocklist that these logs keep has been withdrawn: send the right one.");
+        restored = 0;
       }
       blocklistSequence = restored;
     } while (ledger.isWithdrawn(blocklistSequence));
     heldRecords -= FormerListDoubts.restore(connection, blocklistSequence);
   }
 
-  private Kind address(IpAddress address) throws SQLException {
-    saved.setAddress(ByteString.copyFrom(address.toBytes()));
-    Restriction.Addresses either =
-        new Restriction.Addresses(
+  private Kind erase(IpAddress address) throws SQLException {
+    long now = System.currentTimeMillis();
+    // The clock may have been set back.
+    long lastCommit = Database.number(connection, "SELECT max(committed_at) FROM ledger").orElse(0);
+    saved
+        .setAddress(ByteString.copyFrom(address.toBytes()))
+        .setAtMillis(Math.max(now, lastCommit))
+        .addAllBars(
+            ErasedRows.barsOf(
+                connection,
+                address,
+                "FROM (" + select(ErasedRows.COLUMNS, naming(address), rowsOf(address)) + ")",
+                new HeldArea(connection).newestRows(Filter.naming(address), ErasedRows.MOST_ROWS),
+                now));
+    return address(address, "true");
+  }
+
+  private static String naming(IpAddress address) {
+    return "(%s OR %s)"
+        .formatted(
             StoredTables.equalsAddress("src_ip", address),
             StoredTables.equalsAddress("dst_ip", address));
-    hide(
-        either.sourceTest() + " OR " + either.destinationTest(),
-        new Restriction(Period.ALWAYS, either),
-        true);
-    heldRecords = new HeldArea(connection).drop(Filter.naming(address));
+  }
+
+  private static Restriction rowsOf(IpAddress address) {
+    return new Restriction(
+        Period.ALWAYS,
+        new Restriction.Addresses(
+            StoredTables.equalsAddress("src_ip", address),
+            StoredTables.equalsAddress("dst_ip", address)));
+  }
+
+  private Kind address(IpAddress address, String among) throws SQLException {
+    hide(naming(address) + " AND " + among, rowsOf(address), true);
+    Filter naming = Filter.naming(address);
+    String held =
+        " AND rowid IN (SELECT place FROM (SELECT rowid AS place, batch, epoch_ms(dated) AS ts FROM held) WHERE %s)"
+            .formatted(among);
+    heldRecords =
+        new HeldArea(connection).drop(new Filter(naming.condition() + held, naming.parameters()));
     for (SideTable table : SideTables.ALL) {
       table.eraseAddress(connection, address);
     }
@@ -219,18 +315,22 @@ final class Withdrawing {
     return Kind.SIZE_LIMIT;
   }
 
+  private String select(String columns, String condition, Restriction within) throws SQLException {
+    TableReader reader = TableReader.ofWriter(connection, before);
+    List<String> logs = new ArrayList<>();
+    for (Table table : StoredTables.LOGS) {
+      logs.add("SELECT " + columns + " FROM " + reader.rows(table, within) + " WHERE " + condition);
+    }
+    return TableReader.balancedUnion(logs);
+  }
+
   /**
    * Leaves the tombstone, and notes in each batch's line how many rows it has lost.
    *
    * @param within holds all the rows that meet the condition, and spares reading others
    */
   private void hide(String condition, Restriction within, boolean overwrites) throws SQLException {
-    TableReader reader = TableReader.ofWriter(connection, before);
-    List<String> logs = new ArrayList<>();
-    for (Table table : StoredTables.LOGS) {
-      logs.add("SELECT batch, ts FROM " + reader.rows(table, within) + " WHERE " + condition);
-    }
-    String found = TableReader.balancedUnion(logs);
+    String found = select("batch, ts", condition, within);
     record Extent(long rows, Period period) {}
     Extent extent =
         Sql.list(

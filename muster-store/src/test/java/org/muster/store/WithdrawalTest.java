@@ -8,6 +8,7 @@ import static org.muster.store.SampleRows.flows;
 
 import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,9 +17,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 
 class WithdrawalTest {
   @TempDir Path folder;
@@ -232,6 +237,80 @@ class WithdrawalTest {
     try (SiteStore restarted = SiteStore.open(outside.resolve("new"), "site")) {
       restarted.withdrawals().open(journal);
       assertThat(count(restarted, Table.FLOWS)).isEqualTo(1_000);
+    }
+  }
+
+  @ParameterizedTest(name = "saved by release 0.2.0: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRepeatedErasureSparesLaterBatches(boolean isOld, @TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    IpAddress address = ((Flow) flows(0, 1).rows().iterator().next()).source();
+    try (SiteStore copy = SiteStore.open(outside.resolve("copy"), "site")) {
+      copy.append(flows(0, 1));
+      Thread.sleep(20);
+      store.withdrawals().open(journal);
+      store.withdraw(Withdrawal.ofAddress(address));
+      if (isOld) {
+        var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
+        saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+        Files.write(journal, saved.build().toByteArray());
+      }
+      Thread.sleep(20);
+      copy.append(flows(0, 1));
+
+      copy.withdrawals().open(journal);
+      assertThat(count(copy, Table.FLOWS)).isOne();
+    }
+  }
+
+  @Test
+  void aWithdrawalThatTheJournalCannotTakeIsRefused(@TempDir Path outside) throws Exception {
+    store.withdrawals().open(outside.resolve("marks/withdrawals"));
+    store.append(flows(0, 3));
+    assertThatThrownBy(() -> withdraw(1)).hasMessageContaining("Nothing was withdrawn");
+    assertThat(store.append(flows(3, 1)).sequence()).isEqualTo(2);
+
+    Files.createDirectory(outside.resolve("marks"));
+    assertThat(withdraw(1)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDraftThatACrashLeftCountsIfItWasCommitted(boolean committed, @TempDir Path outside)
+      throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    withdraw(store.append(flows(0, 3)).sequence());
+    Files.move(journal, outside.resolve("withdrawals.next"));
+    if (committed) {
+      close();
+      open();
+      store.withdrawals().open(journal);
+    }
+
+    try (SiteStore copy = SiteStore.open(outside.resolve("copy"), "site")) {
+      copy.append(flows(0, 3));
+      copy.withdrawals().open(journal);
+      assertThat(count(copy, Table.FLOWS)).isEqualTo(committed ? 0 : 3);
+    }
+  }
+
+  @Test
+  void aRepeatIsNotRefusedForWantOfAnEarlierBlocklist(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    LogBatch mistake = blocklist("11.0.0.0/8").withBookmark(new Bookmark("lists", "second"));
+    try (SiteStore copy = SiteStore.open(outside.resolve("copy"), "site")) {
+      for (SiteStore each : List.of(store, copy)) {
+        each.append(blocklist("10.0.0.0/8"));
+        each.append(mistake);
+      }
+      withdraw(2);
+      copy.forgetBatchesBefore(2, Long.MAX_VALUE);
+
+      copy.withdrawals().open(journal);
+      copy.append(mistake);
+      assertThat(count(copy, Table.BLOCKLIST)).as("though its file was loaded again").isZero();
     }
   }
 

@@ -76,9 +76,17 @@ public final class BatchesCommand {
   @Command(
       description =
           "Take back a batch's rows for good. For the blocklist in force, that brings back the one before it.")
-  void withdraw(@Mixin PeerOptions peer, @Parameters(paramLabel = "BATCH") long batch)
+  void withdraw(
+      @Mixin PeerOptions peer,
+      @Parameters(paramLabel = "BATCH") long batch,
+      @Option(
+              names = "--with-shared",
+              description =
+                  "Also withdraw the records that other sources have delivered too. Default: refuse if there are any.")
+          boolean withShared)
       throws IOException {
-    MusterClient.Receipt receipt = peer.client().change("DELETE", "/v1/batches/" + batch, null);
+    MusterClient.Receipt receipt =
+        peer.client().change("DELETE", "/v1/batches/" + batch + "?with_shared=" + withShared, null);
     spec.commandLine()
         .getOut()
         .printf(Locale.ROOT, "Batch %d withdrew %,d rows.%n", receipt.sequence(), receipt.rows());

@@ -8,11 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
 import org.muster.store.Bookmark;
 import org.muster.store.CutLines;
+import org.muster.store.ErasedRows;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
@@ -25,6 +27,7 @@ import org.muster.store.SharedBatches;
 import org.muster.store.SiteStore;
 import org.muster.store.StoreException;
 import org.muster.store.Transaction;
+import org.muster.store.WithdrawnLines;
 
 /**
  * Stores the new records of files. Each {@link Offer} is judged in the transaction that stores it,
@@ -114,7 +117,11 @@ public final class RecordIntake {
     describeOriginals(judgement, outcome);
     new SharedBatches(transaction).add(judgement.sharedBatches(), offer.origin());
     write(
-        offer, sort(offer, formerError, judgement, site, outcome), bookmarks, transaction, outcome);
+        offer,
+        sort(offer, formerError, judgement, transaction, outcome),
+        bookmarks,
+        transaction,
+        outcome);
     for (Map.Entry<Long, RecordHash> outgrown : judgement.outgrownBatches().entrySet()) {
       new CutLines(transaction).outgrow(outgrown.getKey(), outgrown.getValue());
     }
@@ -132,9 +139,18 @@ public final class RecordIntake {
       Offer offer,
       Duration formerError,
       Judgement judgement,
-      RecordHashes site,
+      Transaction transaction,
       Admitted.Builder outcome)
       throws SQLException {
+    RecordHashes site = new RecordHashes(transaction);
+    Predicate<Row> isErased =
+        ErasedRows.among(
+            transaction,
+            offer.records().stream().flatMap(record -> record.possibleRows().stream()));
+    Predicate<RecordHash> isWithdrawn =
+        offer.reader().follows()
+            ? WithdrawnLines.among(transaction, judgement.records())
+            : _ -> false;
     long retainedFrom = store.head().retainedFromMillis();
     long newestUnhashed =
         offer.reader().isNewSinceUpgrade() ? Long.MIN_VALUE : newestUnhashed(offer.kind(), site);
@@ -143,6 +159,9 @@ public final class RecordIntake {
       FileRecord record = offer.records().get(i);
       RecordHash hash = judgement.records().get(i);
       List<Row> rows = record.possibleRows();
+      if (isWithdrawn.test(hash) || rows.stream().anyMatch(isErased)) {
+        hash = hash.with(Fate.SKIPPED, 0);
+      }
       BatchPart part =
           parts.computeIfAbsent(
               new Destination(record.table(), record.cut() ? record : null), _ -> new BatchPart());

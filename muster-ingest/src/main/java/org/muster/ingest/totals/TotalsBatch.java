@@ -127,6 +127,9 @@ public final class TotalsBatch {
     table.add(
         Iterables.concat(known.newEntries(), Lists.transform(spans, TotalsBatch::entryOf)),
         origin.importId() == null);
+    if (origin.importId() != null) {
+      counter.leaveOutErased(transaction);
+    }
     appender.append(
         LogBatch.of(Table.FLOWS, counter.rows()).withRemarks(counter.held()).from(origin));
     table.settle(counter.settlements());

@@ -187,6 +187,18 @@ class CorrectedImportsTest {
   }
 
   @Test
+  void aBlocklistIsWithdrawnThoughItsHeldEntryHasBeenStored() throws Exception {
+    format = LogFormat.BLOCKLIST;
+    load("192.0.2.13\n", false);
+    load("10.0.0.0/8\n192.0.2.1", false);
+    long mistake = store.head().sequence();
+    FirewallLog.storeHeld(store);
+
+    store.withdraw(Withdrawal.ofBatches(List.of(mistake)));
+    assertThat(SampleRows.count(store, Table.BLOCKLIST)).isOne();
+  }
+
+  @Test
   void aBlocklistComesBackWithItsHeldEntry() throws Exception {
     format = LogFormat.BLOCKLIST;
     load("10.0.0.0/8\n192.0.2.13\n", false);
@@ -238,7 +250,7 @@ class CorrectedImportsTest {
   }
 
   @Test
-  void aBackupFromBeforeAReplacementKeepsTheOldRows() throws Exception {
+  void aBackupFromBeforeAReplacementLosesTheOldRows() throws Exception {
     load(lines(0, 100), false);
     store.close();
     Path backup = Files.createDirectory(folder.resolve("backup"));
@@ -250,7 +262,9 @@ class CorrectedImportsTest {
     store.close();
     store = SiteStore.open(backup, "site");
     store.withdrawals().open(folder.resolve("withdrawals"));
-    assertThat(hours()).isEqualTo(nCopies(100, "18"));
+    assertThat(hours()).isEmpty();
+    load(lines(0, 100), false);
+    assertThat(hours()).isEqualTo(nCopies(100, "9"));
   }
 
   /** Ends a replacement with a malformed batch. */
@@ -377,6 +391,16 @@ class CorrectedImportsTest {
     assertThat(stored(store)).hasSize(10);
     zone = "Asia/Tokyo";
     assertThatThrownBy(load(file, true)::batchesToReplace).hasMessageContaining("erased");
+  }
+
+  @Test
+  void anErasedRowStaysOutInAnotherZone() throws Exception {
+    Importer wrong = load(lines(0, 10), false);
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("::1")));
+    undo(wrong);
+    zone = "Asia/Kathmandu";
+    load(lines(0, 11), false);
+    assertThat(stored(store)).containsExactly(10);
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.List;
@@ -105,17 +106,19 @@ public final class BatchCalls {
     if (sequence == null) {
       throw new HttpException(404, "not_found", "That is not a batch's number.");
     }
-    withdraw(call, Withdrawal.ofBatches(List.of(sequence)));
+    withdraw(call, new Withdrawal.OfBatches(ImmutableSortedSet.of(sequence), withShared(call)));
   }
 
   private void undoImport(Call call) throws HttpException {
-    withdraw(
-        call,
-        switch (call.exchange().parameter("with_shared").orElse("false")) {
-          case "false" -> Withdrawal.ofImport(call.name());
-          case "true" -> new Withdrawal.OfImport(call.name(), true);
-          default -> throw HttpException.badRequest("with_shared must be true or false.");
-        });
+    withdraw(call, new Withdrawal.OfImport(call.name(), withShared(call)));
+  }
+
+  private static boolean withShared(Call call) throws HttpException {
+    return switch (call.exchange().parameter("with_shared").orElse("false")) {
+      case "false" -> false;
+      case "true" -> true;
+      default -> throw HttpException.badRequest("with_shared must be true or false.");
+    };
   }
 
   private void replace(Call call) {

@@ -1,0 +1,230 @@
+package org.muster.ingest.sources;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.muster.core.plan.Table;
+import org.muster.core.schema.IpAddress;
+import org.muster.ingest.Findings;
+import org.muster.ingest.FirewallLog;
+import org.muster.ingest.LocalSite;
+import org.muster.ingest.files.Importer;
+import org.muster.ingest.files.LogFormat;
+import org.muster.store.HotCopy;
+import org.muster.store.SampleRows;
+import org.muster.store.SiteStore;
+import org.muster.store.Snapshot;
+import org.muster.store.Withdrawal;
+
+/** A site has the lines that were delivered, less those that were removed, in whichever order. */
+class RemovalHistoriesTest {
+  enum Step {
+    ERASE,
+    WITHDRAW,
+    WRITE,
+    IMPORT,
+    RENAME,
+    BACK_UP,
+    RESTORE,
+    LOSE_DISK,
+    CRASH,
+    ERASE_WITHOUT_JOURNAL
+  }
+
+  @TempDir Path top;
+  private final Set<Integer> expected = new TreeSet<>();
+  private final Set<Integer> erased = new HashSet<>();
+  private final Set<Integer> withdrawn = new HashSet<>();
+
+  /** The backup's lines that have not been removed since. */
+  private final Set<Integer> backedUp = new HashSet<>();
+
+  private Path live;
+  private Path folder;
+  private Path backup;
+  private SiteStore store;
+  private int lines;
+
+  /** A removal and any {@code -Dsteps} more, and some longer histories. */
+  static Stream<List<Step>> histories() {
+    List<Step> steps = List.of(Step.values());
+    Random random = new Random(1);
+    return Stream.concat(
+        Lists.cartesianProduct(Collections.nCopies(1 + Integer.getInteger("steps", 1), steps))
+            .stream()
+            .filter(history -> Set.of(Step.ERASE, Step.WITHDRAW).contains(history.getFirst())),
+        Stream.generate(() -> random.ints(8, 0, steps.size()).mapToObj(steps::get).toList())
+            .limit(Integer.getInteger("seeds", 10)));
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    live = top.resolve("fw.log");
+    Files.createDirectory(top.resolve("marks"));
+    open(top.resolve("store"));
+    for (Step step : List.of(Step.WRITE, Step.BACK_UP, Step.WRITE)) {
+      take(step);
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("histories")
+  void removedLinesStayOutAndOthersStayIn(List<Step> history) throws Exception {
+    for (Step step : history) {
+      take(step);
+      assertThat(FirewallLog.stored(store)).as("after %s", step).isEqualTo(List.copyOf(expected));
+    }
+  }
+
+  @Test
+  void aBatchOnWhichAnotherSourceReliesIsNotWithdrawnUnasked() throws Exception {
+    take(Step.IMPORT);
+    assertThatThrownBy(() -> store.withdraw(Withdrawal.ofBatches(List.of(lastBatch()))))
+        .hasMessageContainingAll("fw.log (import", "--with-shared");
+
+    write();
+    take(Step.IMPORT);
+    assertThatThrownBy(() -> store.withdraw(Withdrawal.ofBatches(List.of(lastBatch()))))
+        .hasMessageContaining("follower");
+    assertThat(FirewallLog.stored(store)).hasSize(lines);
+  }
+
+  @Test
+  void anErasureOutlastsTheLimitOnSize() throws Exception {
+    take(Step.ERASE);
+    store.withdraw(new Withdrawal.Before(store.head().newestRecord().orElseThrow() + 1_000));
+    take(Step.IMPORT);
+    assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+  }
+
+  private void take(Step step) throws Exception {
+    switch (step) {
+      case WRITE -> write();
+      case ERASE -> {
+        erase();
+        IntStream.range(0, lines)
+            .filter(line -> line % 3 == 1)
+            .forEach(line -> remove(line, erased));
+      }
+      case WITHDRAW -> withdraw();
+      case IMPORT -> {
+        new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {})
+            .read(live, Findings.OPTIONS);
+        IntStream.range(0, lines).filter(line -> !erased.contains(line)).forEach(expected::add);
+      }
+      case RENAME ->
+          live = Files.move(live, Files.createTempDirectory(top, "logs").resolve("fw.log"));
+      case BACK_UP -> {
+        backup = copy(folder);
+        backedUp.clear();
+        backedUp.addAll(expected);
+      }
+      case RESTORE -> {
+        SiteStore.open(backup, "site").close();
+        goBackTo(copy(backup), backedUp);
+      }
+      case LOSE_DISK -> goBackTo(Files.createTempDirectory(top, "empty"), Set.of());
+      case CRASH -> goBackTo(copy(folder), Set.copyOf(expected));
+      case ERASE_WITHOUT_JOURNAL -> {
+        Path away = Files.move(top.resolve("marks"), top.resolve("away"));
+        assertThatThrownBy(this::erase).hasMessageContaining("Nothing was withdrawn");
+        Files.move(away, top.resolve("marks"));
+      }
+    }
+    try (FileFollower follower =
+        new FileFollower(
+            live,
+            List.of(),
+            LogFormat.NETFILTER,
+            Findings.OPTIONS,
+            store,
+            new SourceStatus("follower"),
+            Duration.ZERO)) {
+      ChangedFilesTest.drain(follower);
+    }
+  }
+
+  private void write() throws IOException {
+    for (int end = lines + 6; lines < end; lines++) {
+      String line = FirewallLog.line("gate", lines, lines);
+      Files.writeString(
+          live, lines % 3 == 1 ? line.replace("SRC=::1", "SRC=::7") : line, CREATE, APPEND);
+      expected.add(lines);
+    }
+  }
+
+  private void erase() throws IOException {
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("::7")));
+  }
+
+  private void withdraw() throws Exception {
+    if (!expected.isEmpty()) {
+      long batch = lastBatch();
+      select("if(batch = %d, src_port, -1)".formatted(batch))
+          .forEach(line -> remove(Integer.parseInt(line), withdrawn));
+      store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.of(batch), true));
+    }
+  }
+
+  private void remove(int line, Set<Integer> removed) {
+    removed.add(line);
+    expected.remove(line);
+    backedUp.remove(line);
+  }
+
+  private long lastBatch() throws Exception {
+    return Long.parseLong(select("max(batch)").getFirst());
+  }
+
+  private List<String> select(String column) throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      return SampleRows.select(snapshot, column, Table.FIREWALL);
+    }
+  }
+
+  private Path copy(Path from) throws IOException {
+    Path copy = Files.createTempDirectory(top, "copy");
+    HotCopy.take(from, (name, content) -> Files.copy(content, copy.resolve(name)));
+    return copy;
+  }
+
+  private void goBackTo(Path other, Set<Integer> itsLines) throws IOException {
+    store.close();
+    open(other);
+    expected.removeAll(withdrawn);
+    expected.addAll(itsLines);
+  }
+
+  private void open(Path other) throws IOException {
+    folder = other;
+    store = SiteStore.open(folder, "site");
+    store.withdrawals().open(top.resolve("marks/withdrawals"));
+  }
+}

@@ -1,0 +1,106 @@
+package org.muster.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.muster.core.plan.Table;
+import org.muster.store.WithdrawalMessages.Bar;
+
+/**
+ * Knows what was withdrawn of the files that a site reads by itself, which it reads again after a
+ * restore or under a new name. An import is asked for, so nothing is kept from it.
+ */
+public final class WithdrawnLines {
+  private WithdrawnLines() {}
+
+  /** Returns a test that tells which of a follower's records have been withdrawn. */
+  public static Predicate<RecordHash> among(Transaction transaction, List<RecordHash> records)
+      throws SQLException {
+    if (Bars.lastMillis(transaction.connection(), false) == Head.NEVER) {
+      return _ -> false;
+    }
+    List<Long> hashes =
+        records.stream().flatMap(line -> Stream.of(byPlace(line), byValues(line))).toList();
+    Set<Long> barred = Bars.among(transaction.connection(), hashes).keySet();
+    return line -> barred.contains(byPlace(line)) || barred.contains(byValues(line));
+  }
+
+  /** Returns whether this is a withdrawn blocklist, whose files have not changed since. */
+  static boolean isWithdrawnList(Connection connection, LogBatch batch) throws SQLException {
+    Bookmark version = batch.bookmark();
+    return batch.table() == Table.BLOCKLIST
+        && version != null
+        && !Bars.among(connection, List.of(ofList(version.position()))).isEmpty();
+  }
+
+  /**
+   * Returns what keeps followers from storing some batches again.
+   *
+   * @param inAnyValues false if only the values that the lines gave were wrong
+   */
+  static Bar barOf(Connection connection, Collection<Long> batches, boolean inAnyValues)
+      throws SQLException {
+    String listed = Sql.numbers(batches);
+    Bar.Builder bar = Bar.newBuilder().setUntilMillis(System.currentTimeMillis());
+    String followed =
+        """
+        SELECT sequence FROM ledger WHERE import_id IS NULL AND sequence IN %s
+        UNION SELECT batch FROM shared_batches WHERE import_id IS NULL AND batch IN %<s"""
+            .formatted(listed);
+    for (long batch : Sql.list(connection, followed, line -> line.getLong(1))) {
+      // A retried packet's equal line may stay in another batch, and only its place tells it apart.
+      String sql =
+          """
+          WITH own AS (FROM record_hashes WHERE batch = %d AND fate <> %d)
+          SELECT *, hash IN (
+            SELECT hash FROM record_hashes WHERE batch NOT IN %s AND fate = %d
+              AND seconds BETWEEN (SELECT min(seconds) FROM own) AND (SELECT max(seconds) FROM own)
+          ) AS has_twin FROM own"""
+              .formatted(
+                  batch,
+                  RecordHashes.code(RecordHash.Fate.SKIPPED),
+                  listed,
+                  RecordHashes.code(RecordHash.Fate.NEW));
+      record Line(RecordHash hash, boolean hasTwin) {}
+      for (Line line :
+          Sql.list(
+              connection,
+              sql,
+              row -> new Line(RecordHashes.record(row), row.getBoolean("has_twin")))) {
+        if (inAnyValues) {
+          bar.addHashes(byPlace(line.hash()));
+        }
+        if (!line.hasTwin()) {
+          bar.addHashes(byValues(line.hash()));
+        }
+        bar.setUntilMillis(Math.max(bar.getUntilMillis(), 1_000 * (line.hash().seconds() + 1)));
+      }
+    }
+
+    String lists =
+        "SELECT position FROM ledger WHERE sequence = blocklist_sequence AND import_id IS NULL AND position IS NOT NULL AND sequence IN "
+            + listed;
+    List<String> versions = Sql.list(connection, lists, line -> line.getString(1));
+    return bar.addAllHashes(Iterables.transform(versions, WithdrawnLines::ofList)).build();
+  }
+
+  private static long byPlace(RecordHash line) {
+    return Bars.hash(line.hash(), line.number());
+  }
+
+  private static long byValues(RecordHash line) {
+    return Bars.hash(line.hash(), line.seconds(), (short) line.content());
+  }
+
+  private static long ofList(String version) {
+    return Hashing.farmHashFingerprint64().hashString(version, UTF_8).asLong();
+  }
+}
