@@ -18,6 +18,13 @@ public record Bookmark(String source, String position, @Nullable String replaces
     this(source, position, null);
   }
 
+  static final String INTACT = "intact ";
+
+  /** Returns the name under which a store gives a source's position before any withdrawn batch. */
+  public static String intactPartOf(String source) {
+    return INTACT + source;
+  }
+
   /** A source without a position counts as having the empty one. */
   public static String digest(String position) {
     return Hashing.sha256().hashString(position, UTF_8).toString();

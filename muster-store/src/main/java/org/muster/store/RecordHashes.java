@@ -209,7 +209,7 @@ public final class RecordHashes {
     List<String> positions =
         Sql.list(
             connection,
-            "SELECT arg_max(position, sequence) FROM ledger WHERE starts_with(source, ?) AND sequence <= ? GROUP BY source",
+            "SELECT arg_max(position, sequence) FROM ledger WHERE starts_with(source, ?) AND sequence <= ? AND withdrawn_by IS NULL GROUP BY source",
             row -> row.getString(1),
             prefix,
             upgrade.get().lastSequence());

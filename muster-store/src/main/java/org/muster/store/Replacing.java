@@ -28,7 +28,7 @@ public final class Replacing {
   public List<Long> batchesUnder(String bookmark, long rows) throws SQLException {
     return Sql.list(
         connection,
-        "SELECT sequence FROM ledger WHERE source = ? QUALIFY sum(row_count) OVER () = ?",
+        "SELECT sequence FROM ledger WHERE source = ? AND withdrawn_by IS NULL QUALIFY sum(row_count) OVER () = ?",
         line -> line.getLong(1),
         bookmark,
         rows);

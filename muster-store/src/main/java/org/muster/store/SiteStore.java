@@ -40,7 +40,8 @@ public final class SiteStore implements Closeable {
   private final ReopeningDatabase storage;
   private final Reorganiser reorganiser;
   private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
-  private final UnstoredGaps unstoredGaps;
+  private final RecentErasures recentErasures = new RecentErasures();
+ private final UnstoredGaps unstoredGaps;
 
   /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
   private record DatedAhead(Duration by, long storedNanos) {}
@@ -116,7 +117,11 @@ public final class SiteStore implements Closeable {
     return commit(null, false, transaction -> transaction.repeat(saved));
   }
 
-  public WithdrawalJournal withdrawals() {
+  public RecentErasures recentErasures() {
+ return recentErasures;
+ }
+
+ public WithdrawalJournal withdrawals() {
     return withdrawals;
   }
 
@@ -189,6 +194,7 @@ public final class SiteStore implements Closeable {
             attempted.set(receipt);
           }
           Head after = transaction.commit();
+ transaction.withdrawals().forEach(recentErasures::note);
           try {
             withdrawals.settle(open.database().writer());
           } finally {

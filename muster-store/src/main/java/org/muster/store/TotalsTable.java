@@ -231,15 +231,15 @@ public final class TotalsTable {
           SELECT unnest($1) AS forth, unnest($2) AS back, unnest($3) AS first, unnest($4) AS last,
             generate_subscripts($1, 1) - 1 AS place),
         ends AS (SELECT unnest([forth, back]) AS ends, unnest([1, 0]) AS is_forth, first, last, place FROM asked)
-        SELECT place, %s FROM %s AS old JOIN ends
-          ON ends = concat_ws(' ', src_ip_high, src_ip_low, coalesce(src_port, -1), dst_ip_high, dst_ip_low, coalesce(dst_port, -1), proto)
+        SELECT place, %s FROM (SELECT %s FROM %s UNION ALL FROM erased_former_flows) AS old
+          JOIN ends ON md5(ends) = hash
         WHERE batch <= %d AND %s AND epoch_ms(ts) BETWEEN first AND last GROUP BY place"""
             .formatted(
                 sumsOf(
                     "packets * is_forth",
                     "bytes * is_forth",
                     "packets * (1 - is_forth)",
-                    "bytes * (1 - is_forth)"),
+                    "bytes * (1 - is_forth)"), ErasedFormerFlows.OF_A_FLOW,
                 TableReader.ofWriter(connection, transaction.before())
                     .rows(Table.FLOWS, new Restriction(period, null)),
                 upgrade.orElseThrow().lastSequence(),

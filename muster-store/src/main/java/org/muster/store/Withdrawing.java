@@ -32,8 +32,7 @@ final class Withdrawing {
   /** Names the bookmark by which a blocklist says which batch it was copied from. */
   static final String COPIED_LIST = "copied blocklist";
 
-  /** Before format 5 an import had no ID, and is known only by the name of its bookmark. */
-  private static final String MAY_BE_IMPORTED = "import_id IS NOT NULL OR source LIKE 'log:%'";
+  
 
   private static final Logger LOG = LoggerFactory.getLogger(Withdrawing.class);
 
@@ -197,10 +196,10 @@ final class Withdrawing {
     Database.execute(
         connection,
         """
-        UPDATE ledger SET withdrawn_by = %1$d, source = if(%3$s, NULL, source),
-          position = if(%3$s, NULL, position)
-        WHERE withdrawn_by IS NULL AND row_count IS NOT NULL AND sequence%2$s"""
-            .formatted(sequence, listed, MAY_BE_IMPORTED));
+        UPDATE ledger SET withdrawn_by = %d, source = if(import_id IS NULL, source, NULL),
+          position = if(import_id IS NULL, position, NULL)
+        WHERE withdrawn_by IS NULL AND row_count IS NOT NULL AND sequence%s"""
+            .formatted(sequence, listed));
     if (batches.contains(blocklistSequence)) {
       restoreEarlierBlocklist();
     }
@@ -292,7 +291,9 @@ final class Withdrawing {
   }
 
   private Kind address(IpAddress address, String among) throws SQLException {
-    hide(naming(address) + " AND " + among, rowsOf(address), true);
+    String erased = naming(address) + " AND " + among;
+    ErasedFormerFlows.keep(TableReader.ofWriter(connection, before), erased, rowsOf(address));
+    hide(erased, rowsOf(address), true);
     Filter naming = Filter.naming(address);
     String held =
         " AND rowid IN (SELECT place FROM (SELECT rowid AS place, batch, epoch_ms(dated) AS ts FROM held) WHERE %s)"

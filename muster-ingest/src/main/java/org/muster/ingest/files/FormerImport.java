@@ -1,5 +1,10 @@
 package org.muster.ingest.files;
 
+import static java.util.stream.Collectors.toMap;
+import org.muster.store.Bookmark;
+import com.google.common.collect.Maps;
+import java.util.Collection;
+import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -24,7 +29,7 @@ final class FormerImport implements RecordSink {
 
   private final KnownLog.Finder site;
   private final String kind;
-  private Supplier<String> record = () -> "";
+  private String record = "";
   private @Nullable FormerLog log;
 
   private FormerImport(KnownLog.Finder site, String kind) {
@@ -45,7 +50,7 @@ final class FormerImport implements RecordSink {
 
   @Override
   public void begin(Supplier<String> text) {
-    record = text;
+    record = text.get();
   }
 
   @Override
@@ -55,13 +60,20 @@ final class FormerImport implements RecordSink {
     }
   }
 
+  /** An import brings withdrawn rows back, where a follower goes on after them. */
+  private Map<String, String> intactParts(Collection<String> names) throws IOException {
+    Map<String, String> asked = Maps.uniqueIndex(names, Bookmark::intactPartOf);
+    return site.positions(asked.keySet()).entrySet().stream()
+        .collect(toMap(found -> asked.get(found.getKey()), Map.Entry::getValue));
+  }
+
   private void add(Row row) {
     try {
-      log = log != null ? log : FormerLog.find(site, kind, record.get()).orElseThrow(Enough::new);
+      log = log != null ? log : FormerLog.find(this::intactParts, kind, record).orElseThrow(Enough::new);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    log.add(record.get(), row);
+    log.add(record, row);
     if (log.isAtItsEnd()) {
       throw new Enough();
     }

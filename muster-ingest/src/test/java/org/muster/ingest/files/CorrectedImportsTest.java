@@ -1,5 +1,6 @@
 package org.muster.ingest.files;
 
+import com.google.common.collect.ImmutableSortedSet;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -155,8 +156,9 @@ class CorrectedImportsTest {
     store.withdraw(Withdrawal.ofAddress(IpAddress.parse(erasedFirst ? "::2" : "::3")));
     Importer grown = load(CUT_TABLE + "3\n", false);
     store.withdraw(Withdrawal.ofAddress(IpAddress.parse(erasedFirst ? "::3" : "::2")));
-    undo(grown);
-    load(CUT_TABLE, false);
+    assertThat(bytes()).isEmpty();
+ if (!erasedFirst) { undo(grown); }
+ load(CUT_TABLE, false);
     assertThat(bytes()).isEmpty();
   }
 
@@ -307,7 +309,7 @@ class CorrectedImportsTest {
     zone = "Asia/Tokyo";
     assertThat(load(lines(0, 100), false).changedRecords()).isEqualTo(100);
     assertThat(hours()).containsOnly("18");
-    store.withdraw(Withdrawal.ofBatches(load(lines(0, 100), true).batchesToReplace()));
+    store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.copyOf(load(lines(0, 100), true).batchesToReplace()), true));
     assertThat(load(lines(0, 100), false).changedRecords()).isZero();
     assertThat(hours()).hasSize(101).containsOnly("9", "18").containsOnlyOnce("18");
   }

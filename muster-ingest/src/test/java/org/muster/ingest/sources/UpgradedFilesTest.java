@@ -150,7 +150,29 @@ class UpgradedFilesTest {
   }
 
   @Test
-  void anOldImportWhoseBatchIsWithdrawnCanBeRunAgain() throws Exception {
+  void aFollowersOldBatchStaysWithdrawn() throws Exception {
+    withdrawBatchOf(150);
+    expected.removeIf(line -> line / 100 == 1);
+    append("fw.log", 200, 210);
+    follow("fw.log");
+    assertEachLineOnce();
+  }
+
+  @Test
+  void theRowsOfAWithdrawnFirstBatchDoNotPassForStored() throws Exception {
+    withdrawBatchOf(1_000);
+    load(LogFormat.NETFILTER, "ahead.log");
+    assertThat(held(store)).isEqualTo(100);
+  }
+
+  private void withdrawBatchOf(int line) throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      String batch = SampleRows.select(snapshot, "max(batch) FILTER (src_port = " + line + ")", Table.FIREWALL).getFirst();
+      store.withdraw(Withdrawal.ofBatches(List.of(Long.valueOf(batch))));
+    }
+  }
+
+  @Test void anOldImportWhoseBatchIsWithdrawnCanBeRunAgain() throws Exception {
     store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence())));
     assertThat(stored(store)).doesNotContain(3_000);
     load(LogFormat.CSV, "table.csv");

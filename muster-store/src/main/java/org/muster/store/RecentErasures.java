@@ -1,0 +1,48 @@
+package org.muster.store;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.muster.core.schema.BlockedNetwork;
+import org.muster.core.schema.FirewallEvent;
+import org.muster.core.schema.Flow;
+import org.muster.core.schema.IpAddress;
+import org.muster.core.schema.Row;
+import org.muster.store.WithdrawalMessages.SavedWithdrawal;
+
+/** This run's erasures, which must reach the records that wait in a collector's memory. */
+public final class RecentErasures {
+  private final Map<IpAddress, Long> erasedAtMillis = new ConcurrentHashMap<>();
+
+  void note(SavedWithdrawal committed) {
+    if (!committed.getAddress().isEmpty()) {
+      erasedAtMillis.put(IpAddress.of(committed.getAddress().toByteArray()), System.currentTimeMillis());
+    }
+  }
+
+  /** Leaves out the records that are dated before their address's erasure. For a transaction. */
+  public LogBatch applyTo(LogBatch batch) {
+    return new LogBatch(
+        batch.table(),
+        Iterables.filter(batch.rows(), row -> !reach(row)),
+        batch.key(),
+        batch.bookmark(),
+        batch.remarks().stream()
+            .filter(remark -> !(remark instanceof HeldRecord held && held.rows().stream().anyMatch(this::reach)))
+            .toList(),
+        batch.origin());
+  }
+
+  private boolean reach(Row row) {
+    return switch (row) {
+      case Flow flow -> flow.timeMillis() <= erasedAt(flow.source(), flow.destination());
+      case FirewallEvent event -> event.timeMillis() <= erasedAt(event.source(), event.destination());
+      case BlockedNetwork _ -> false;
+    };
+  }
+
+  private long erasedAt(IpAddress one, IpAddress other) {
+    return Math.max(erasedAtMillis.getOrDefault(one, Head.NEVER), erasedAtMillis.getOrDefault(other, Head.NEVER));
+  }
+}
