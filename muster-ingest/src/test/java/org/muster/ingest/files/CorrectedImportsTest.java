@@ -1,5 +1,6 @@
 package org.muster.ingest.files;
 
+import com.google.common.collect.ImmutableSortedSet;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -155,8 +156,9 @@ class CorrectedImportsTest {
     store.withdraw(Withdrawal.ofAddress(IpAddress.parse(erasedFirst ? "::2" : "::3")));
     Importer grown = load(CUT_TABLE + "3\n", false);
     store.withdraw(Withdrawal.ofAddress(IpAddress.parse(erasedFirst ? "::3" : "::2")));
-    undo(grown);
-    load(CUT_TABLE, false);
+    assertThat(bytes()).isEmpty();
+ if (!erasedFirst) { undo(grown); }
+ load(CUT_TABLE, false);
     assertThat(bytes()).isEmpty();
   }
 
@@ -184,6 +186,18 @@ class CorrectedImportsTest {
     store = SiteStore.open(backup, "site");
     store.withdrawals().open(folder.resolve("withdrawals"));
     assertThat(bytes()).containsExactly("12");
+  }
+
+  @Test
+  void aBlocklistIsWithdrawnThoughItsHeldEntryHasBeenStored() throws Exception {
+    format = LogFormat.BLOCKLIST;
+    load("192.0.2.13\n", false);
+    load("10.0.0.0/8\n192.0.2.1", false);
+    long mistake = store.head().sequence();
+    FirewallLog.storeHeld(store);
+
+    store.withdraw(Withdrawal.ofBatches(List.of(mistake)));
+    assertThat(SampleRows.count(store, Table.BLOCKLIST)).isOne();
   }
 
   @Test
@@ -238,7 +252,7 @@ class CorrectedImportsTest {
   }
 
   @Test
-  void aBackupFromBeforeAReplacementKeepsTheOldRows() throws Exception {
+  void aBackupFromBeforeAReplacementLosesTheOldRows() throws Exception {
     load(lines(0, 100), false);
     store.close();
     Path backup = Files.createDirectory(folder.resolve("backup"));
@@ -250,7 +264,9 @@ class CorrectedImportsTest {
     store.close();
     store = SiteStore.open(backup, "site");
     store.withdrawals().open(folder.resolve("withdrawals"));
-    assertThat(hours()).isEqualTo(nCopies(100, "18"));
+    assertThat(hours()).isEmpty();
+    load(lines(0, 100), false);
+    assertThat(hours()).isEqualTo(nCopies(100, "9"));
   }
 
   /** Ends a replacement with a malformed batch. */
@@ -293,7 +309,7 @@ class CorrectedImportsTest {
     zone = "Asia/Tokyo";
     assertThat(load(lines(0, 100), false).changedRecords()).isEqualTo(100);
     assertThat(hours()).containsOnly("18");
-    store.withdraw(Withdrawal.ofBatches(load(lines(0, 100), true).batchesToReplace()));
+    store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.copyOf(load(lines(0, 100), true).batchesToReplace()), true));
     assertThat(load(lines(0, 100), false).changedRecords()).isZero();
     assertThat(hours()).hasSize(101).containsOnly("9", "18").containsOnlyOnce("18");
   }
@@ -377,6 +393,16 @@ class CorrectedImportsTest {
     assertThat(stored(store)).hasSize(10);
     zone = "Asia/Tokyo";
     assertThatThrownBy(load(file, true)::batchesToReplace).hasMessageContaining("erased");
+  }
+
+  @Test
+  void anErasedRowStaysOutInAnotherZone() throws Exception {
+    Importer wrong = load(lines(0, 10), false);
+    store.withdraw(Withdrawal.ofAddress(IpAddress.parse("::1")));
+    undo(wrong);
+    zone = "Asia/Kathmandu";
+    load(lines(0, 11), false);
+    assertThat(stored(store)).containsExactly(10);
   }
 
   @Test
