@@ -1,7 +1,6 @@
 package org.muster.store;
 
 import com.google.common.collect.Iterables;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.muster.core.schema.BlockedNetwork;
@@ -17,7 +16,8 @@ public final class RecentErasures {
 
   void note(SavedWithdrawal committed) {
     if (!committed.getAddress().isEmpty()) {
-      erasedAtMillis.put(IpAddress.of(committed.getAddress().toByteArray()), System.currentTimeMillis());
+      erasedAtMillis.put(
+          IpAddress.of(committed.getAddress().toByteArray()), System.currentTimeMillis());
     }
   }
 
@@ -29,7 +29,10 @@ public final class RecentErasures {
         batch.key(),
         batch.bookmark(),
         batch.remarks().stream()
-            .filter(remark -> !(remark instanceof HeldRecord held && held.rows().stream().anyMatch(this::reach)))
+            .filter(
+                remark ->
+                    !(remark instanceof HeldRecord held
+                        && held.rows().stream().anyMatch(this::reach)))
             .toList(),
         batch.origin());
   }
@@ -37,12 +40,15 @@ public final class RecentErasures {
   private boolean reach(Row row) {
     return switch (row) {
       case Flow flow -> flow.timeMillis() <= erasedAt(flow.source(), flow.destination());
-      case FirewallEvent event -> event.timeMillis() <= erasedAt(event.source(), event.destination());
+      case FirewallEvent event ->
+          event.timeMillis() <= erasedAt(event.source(), event.destination());
       case BlockedNetwork _ -> false;
     };
   }
 
   private long erasedAt(IpAddress one, IpAddress other) {
-    return Math.max(erasedAtMillis.getOrDefault(one, Head.NEVER), erasedAtMillis.getOrDefault(other, Head.NEVER));
+    return Math.max(
+        erasedAtMillis.getOrDefault(one, Head.NEVER),
+        erasedAtMillis.getOrDefault(other, Head.NEVER));
   }
 }

@@ -31,7 +31,7 @@ public record AnswerTable(
   private static final int MOST_BYTES = 4 << 20;
 
   /** Throws {@link InvalidQueryException} if the answer does not fit in a list. */
-  public static AnswerTable of(ByteString json) {
+  static AnswerTable of(ByteString json) {
     try {
       Preconditions.checkArgument(json.size() <= MOST_BYTES, "It has more than 4 MB.");
       Answer answer = Answer.parse(json.toStringUtf8());
