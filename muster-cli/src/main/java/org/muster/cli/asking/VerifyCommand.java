@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.cli.options.NamedFile;
 import org.muster.cli.options.PeerOptions;
+import org.muster.client.Answer;
 import org.muster.client.display.TextTable;
 import org.muster.client.lists.IndicatorFile;
 import org.muster.client.lists.ListTable;
@@ -40,6 +43,10 @@ import org.muster.peer.audit.AuditFiles;
 import org.muster.peer.configuration.ConfigurationFile;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.verification.Verifier;
+import org.muster.protocol.answers.AnswerCodec;
+import org.muster.protocol.verification.ManifestRules;
+import org.muster.protocol.verification.SignedAnswer;
+import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -54,7 +61,7 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description = {
       "Check an answer's hash and its manifest's signatures. Exits with 1 if anything is wrong.",
-      "With --file, and --keys or --charter, it needs no peer."
+      "With --file, and --keys or --charter, it needs no peer, unless terms must be checked on earlier answers that it read."
     })
 public final class VerifyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -145,6 +152,9 @@ public final class VerifyCommand implements Callable<Integer> {
     if (id != null && !id.equals(verifier.answer().id())) {
       problems.add("This is answer " + verifier.answer().id() + ", not " + id + ".");
     }
+    if (minCoverage > 0 || !requiredSites.isEmpty()) {
+      problems.addAll(unmetBeneath(verifier.answer()));
+    }
     if (!problems.isEmpty()) {
       problems.forEach(problem -> spec.commandLine().getErr().println(TextTable.harmless(problem)));
       return ExitCode.SOFTWARE;
@@ -159,6 +169,9 @@ public final class VerifyCommand implements Callable<Integer> {
         manifest.getSealsList().stream().map(Attestation::getSite).distinct().count(),
         manifest.getCoveredCount(),
         manifest.getStepsCount());
+    for (Answer.Warning warning : Answer.parse(text.toStringUtf8()).warnings()) {
+      out.println(TextTable.harmless("Warning: " + warning.message()));
+    }
     List<String> formerSigners =
         Streams.concat(
                 Stream.of(manifest.getRoot()),
@@ -201,6 +214,31 @@ public final class VerifyCommand implements Callable<Integer> {
       out.printf("%s holds the signatures of %d sites that it sealed.%n", site.site(), receipts);
     }
     return ExitCode.OK;
+  }
+
+  /**
+   * Holds every answer that this one was built on to the terms. Their IDs vouch for their texts.
+   */
+  private List<String> unmetBeneath(SignedAnswer top) throws IOException {
+    List<String> unmet = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
+    Deque<String> waiting = new ArrayDeque<>(AnswerReferences.idsIn(top.subject().sql()));
+    while (!waiting.isEmpty()) {
+      String source = waiting.remove();
+      if (seen.add(source)) {
+        ByteString text =
+            ByteString.copyFromUtf8(peer.client().fetch(source).json().stripTrailing());
+        SignedAnswer earlier = SignedAnswer.parse(text);
+        if (AnswerCodec.provenId(text).isEmpty() || !earlier.id().equals(source)) {
+          throw new IOException("The peer gave another text than that of answer " + source + ".");
+        }
+
+        ManifestRules.unmetTerms(earlier, terms())
+            .forEach(why -> unmet.add("It builds on answer " + source + ". " + why));
+        waiting.addAll(AnswerReferences.idsIn(earlier.subject().sql()));
+      }
+    }
+    return unmet;
   }
 
   private static Predicate<String> addressedBy(Audience audience, JsonNode roster) {

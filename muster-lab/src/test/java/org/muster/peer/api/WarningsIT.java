@@ -3,6 +3,7 @@ package org.muster.peer.api;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.muster.lab.testpact.Launcher.muster;
 
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -13,6 +14,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,6 +131,47 @@ class WarningsIT {
       assertThat(answer.warnings().getFirst().message()).contains("site-0000");
       earlier = answer;
     }
+    Map<String, String> peer =
+        Map.of("MUSTER_URL", pact.site(0).url().toString(), "MUSTER_TOKEN", pact.site(0).token());
+    assertThat(muster(peer, "verify", "--min-coverage=1", earlier.id()).err()).contains(half.id());
+    assertThat(muster(peer, "verify", "--min-coverage=0.5", earlier.id()).out())
+        .contains("is sound", "without site-0000");
+  }
+
+  @Test
+  void soDoTheyWhereNoSiteIsMissing() throws IOException {
+    MusterClient client = pact.site(1).client();
+    Addressees own = Addressees.Sites.named(List.of("site-0001"));
+    Answer scoped = client.ask(Question.of(COUNT + "flows").addressedTo(own));
+    Question requiring =
+        lenient(
+            COUNT + "muster_answer('" + scoped.id() + "')", List.of("site-0000"), Optional.empty());
+    assertThatThrownBy(() -> client.ask(requiring.addressedTo(new Addressees.Local())))
+        .hasMessageContainingAll(scoped.id(), "site-0000");
+
+    Answer lagging = client.ask(Question.of(COUNT + "flows"));
+    Answer wrapped =
+        client.ask(Question.of(COUNT + "muster_answer('" + lagging.id() + "')").addressedTo(own));
+    Question fresh =
+        lenient(
+            COUNT + "muster_answer('" + wrapped.id() + "')",
+            List.of(),
+            Optional.of(Duration.ofHours(1)));
+    assertThatThrownBy(() -> client.ask(fresh.addressedTo(own)))
+        .hasMessageContainingAll(lagging.id(), "stale");
+  }
+
+  @Test
+  void anEarlierAnswerThatIsOutOfReachIsUnavailable() throws IOException {
+    MusterClient client = pact.site(0).client();
+    String id = client.ask(Question.of(COUNT + "flows")).id();
+    String unknown = id.substring(0, id.length() - 1) + (id.endsWith("0") ? "1" : "0");
+    Question question =
+        Question.of(COUNT + "muster_answer('" + unknown + "')").withDeadline(Duration.ofSeconds(1));
+
+    assertThatThrownBy(() -> client.ask(question))
+        .isInstanceOfSatisfying(
+            PeerException.class, error -> assertThat(error.code()).isEqualTo("unavailable"));
   }
 
   private static Question lenient(String sql, List<String> required, Optional<Duration> maxLag) {

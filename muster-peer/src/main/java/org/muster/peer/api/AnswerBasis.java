@@ -1,53 +1,49 @@
 package org.muster.peer.api;
 
-import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import org.muster.client.Answer;
-import org.muster.client.display.CoverageText;
 import org.muster.core.query.MissingSite;
-import org.muster.core.query.MissingSites;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.query.Terms;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
+import org.muster.protocol.verification.ManifestRules;
+import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.lists.AnswerReferences;
 
-/**
- * The sites that a stored answer rests on, and those that it lacks.
- *
- * @param partialSources the answers that it read, if sites are missing behind any of them
- */
-public record AnswerBasis(
-    String id, int covered, List<MissingSite> missing, List<String> partialSources) {
+/** The sites that a stored answer rests on, and those that it lacks. */
+public final class AnswerBasis {
   static final String WARNING = "earlier_answer";
 
   /** The warning travels to every site that is asked. */
   private static final int NAMES_SHOWN = 50;
 
-  static AnswerBasis of(Answer answer) {
-    boolean readPartial = answer.warnings().stream().anyMatch(each -> each.code().equals(WARNING));
-    return new AnswerBasis(
-        answer.id(),
-        answer.manifest().covered().size(),
-        answer.manifest().missing().stream().map(AnswerBasis::entryOf).toList(),
-        readPartial ? AnswerReferences.idsIn(answer.sql()) : List.of());
+  private final SignedAnswer withoutRows;
+
+  AnswerBasis(SignedAnswer answer) {
+    withoutRows =
+        new SignedAnswer(
+            answer.id(), answer.subject(), List.of(), answer.manifest(), ByteString.EMPTY);
   }
 
-  private static MissingSite entryOf(Answer.Missing site) {
-    return MissingSites.of(
-        site.site(), MissingSite.Reason.valueOf(Ascii.toUpperCase(site.reason())), null);
+  public String id() {
+    return withoutRows.id();
+  }
+
+  /** The IDs of the answers that it read. */
+  public List<String> sources() {
+    return AnswerReferences.idsIn(withoutRows.subject().sql());
+  }
+
+  public List<String> missingSites() {
+    return withoutRows.manifest().getMissingList().stream().map(MissingSite::getSite).toList();
   }
 
   /** Names the sites that an answer lacks, or any in the chain that it was built on. */
-  public static List<Warning> warnings(String id, Collection<AnswerBasis> chain) {
-    List<String> sites =
-        chain.stream()
-            .flatMap(basis -> basis.missing().stream())
-            .map(MissingSite::getSite)
-            .distinct()
-            .toList();
+  public static List<Warning> warnings(String id, Collection<List<String>> missingInChain) {
+    List<String> sites = missingInChain.stream().flatMap(List::stream).distinct().toList();
     return sites.isEmpty()
         ? List.of()
         : List.of(
@@ -59,25 +55,14 @@ public record AnswerBasis(
 
   /** Why a question with these terms cannot be built on it. */
   public Optional<Refusal> refusalUnder(Terms terms) {
-    return shortfall(terms)
+    return ManifestRules.unmetTerms(withoutRows, terms).stream()
+        .findFirst()
         .map(
             why ->
                 Refusal.newBuilder()
-                    .setMessage("The question builds on answer %s, which %s.".formatted(id, why))
-                    .setReached(covered)
-                    .addAllMissing(missing)
+                    .setMessage("The question builds on answer %s. %s".formatted(id(), why))
+                    .setReached(withoutRows.manifest().getCoveredCount())
+                    .addAllMissing(withoutRows.manifest().getMissingList())
                     .build());
-  }
-
-  private Optional<String> shortfall(Terms terms) {
-    int members = covered + missing.size();
-    if ((double) covered / members < terms.getMinCoverage()) {
-      return Optional.of("covers only " + CoverageText.share(covered, members));
-    }
-    return missing.stream()
-        .map(MissingSite::getSite)
-        .filter(terms.getRequireSitesList()::contains)
-        .findFirst()
-        .map(site -> "lacks the required site " + site);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
 import org.muster.core.query.Warning;
 import org.muster.core.query.Warnings;
+import org.muster.protocol.verification.SignedAnswer;
 import org.muster.sql.InvalidQueryException;
 import org.muster.sql.lists.AnswerReferences;
 import org.muster.sql.lists.AttachedList;
@@ -47,7 +48,7 @@ public record AnswerTable(
           AttachedList.of(AnswerReferences.listName(answer.id()), columns, rows),
           readersOf(answer),
           warningsOf(answer),
-          AnswerBasis.of(answer));
+          new AnswerBasis(SignedAnswer.parse(json)));
     } catch (IOException | IllegalArgumentException unusable) {
       throw new InvalidQueryException(
           "That answer cannot be read as a table. " + unusable.getMessage());

@@ -102,6 +102,8 @@ public final class QueryCalls {
             case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
             case Verdict.Refused(Refusal refusal) -> exchange.reply(refused(refusal));
             case Verdict.Invalid(InvalidQueryException problem) -> exchange.reply(invalid(problem));
+            case Verdict.Unavailable(String message) ->
+                exchange.reply(new HttpException(503, "unavailable", message));
             case Verdict.Failed(String message) ->
                 exchange.reply(new HttpException(422, "query_failed", message));
             case Verdict.TurnedAway(TooExpensive why) -> exchange.reply(tooExpensive(why));

@@ -27,6 +27,9 @@ public sealed interface Verdict {
   /** The SQL is sound, but the data broke it: a division by zero, or too many rows. */
   record Failed(String message) implements Verdict {}
 
+  /** No copy of an answer that it reads can be reached just now. */
+  record Unavailable(String message) implements Verdict {}
+
   /** Not tried, because it could not finish by its deadline even in an idle pact. */
   record TurnedAway(TooExpensive why) implements Verdict {}
 

@@ -111,7 +111,7 @@ final class QueryLog implements Questions {
       case Verdict.Local _ -> new Ending("local", "");
       case Verdict.Unstored _ -> new Ending("unchanged", "");
       case Verdict.Invalid _ -> new Ending("invalid", "");
-      case Verdict.Failed _ -> new Ending("failed", "");
+      case Verdict.Failed _, Verdict.Unavailable _ -> new Ending("failed", "");
       case Verdict.TurnedAway _ -> new Ending("too_expensive", "");
       case Verdict.Overloaded _ -> new Ending("overloaded", "");
     };

@@ -88,7 +88,7 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
               Question attached = question.reading(table);
               Attachments.check(attached.lists());
               OpenQuestions.OF_THIS_PROCESS.hold(List.of(table.list()), 0, verdict);
-              Map<String, AnswerBasis> chain = new LinkedHashMap<>();
+              Map<String, List<String>> chain = new LinkedHashMap<>();
               return follow(table.basis(), question.terms(), chain, verdict)
                   .thenApply(_ -> attached.warning(AnswerBasis.warnings(id, chain.values())));
             });
@@ -105,22 +105,22 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
   private CompletableFuture<?> follow(
       AnswerBasis basis,
       Terms terms,
-      Map<String, AnswerBasis> chain,
+      Map<String, List<String>> chain,
       CompletableFuture<Verdict> verdict) {
     Optional<Refusal> refusal = basis.refusalUnder(terms);
     if (refusal.isPresent()) {
       return CompletableFuture.failedFuture(new UnmetTerms(refusal.get()));
     }
-    chain.put(basis.id(), basis);
+    chain.put(basis.id(), basis.missingSites());
     CompletableFuture<?> all = CompletableFuture.completedFuture(basis);
-    for (String id : basis.partialSources()) {
+    for (String id : basis.sources()) {
       all = all.thenCompose(_ -> follow(id, terms, chain, verdict));
     }
     return all;
   }
 
   private CompletableFuture<?> follow(
-      String id, Terms terms, Map<String, AnswerBasis> chain, CompletableFuture<Verdict> verdict) {
+      String id, Terms terms, Map<String, List<String>> chain, CompletableFuture<Verdict> verdict) {
     return chain.containsKey(id)
         ? CompletableFuture.completedFuture(id)
         : fetch(id, verdict).thenCompose(table -> follow(table.basis(), terms, chain, verdict));
@@ -149,7 +149,7 @@ record EarlierAnswers(Questions pact, Supplier<Roster> roster, Executor threads)
           verdict.complete(new Verdict.Overloaded(String.valueOf(full.getMessage())));
       case TimeoutException _ ->
           verdict.complete(
-              new Verdict.Failed(
+              new Verdict.Unavailable(
                   "No copy of an answer that the question reads can be reached just now. Check its ID."));
       default -> verdict.completeExceptionally(trouble);
     };

@@ -328,6 +328,8 @@ final class StandingQuestion {
       case Verdict.Refused(Refusal refusal) -> fail(tick, events().refused(refusal));
       case Verdict.Invalid(var problem) ->
           fail(tick, events().unanswered("invalid_query", String.valueOf(problem.getMessage())));
+      case Verdict.Unavailable(String message) ->
+          fail(tick, events().unanswered("unavailable", message));
       case Verdict.Failed(String message) ->
           fail(tick, events().unanswered("query_failed", message));
       case Verdict.TurnedAway(var why) ->

@@ -557,13 +557,15 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Error"}
         "503":
-          description: Refused. There are no rows, and no ID.
+          description: Refused, or an earlier answer that it reads is `unavailable`. There are no rows, and no ID.
           content:
             application/json:
               schema:
                 $ref: "#/components/schemas/Error"
                 properties:
-                  error: {required: [members, reached, missing]}
+                  error:
+                    if: {properties: {code: {const: refused}}}
+                    then: {required: [members, reached, missing]}
         default: {$ref: "#/components/responses/Error"}
   /v1/pages/{page}:
     get:

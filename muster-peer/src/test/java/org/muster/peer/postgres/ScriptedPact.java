@@ -18,7 +18,8 @@ final class ScriptedPact implements Questions {
   private static final ByteString ANSWER =
       ByteString.copyFromUtf8(
           """
-          {"id": "answer-1", "sql": "", "as_of": "2027-01-04T13:00:00.000Z",
+          {"id": "answer-1", "query": "01", "asked_by": "a", "sql": "",
+           "as_of": "2027-01-04T13:00:00.000Z",
            "columns": [
              {"name": "yes", "type": "boolean"}, {"name": "port", "type": "integer"},
              {"name": "count", "type": "bigint"}, {"name": "total", "type": "numeric"},
@@ -31,7 +32,7 @@ final class ScriptedPact implements Questions {
              [false, -1, 0, -0.00012300, 1.5e300, "", "1999-12-31T23:59:59.000Z", "1999-12-31",
               "192.0.2.1", "2001:db8::/48"],
              [null, null, null, 10000, null, null, null, null, null, null]],
-           "manifest": {"members": 3,
+           "manifest": {"members": 3, "root": {"site": "a", "key": "", "signature": ""}, "seals": [],
              "covered": [
                {"site": "a", "snapshot": "01", "sequence": 4,
                 "newest_record": "2027-01-04T12:59:58.120Z", "retained_from": null},

@@ -184,6 +184,8 @@ final class PactQuestions {
       case Verdict.Unstored _ -> throw new IllegalStateException("It was to be stored");
       case Verdict.Refused(Refusal refusal) -> throw refused(refusal);
       case Verdict.Invalid(InvalidQueryException problem) -> throw invalid(problem, sql);
+      case Verdict.Unavailable(String message) ->
+          throw new SqlError(State.ANSWER_UNAVAILABLE, message);
       case Verdict.Failed(String message) -> throw new SqlError(State.QUERY_FAILED, message);
       case Verdict.TurnedAway(TooExpensive why) ->
           throw new SqlError(State.TOO_EXPENSIVE, "too expensive: " + why.reason())
