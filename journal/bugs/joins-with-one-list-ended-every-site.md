@@ -6,7 +6,7 @@ A `UNION ALL` of 95 joins with one list of 100,000 rows, each filtered different
 
 **Cause.** Each use of the list got rows and an index of its own. Only the cache counted them, and the job held them whether or not the cache did.
 
-**Fix.** `QueryLists` reserves them from the job's heap, while they are made and for as long as the job runs. Without room the join is an ordinary one, which can pass to DuckDB. Only a list's first plain scan goes unreserved.
+**Fix.** `QueryLists` reserves them from the job's heap, while they are made and for as long as the job runs. Without room the join is an ordinary one, which can pass to DuckDB. Only a list's first plain scan, and 8 MB of further ones, go unreserved.
 
 **Test.** `CrowdedPeerIT.eachUseOfAListIsCounted`.
 

@@ -52,6 +52,9 @@ public final class QueryLists {
   private static final int LONGEST_KEY_BYTES = 8 << 10;
   private static final int INDEX_BYTES_PER_ROW = 128;
 
+  /** A question may scan a short list several times, however full the pool is. */
+  private static final long UNCOUNTED_BYTES = 8 << 20;
+
   /** A list's rows, with an index of one column. */
   public record Indexed(Rows rows, NetworkIndex index) {}
 
@@ -63,6 +66,7 @@ public final class QueryLists {
   private final ListCache cache;
   private final Map<Record, Object> held = new HashMap<>();
   private final Set<ListReference> scanned = new HashSet<>();
+  private long furtherScansBytes;
 
   /** For one job. */
   public QueryLists(Query query, ListCache cache) {
@@ -105,7 +109,8 @@ public final class QueryLists {
 
   /** Neither engine can do without a list's own rows. Its first scan does not wait for the pool. */
   private boolean insistOn(ListScan scan, long bytes, Place place) {
-    if (!scanned.add(scan.getList())) {
+    furtherScansBytes += scanned.contains(scan.getList()) ? bytes : 0;
+    if (!scanned.add(scan.getList()) && furtherScansBytes > UNCOUNTED_BYTES) {
       place.workspace().insistOnHeap(bytes);
     }
     return true;
