@@ -51,8 +51,10 @@ class TotalsTest {
   }
 
   private static Totals countsOf(int field) {
-    return new Totals(
-        List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())), List.of(), 2);
+    Totals totals = new Totals(
+        List.of(new Totals.Step(Totals.Kind.COUNT, field, Field.BIGINT, List.of())), List.of());
+    totals.makeRoom(2);
+    return totals;
   }
 
   private static long onlyResult(Totals totals) {
