@@ -1,5 +1,6 @@
 package org.muster.client.lists;
 
+import java.io.UncheckedIOException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,6 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.StoppableReader;
 import org.muster.core.schema.Timestamps;
 
 /** Reads the addresses and networks of a STIX 2 bundle's indicators and observables. */
@@ -113,14 +115,13 @@ final class StixIndicators {
           new ObjectMapper()
               .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-              .readValue(text, Bundle.class);
+              .readValue(new StoppableReader(text), Bundle.class);
       return requireNonNullElse(bundle.objects(), List.<Entry>of()).stream()
           .filter(Objects::nonNull)
           .toList();
     } catch (JacksonException malformed) {
       throw new IllegalArgumentException(
-          "The file is not a STIX bundle: " + malformed.getOriginalMessage(), malformed);
-    }
+          "The file is not a STIX bundle: " + malformed.getOriginalMessage(), malformed); } catch (IOException impossible) { throw new UncheckedIOException(impossible); }
   }
 
   private record Bundle(@Nullable List<Entry> objects) {}
