@@ -103,7 +103,7 @@ class WarningsIT {
   }
 
   @Test
-  void aQuestionsTermsHoldForEveryAnswerThatItIsBuiltOn() throws IOException {
+  void aQuestionsTermsHoldForEveryAnswerThatItIsBuiltOn() throws Exception {
     MusterClient client = pact.site(0).client();
     Answer half = client.ask(lenient(COUNT + "flows", List.of(), Optional.of(Duration.ofHours(1))));
     assertThat(half.manifest().missing()).hasSize(1);
