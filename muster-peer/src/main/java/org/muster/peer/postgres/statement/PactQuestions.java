@@ -50,6 +50,7 @@ final class PactQuestions {
   private volatile CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
   private @Nullable String lastAnswerId;
   private boolean isPreparing;
+  private volatile boolean isAbandoned;
 
   PactQuestions(Questions questions, LocalPlans local, Settings settings, Caller analyst) {
     this.questions = questions;
@@ -127,7 +128,7 @@ final class PactQuestions {
         planning
             .orTimeout(settings.terms().getDeadlineMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((_, _) -> interruption.request());
-    underWay = planning;
+    begin(planning);
     isPreparing = true;
     try {
       return interruption.call(work);
@@ -143,10 +144,11 @@ final class PactQuestions {
   }
 
   Result ask(SqlText statement, List<AttachedList> lists) throws SqlError {
-    CoverageColumns coverage = new CoverageColumns(unqualified(statement));
-    String sql = coverage.question().toString();
     // After a refusal, an older answer's manifest must not pass for this question's.
     lastAnswerId = null;
+    settings.checkCertain();
+    CoverageColumns coverage = new CoverageColumns(unqualified(statement));
+    String sql = coverage.question().toString();
     if (settings.isLocal() && !analyst.rights().contains(Caller.Right.LOCAL)) {
       throw new SqlError(State.NOT_AUTHORIZED, Caller.MAY_NOT_ASK_LOCALLY);
     }
@@ -216,6 +218,12 @@ final class PactQuestions {
     };
   }
 
+  /** Gives a stored answer's rows, and makes it this connection's last answer. */
+  Result show(Optional<String> id) throws SqlError {
+    id.ifPresent(given -> lastAnswerId = given);
+    return AnswerRows.of(fetch(id), List.of(), List.of());
+  }
+
   private static List<ResultColumn> fieldsOf(Plan plan) {
     return plan.getColumnsList().stream()
         .map(column -> new ResultColumn(column.getName(), ValueType.ofColumn(column.getTypeName())))
@@ -251,8 +259,21 @@ final class PactQuestions {
     underWay.cancel(false);
   }
 
-  private <T> T await(CompletableFuture<T> work) throws SqlError {
+  void abandon() {
+    isAbandoned = true;
+    cancel();
+  }
+
+  private void begin(CompletableFuture<?> work) {
     underWay = work;
+    if (isAbandoned) {
+      cancel();
+    }
+  }
+
+  /** Waits for the work, unless the client cancels it or hangs up. */
+  <T> T await(CompletableFuture<T> work) throws SqlError {
+    begin(work);
     try {
       return work.join();
     } catch (CancellationException cancelled) {
