@@ -143,7 +143,7 @@ public final class BlocklistParser extends LineParser {
 
   /** A list with zero bytes is refused before it is parsed. */
   @Override
-  boolean mayHaveZeros() {
+  boolean mayHaveZeros(String line) {
     return false;
   }
 

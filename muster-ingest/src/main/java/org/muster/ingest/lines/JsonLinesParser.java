@@ -9,6 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.files.TextInput;
+import org.muster.ingest.DropReason;
+import org.muster.ingest.MalformedException;
 import org.muster.ingest.lines.JsonPaths.Found;
 
 /** One JSON object on each line, read through a {@link ColumnMapping}. */
@@ -38,8 +41,18 @@ public final class JsonLinesParser extends LineParser {
   }
 
   @Override
+  boolean mayHaveZeros(String line) {
+    return line.contains("\0\0{");
+  }
+
+  @Override
   void parse(String line, ParsedRecord parsed) {
-    Map<String, Found> found = Fields.jsonObject(line, paths::read);
+    Map<String, Found> found =
+        Fields.jsonObject(line.replace(TextInput.UNREADABLE, '\uFFFD'), paths::read);
+    if (line.indexOf(TextInput.UNREADABLE) >= 0
+        && found.values().stream().anyMatch(each -> each.value().toString().contains("\uFFFD"))) {
+      throw new MalformedException(DropReason.BAD_VALUE, "a mapped value is not UTF-8");
+    }
     unseenFields.values().removeIf(names -> !Collections.disjoint(found.keySet(), names));
     columns.emit(new Picked(found), times, parsed);
   }

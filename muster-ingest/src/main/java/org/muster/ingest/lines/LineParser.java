@@ -74,7 +74,7 @@ public abstract class LineParser {
    * it is.
    */
   private String withoutPiece(String line) {
-    int zeros = mayHaveZeros() ? line.lastIndexOf("\0\0") : -1;
+    int zeros = mayHaveZeros(line) ? line.lastIndexOf("\0\0") : -1;
     if (zeros >= 0 && zeros + 2 < line.length()) {
       return line.substring(zeros + 2);
     }
@@ -193,7 +193,7 @@ public abstract class LineParser {
   }
 
   /** Returns whether zeros in a line may be a power cut's, and not just undecodable bytes. */
-  boolean mayHaveZeros() {
+  boolean mayHaveZeros(String line) {
     return true;
   }
 

@@ -38,6 +38,15 @@ final class LocalTimes {
     long millis = earlier != later && isLater(earlier, later, now) ? later : earlier;
     if (!options.live()) {
       holdOrRelease(earlier, later, millis, now, parsed);
+    } else {
+      // A line of the first hour may come late, so the clock proves the second only as it passes.
+      unplaced =
+          millis != earlier && (!areNear(later, now) || (unplaced && areNear(later, lastMillis)));
+      if (unplaced) {
+        parsed.doubt(HoldCause.REPEATED_HOUR, "");
+        lastMillis = later;
+        return earlier;
+      }
     }
     lastMillis = millis;
     lastReadMillis = now;
@@ -61,8 +70,8 @@ final class LocalTimes {
   }
 
   /**
-   * A backlog may begin in the repeated hour. Its lines are held until one shows that they were of
-   * the first: it steps back, or its second reading is still to come.
+   * Lines of the repeated hour that are read late are held until one shows that they were of the
+   * first: it steps back, or its second reading is still to come.
    */
   private void holdOrRelease(long earlier, long later, long placed, long now, ParsedRecord parsed) {
     if (earlier == later) {
@@ -75,7 +84,7 @@ final class LocalTimes {
     if (unplaced && shown) {
       parsed.remark(Settlement.store(HoldCause.REPEATED_HOUR, night));
     }
-    unplaced = !shown && (unplaced || earlier - lastMillis >= later - earlier);
+    unplaced = !shown;
     if (unplaced) {
       parsed.doubt(HoldCause.REPEATED_HOUR, night);
     }

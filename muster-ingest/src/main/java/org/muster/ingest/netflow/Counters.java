@@ -119,7 +119,14 @@ record Counters(Volume deltas, Volume totals) {
   static boolean areTwoWay(DataRecord record) {
     return record.has(Element.INITIATOR_BYTES)
         || record.has(Element.INITIATOR_PACKETS)
-        || BYTES_BACK.isIn(record);
+        || (BYTES_BACK.isIn(record) && !hasOnlyAnEmptyCountBack(record));
+  }
+
+  /** Huawei's one-way records count packets one way only, and have a zero in element 232. */
+  private static boolean hasOnlyAnEmptyCountBack(DataRecord record) {
+    return PACKETS.isIn(record)
+        && !PACKETS_BACK.isIn(record)
+        && BYTES_BACK.delta(record) + BYTES_BACK.total(record) == 0;
   }
 
   /** Returns whether the record has counters of which each byte is reported just once. */

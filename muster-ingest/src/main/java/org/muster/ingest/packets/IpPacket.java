@@ -58,7 +58,7 @@ public record IpPacket(
         do {
           label = CheckedReads.unsigned(rest, 4);
         } while ((label & MPLS_BOTTOM_OF_STACK) == 0);
-        yield ofIp(rest);
+        yield isIp(rest.slice()) ? ofIp(rest) : Optional.empty();
       }
       case TYPE_PPPOE_SESSION -> {
         CheckedReads.skip(rest, PPPOE_HEADER_BYTES);
@@ -66,6 +66,42 @@ public record IpPacket(
       }
       default -> Optional.empty();
     };
+  }
+
+  /**
+   * MPLS does not say what it carries, and a pseudowire's MAC address may begin as an IP header
+   * does (RFC 4928).
+   */
+  private static boolean isIp(ByteBuffer payload) {
+    if (payload.limit() < IPV6_HEADER_BYTES || payload.get(0) >> 4 != 6) {
+      return hasIpv4Header(payload, 0);
+    }
+    int type = MAC_ADDRESSES_BYTES;
+    while (type + 6 < payload.limit() && TYPES_VLAN.contains((int) payload.getChar(type))) {
+      type += 4;
+    }
+    return switch (payload.getChar(type)) {
+      case TYPE_IPV4 -> !hasIpv4Header(payload, type + 2);
+      case TYPE_IPV6 -> payload.get(type + 2) >> 4 != 6;
+      default -> isRouted(payload.get(8));
+    };
+  }
+
+  /** Returns whether an IPv6 address that begins so is global, unique local or link-local. */
+  private static boolean isRouted(byte first) {
+    return (first & 0xe0) == 0x20 || (first & 0xfc) == 0xfc;
+  }
+
+  private static boolean hasIpv4Header(ByteBuffer bytes, int start) {
+    if (bytes.limit() < start + IPV4_HEADER_BYTES || bytes.get(start) >> 4 != 4) {
+      return false;
+    }
+    int end = Math.min(start + 4 * (bytes.get(start) & 15), bytes.limit() - 1);
+    int sum = 0;
+    for (int word = start; word < end; word += 2) {
+      sum += bytes.getChar(word);
+    }
+    return sum > 0 && sum % 0xffff == 0;
   }
 
   /** Reads a packet that starts with its IP header. Returns empty if it has no known version. */

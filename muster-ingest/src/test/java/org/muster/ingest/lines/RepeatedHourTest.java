@@ -61,10 +61,26 @@ class RepeatedHourTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"02:10 02:50 03:10, 02:10, 2", "02:10 02:50 02:05, 00:10 00:50 01:05, 0"})
+  @CsvSource({
+    "02:10 02:50 03:10, 02:10, 2",
+    "01:50 02:30 03:10, 23:50 02:10, 1",
+    "02:10 02:50 02:05, 00:10 00:50 01:05, 0"
+  })
   void aFollowersBacklogIsHeldUntilItStepsBack(String local, String stored, int held)
       throws IOException {
     check(read(LogFormat.NETFILTER, write("", PACKET, local), options("09:00")), stored, held);
+  }
+
+  @ParameterizedTest(name = "{0}, arriving at {1}")
+  @CsvSource({
+    "02:30, 00:31, 00:30, 0",
+    "02:30, 01:31, 01:30, 0",
+    "02:10 02:30 03:10, 09:00, 02:10, 2",
+    "02:22 02:26 02:30, 01:31, '', 3"
+  })
+  void aMessageThatComesLateIsHeld(String local, String now, String stored, int held)
+      throws IOException {
+    check(read(LogFormat.NETFILTER, write("", PACKET, local), options(now).asLive()), stored, held);
   }
 
   @Test
