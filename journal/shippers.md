@@ -5,8 +5,8 @@ No common shipper could feed a site: they send JSON, gzipped, with fixed headers
 | a batch has one bad record | verdict |
 | --- | --- |
 | Store nothing and reply 400, as for CSV | Shippers drop a batch after a 400, so one bad line would cost thousands of good ones |
-| Store the rest and reply 200 | The shipper's operator never hears of it |
-| **Store the rest and reply 400** | Chosen. The shipper logs the reply, which names the record. One that retries anyway does no harm |
+| **Store the rest and reply 200** | Chosen. The reply and the source's counts name the record |
+| Store the rest and reply 400 | Built first, in the belief that every shipper drops such a batch. [syslog-ng sends it for ever](bugs/one-bad-line-stopped-syslog-ng.md) |
 
 | how a retry is known | verdict |
 | --- | --- |
@@ -14,7 +14,7 @@ No common shipper could feed a site: they send JSON, gzipped, with fixed headers
 | By the rules for files | They rest on a file's order, which batches sent side by side do not have |
 | By the batch's content alone | Built first. It [lost equal batches, and doubled records that were cut into other batches](bugs/shipped-records-counted-wrongly.md) |
 | Skip each record whose hash is known | It loses a retried packet whose two lines fall in different batches |
-| **By the batch's content, and hold other repeats by their hashes** | Chosen. A shipper's own stamp is hashed with the line, so with one, only what is sent again is held |
+| **By the batch's content, and hold other repeats by their hashes** | Chosen. A record is known both with and [without the shipper's stamp](bugs/shipped-records-counted-wrongly.md) |
 
 An independent tester shipped 60,000 records to a real peer, killed it at every ninth batch, and sent records again in batches of other sizes. By content alone, 98,096 rows were stored.
 With hashes, 60,000 were, and 32,246 repeats were held.

@@ -1,6 +1,6 @@
 # A reply of its request's size was taken for a repeat, and a smaller one was dropped
 
-**Known limit.** Lost data. It was left by [the fix for standard flow elements](standard-flow-elements-were-passed-over.md).
+**Open.** Lost data. It was left by [the fix for standard flow elements](standard-flow-elements-were-passed-over.md).
 
 **How it showed.** A ping through nProbe or a Meraki never gave a row for its reply. In IPFIX, neither did any reply that was smaller than its
 request, until the template had shown a larger one, and each restart of the peer forgot that. Nothing was reported.
@@ -30,3 +30,5 @@ as after adding a tunnel's header, its template is taken for one with replies. A
 **Test.** In `ElementsTest`, `anEqualReplyIsTakenForARepeatIfThePeerRestartsBeforeAnyOther` and `inIpfixALoneReplyBeforeAnyOtherIsTakenForAFlowThatLeft` pin the limit.
 `inIpfixASmallerReplyIsHeldUntilMoreLeavesThanCame` and `aTemplateThatHasShownAReplyGivesEqualOnesTooAlsoAfterARestart` show the fix, with
 `aCollectorAddsEarlierEqualRepliesOnceTheirTemplateShowsAnother` and `OverlappingImportsTest.anEqualReplyIsStoredOnceIfALaterRecordShowsThatItsTemplateHasReplies`.
+
+**Why it is open.** The operator knows the device, so a setting could replace the inference. That has not been tried. The inference also errs the other way: one flow that grew in a tunnel gives all later ones a reply. `LookAlikesTest.oneFlowThatGrewInATunnelGivesNoOtherAReply` is expected to fail.

@@ -3,7 +3,7 @@
 **Known limit.** Wrong answer. The mistake is now reported with the first batch. Rows that come before it is corrected still lack the column.
 
 **How it showed.** A shipper sent JSON lines with `rule=polcy` in its map. It got a plain 200, each row's `rule` was NULL, and the source had no trouble. A followed file did the same.
-Some columns fare worse: without `packets` a flow has 0, without `reply_bytes` and `reply_packets` it has no reply, and without `action` a refusal that has bytes is a flow.
+Some columns fare worse: without `packets` a flow has 0, and without `reply_bytes` and `reply_packets` it has no reply. A record without its `action` [is refused](missing-action-made-a-denial-a-flow.md).
 
 **Cause.** CSV and Parquet have a header, and a name that it lacks stops the import. JSON has none, so its parser notes which fields it has met. Only `muster import` asked it.
 

@@ -1,22 +1,13 @@
-# A shipper's equal batches counted once, and its records twice if it cut them anew
+# A shipper's equal batches counted once, and its records twice if it read them again
 
-**Known limit.** Wrong answer.
+**Fixed.** Wrong answer. An independent model reviewer of the known limits showed that it has a fix, at 6c7137c4.
 
-**Cause.** A retry was known only by its batch's content. A flood of equal lines gives equal batches, and all but the first were dropped. A shipper that
-restarts sends its unconfirmed records in other batches, and all were stored.
+**How it showed.** A shipper that stamped its lines anew after a crash gave 1,600 rows for 1,200 packets. Of three equal batches of one millisecond, two were confirmed and dropped.
 
-**Fix.** Each record's hash is kept, as for files (`ShippedRecords`). A record that repeats one of the same sender is held. So is an equal batch,
-unless a clock moves on within it, or counts fractions of a second. Three tests in `ShippersIT` show this.
+**Cause.** At first a retry was known only by its batch's content. Then each record was hashed, but with the shipper's stamp, and a batch with a fraction of a second was taken for a sure retry. Both were called limits, since the other reading looks alike. That overlooked holding.
 
-Hashes were at first sought by their records' times. So a repeat was missed, and stored, after a change of `time_zone` or `map`, or if it had no time and came over an hour later.
-Now they are [sought by their text alone](../shippers.md#finding-a-hash). `ShipmentTest` shows this.
+**Fix.** A record has a second hash, of what lasts: the line and its offset, or the line alone if it has a time, or a JSON record without its unread stamps. It is held if either hash is known, so stored hashes stay good. An equal batch is a sure retry only if a clock moves on within it.
 
-**The limit.** In each row, the two histories give the same requests at the same times.
+**Test.** `ShipmentTest.aLineThatIsStampedAnewIsHeld`, `aJsonRecordThatIsStampedAnewIsHeld` and `anEqualBatchOfOneMillisecondIsHeld`.
 
-| one history | the other | taken for |
-| --- | --- | --- |
-| A reply is lost, and the batch is sent again | Equal events happen in one millisecond, or at two nameless devices that share a token, and fill equal batches | A retry. Otherwise every retry would be held |
-| A line without a time is sent again in another batch | The same packet comes again later, as a poll does | New, if it is bare and comes in a later second. Otherwise every poll would be held |
-| A restarted shipper reads a line again, and stamps it anew | The shipper reads an equal line that follows it | New. Otherwise a stamp would not keep retried packets apart |
-
-`ShippersIT.anEqualBatchOfOneMillisecondIsTakenForARetryAndALineWithoutATimeForANewOne` pins the first two rows, and `aShippersOwnStampTellsEqualLinesWithoutATimeApart` the third.
+**Cost.** 8 bytes for each wrapped record. A retried packet is held if a batch ends between its equal lines and they have no offset. So is the retry of a one-line batch without a key. A line with neither a time nor an offset is still new if its stamp, or its second of arrival, is: otherwise every poll would be held.

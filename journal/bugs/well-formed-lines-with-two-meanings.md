@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A relay forwards two lines of a host | That host's log is cut twice after its name, and goes on each time | the first, so both lines get the earlier header's time |
 | A FortiGate logs a short session that ends in `sentbyte=12` | A relay cuts `sentbyte=1234` below 900 characters, and has cut no other message yet | the first |
-| A file in local time is rotated in the first of the two equal hours, and loses its time of change | It is silent for over an hour, and its last lines are of the second | the first; and the reverse at a file's start. A follower that is catching up cannot see ahead, and does the same |
+| A file in local time is rotated in the first of the two equal hours, and loses its time of change | It is silent for over an hour, and its last lines are of the second | the first; and the reverse at a file's start |
 | An ASA's interface `t` sees `2001:2001:db8::1` | Its interface `t:2001` sees `2001:db8::1` | the first |
 
 Holding any of these would hold ordinary logs. The batch can be withdrawn.

@@ -458,10 +458,11 @@ paths:
   /v1/logs/{format}:
     post:
       summary: Store a log shipper's batch, in the format that the devices wrote.
-      description: A batch with the token, format, Idempotency-Key and content of an earlier one is not stored again. Records that may be either repeats or new are held. If some records are malformed, the others are stored, and the reply is a 400 with the code bad_record.
+      description: A batch with the token, format, Idempotency-Key and content of an earlier one is not stored again. Records that may be either repeats or new are held. If some records are malformed, the others are stored, and the reply counts them. A full disk gives 503.
       parameters:
         - {name: format, in: path, required: true, schema: {type: string}, description: "jsonl, zeek, suricata, netfilter, pf, asa, fortigate, mikrotik, proxmox or paloalto."}
         - {name: field, in: query, schema: {type: string}, description: The member of each JSON object that holds the log's line.}
+        - {name: time_field, in: query, schema: {type: string}, description: The member that dates a wrapped line without a time.}
         - {name: map, in: query, schema: {type: string}, description: "For jsonl, as in ts=time,src_ip=source.ip."}
         - {name: time_zone, in: query, schema: {type: string}, description: For times that have none.}
         - {name: default_action, in: query, schema: {type: string}, description: For firewall lines that name no verdict.}
@@ -1034,6 +1035,8 @@ components:
           description: How many of the rows are older than the site's retention by age allows, and so in no answer. Absent if none is.
         held_records: {type: integer, minimum: 1, description: How many of its records are held in doubt.}
         withdrawn_rows: {type: integer, minimum: 1, description: How many earlier rows it took away.}
+        malformed_records: {type: integer, description: "How many of a shipper's records cannot be read. Absent if none."}
+        problems: {type: array, items: {type: string}, description: The place and the fault of the first ten of those.}
         unmatched_mappings: {type: array, items: {type: string}, description: "Each column=field of a shipper's map whose field no record of this batch has. Absent if there is none."}
     Grant:
       type: object

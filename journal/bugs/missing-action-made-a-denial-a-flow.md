@@ -1,0 +1,13 @@
+# A misspelt mapping of the action turned denials into flows
+
+**Fixed.** Wrong answer. An independent model reviewer of the known limits showed that it has a fix, at 6c7137c4.
+
+**How it showed.** With `action=verdcit`, 500 denials became 500 flows.
+
+**Cause.** A JSON record without an action was a flow, though the operator had named a field for it.
+
+**Fix.** Such a record is `no_verdict`, unless the map ends in `|:`. A field that is there but empty still gives a flow. Holding raw records and reading them again under a new map would be a new mechanism, and would fill the held area in a flood.
+
+**Test.** `ShipmentTest.aRecordWithoutItsMappedActionIsNoFlowUnlessTheMapSaysSo`.
+
+**Cost.** Logs that mix flows and verdicts need `|:`. [Other misspelt columns](misspelt-mapping-gave-null.md) still give NULL, and are reported.
