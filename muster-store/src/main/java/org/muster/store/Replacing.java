@@ -28,7 +28,7 @@ public final class Replacing {
   public List<Long> batchesUnder(String bookmark, long rows) throws SQLException {
     return Sql.list(
         connection,
-        "SELECT sequence FROM ledger WHERE source = ? QUALIFY sum(row_count) OVER () = ?",
+        "SELECT sequence FROM ledger WHERE source = ? AND withdrawn_by IS NULL QUALIFY sum(row_count) OVER () = ?",
         line -> line.getLong(1),
         bookmark,
         rows);
@@ -45,7 +45,7 @@ public final class Replacing {
                 + " WHERE import_id IS NULL AND row_count > 0 AND sequence IN "
                 + Sql.numbers(batches),
             line -> Origin.source(line.getString(1))));
-    return transaction.supersede(batches, Set.of()).withdrawnRows();
+    return transaction.replace(batches).withdrawnRows();
   }
 
   /**

@@ -221,6 +221,10 @@ public final class Importer implements RecordSink {
     supplements.finish(cut && rowsOfText > 0);
     lateRecords.finish(false);
     totals.flush();
+    // A file that gives no row has not been imported, as its operator is told.
+    if (format != LogFormat.BLOCKLIST && (rowsRead > rowsBefore || hasGaps)) {
+      log.sendGaps(Files.getLastModifiedTime(path).toMillis());
+    }
     differing.finishFile();
   }
 
@@ -230,6 +234,7 @@ public final class Importer implements RecordSink {
     lateRecords = log;
     reader.finish();
     log.finish(false);
+    log.sendGaps(0);
     if (replacement != null) {
       differing.finishFile();
       count(site.replace(replacement.finish(batchesToReplace())));
@@ -305,6 +310,12 @@ public final class Importer implements RecordSink {
   }
 
   @Override
+  public void missing(Gap gap) {
+    hasGaps = true;
+    log.missing(gap);
+  }
+
+  @Override
   public void runningTotal(RunningTotal total) {
     totals.add(total);
   }
@@ -352,9 +363,7 @@ public final class Importer implements RecordSink {
   /** Returns how many of the file's first rows state format 3 stored, and accounts for them. */
   private long formerRows(String kind, Path path, LineOptions options) {
     Optional<FormerLog> former =
-        about.getDevice().isEmpty()
-            ? FormerImport.find(site, kind, sink -> lookahead.read(path, options, sink))
-            : Optional.empty();
+        FormerImport.find(site, kind, sink -> lookahead.read(path, options, sink));
     long rows = former.map(FormerLog::storedRows).orElse(0L);
     if (replacement != null) {
       former.ifPresent(replacement::supersede);

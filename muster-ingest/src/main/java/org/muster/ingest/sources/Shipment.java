@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Clock;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
@@ -29,6 +31,7 @@ import org.muster.ingest.lines.Wrapper;
 import org.muster.ingest.progress.FileRecord;
 import org.muster.ingest.progress.RecordDraft;
 import org.muster.ingest.progress.ShippedRecords;
+import org.muster.store.Gap;
 import org.muster.store.Origin;
 import org.muster.store.Receipt;
 import org.muster.store.RequestKey;
@@ -70,6 +73,7 @@ public final class Shipment {
 
   private final SourceStatus status;
   private final RecordDraft sink = new Sink();
+  private final Supplier<List<Gap>> lastGaps = Suppliers.memoize(() -> sink.takeGaps(0));
   private final List<String> problems = new ArrayList<>();
   private long malformed;
   private long skipped;
@@ -164,12 +168,19 @@ public final class Shipment {
             transaction -> {
               isNew.set(true);
               records.admit(transaction, origin);
+              if (rows > 0) {
+                transaction.appendNewGaps(lastGaps.get(), origin);
+              }
             });
     if (!isNew.get()) {
       if (isSendersKey || !records.mayRecur()) {
         return new Stored(receipt, true);
       }
       receipt = store.transact(null, transaction -> records.hold(transaction, origin));
+    }
+    if (rows == 0 && malformed > 0) {
+      // This leaves the key unused, so that the batch may come again with other options.
+      store.transact(null, transaction -> transaction.appendNewGaps(lastGaps.get(), origin));
     }
     status.stored(receipt);
     status.tally().addHeld(receipt.heldRecords());
@@ -265,6 +276,10 @@ public final class Shipment {
   }
 
   private final class Sink extends RecordDraft {
+    Sink() {
+      comesAfter(System.currentTimeMillis());
+    }
+
     @Override
     public void skipped() {
       skipped++;
@@ -273,6 +288,7 @@ public final class Shipment {
 
     @Override
     public void malformed(String place, MalformedException problem) {
+      super.malformed(place, problem);
       status.malformed(place, problem);
       if (malformed++ < MOST_PROBLEMS_NAMED) {
         problems.add(RecordTally.describe(place, problem));

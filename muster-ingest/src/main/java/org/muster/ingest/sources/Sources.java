@@ -43,6 +43,7 @@ public final class Sources implements Closeable {
   private final Map<LogFormat, SourceStatus> shipped = new ConcurrentHashMap<>();
   private final SenderMemories memories;
   private final Downtime downtime;
+  private final ClosedPorts closedPorts;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
 
@@ -57,6 +58,7 @@ public final class Sources implements Closeable {
   public Sources(SiteStore store, Disk exporters) {
     this.exporters = exporters;
     this.store = store;
+    closedPorts = new ClosedPorts(exporters);
     memories = closer.register(new SenderMemories(exporters));
     downtime = closer.register(new Downtime(store));
     followers = closer.register(new Followers(store, statuses));
@@ -105,6 +107,7 @@ public final class Sources implements Closeable {
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
     return listen(
         "netflow " + listener,
+        listener,
         (queue, name) -> {
           DatagramReceiver.Handler handler = collector.handlerFor(queue);
           try {
@@ -121,6 +124,7 @@ public final class Sources implements Closeable {
   public Listener collectSamples(ListeningAddress listener, Clock clock) throws IOException {
     return listen(
         "sflow " + listener,
+        listener,
         (queue, name) ->
             new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)),
         (receiver, address, _) -> receiver.allow(address));
@@ -130,6 +134,7 @@ public final class Sources implements Closeable {
       throws IOException {
     return listen(
         format + " " + listener,
+        listener,
         (queue, name) ->
             new SyslogServer(listener, name, format, options, memories.of(name), queue),
         SyslogServer::reconfigure);
@@ -138,6 +143,7 @@ public final class Sources implements Closeable {
   /** Call it once all of the site's sources have been added. */
   public void started() throws IOException {
     downtime.settleIfNoneListens();
+    closedPorts.closeOthers();
   }
 
   /** Returns the status of each source, in a thread-safe list that follows later changes. */
@@ -152,7 +158,8 @@ public final class Sources implements Closeable {
     closer.close();
   }
 
-  private <T extends Closeable> Listener listen(String name, Binding<T> binding, Change<T> change)
+  private <T extends Closeable> Listener listen(
+      String name, ListeningAddress listener, Binding<T> binding, Change<T> change)
       throws IOException {
     SourceStatus status = add(name, true);
     Closer parts = Closer.create();
@@ -169,6 +176,8 @@ public final class Sources implements Closeable {
               .formatted(name, taken.getMessage()),
           taken);
     }
+    int port = listener.address().getPort();
+    closedPorts.opened(port).ifPresent(queue::remark);
     downtime.endsFor(queue);
     return new Listener() {
       @Override
@@ -180,6 +189,7 @@ public final class Sources implements Closeable {
       public void close() throws IOException {
         queue.retire();
         removal.close();
+        closedPorts.closed(port, queue.atRisk(System.currentTimeMillis()));
         downtime.forget(queue);
       }
     };

@@ -16,7 +16,6 @@ import org.muster.sql.explain.DoubtfulTests;
 import org.muster.sql.rewrite.Optimizer;
 import org.muster.sql.syntax.Request;
 import org.muster.sql.tree.QueryTree;
-import org.muster.store.Period;
 
 /** Gathers what an answer may have to warn of, while its question is planned. */
 final class Cautioner {
@@ -26,18 +25,22 @@ final class Cautioner {
   private volatile @Nullable Query explained;
 
   void read(Questions.Question question, QueryTree tree, List<Member> asked) {
-    ofText = DoubtfulTests.in(tree, asked).toBuilder().addAllWarnings(question.warnings()).build();
+    ofText =
+        DoubtfulTests.in(tree, asked, question.lists(), question.isLocal()).toBuilder()
+            .addAllWarnings(question.warnings())
+            .build();
   }
 
   /** Adds the times that the plan reads. */
   Cautions about(Plan plan, long asOfMillis) {
-    Period read = ScanPeriods.of(plan).values().stream().reduce(Period::span).orElse(Period.ALWAYS);
-    return read.fromMicros() <= Period.ALWAYS.fromMicros()
-        ? ofText
-        : ofText.toBuilder()
-            .setFromMillis(Math.ceilDiv(read.fromMicros(), 1000))
-            .setUntilMillis(Math.min(asOfMillis, read.untilMicros() / 1000))
-            .build();
+    return ScanPeriods.windowOf(plan)
+        .map(
+            read ->
+                ofText.toBuilder()
+                    .setFromMillis(Math.ceilDiv(read.fromMicros(), 1000))
+                    .setUntilMillis(Math.min(asOfMillis, read.untilMicros() / 1000))
+                    .build())
+        .orElse(ofText);
   }
 
   void planIfExplained(Questions.Question question, QueryTree tree) {

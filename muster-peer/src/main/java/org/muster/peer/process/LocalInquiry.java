@@ -1,13 +1,16 @@
 package org.muster.peer.process;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -20,11 +23,12 @@ import org.muster.engine.LocalEngine;
 import org.muster.engine.OwnRows;
 import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.LocalAnswer;
+import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.role.HeldQueries;
 import org.muster.sql.InvalidQueryException;
-import org.muster.sql.PlannerBusyException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.lists.Attachments;
@@ -41,7 +45,7 @@ final class LocalInquiry implements Lanes.Work {
    * What all the local questions of a site use.
    *
    * @param hasLostLogs is read on the loop
-   * @param audit is told of each query, on the loop
+   * @param audit is told of each query on the loop, and says there whether it may run
    */
   record Site(
       String name,
@@ -52,7 +56,7 @@ final class LocalInquiry implements Lanes.Work {
       NetworkDirectory networks,
       Supplier<SiteStatistics> statistics,
       BooleanSupplier hasLostLogs,
-      Consumer<Query> audit) {
+      BiConsumer<Query, Consumer<Boolean>> audit) {
     CompletableFuture<Verdict> ask(Question question) {
       return new LocalInquiry(this, question).start();
     }
@@ -118,11 +122,12 @@ final class LocalInquiry implements Lanes.Work {
               .setCautions(cautioner.about(plan, question.asOfMillis()))
               .addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList())
               .build();
-      site.loop().execute(() -> compute(planned));
+      OpenQuestions.OF_THIS_PROCESS.hold(List.of(), HeldQueries.countedBytesOf(planned), verdict);
+      site.loop().execute(() -> logAndCompute(planned));
     } catch (InvalidQueryException problem) {
       verdict.complete(new Verdict.Invalid(problem));
-    } catch (PlannerBusyException busy) {
-      shed();
+    } catch (NoRoomException busy) {
+      verdict.complete(new Verdict.Overloaded(String.valueOf(busy.getMessage())));
     } catch (CancellationException stopped) {
       throw stopped;
     } catch (RuntimeException | StackOverflowError bug) {
@@ -137,10 +142,25 @@ final class LocalInquiry implements Lanes.Work {
                 .setCautions(planned.getCautions().toBuilder().addWarnings(RECOVERING))
                 .build()
             : planned;
-    site.audit().accept(asked);
+
     CompletableFuture<Computed<OwnRows>> work = site.engine().readOwnLogs(asked);
     var _ = work.thenAccept(computed -> verdict.complete(verdictOf(asked, computed)));
     var _ = verdict.whenComplete((_, _) -> work.cancel(false));
+  }
+
+  private void logAndCompute(Query planned) {
+    site.audit()
+        .accept(
+            planned,
+            isLogged -> {
+              if (!isLogged) {
+                verdict.complete(
+                    new Verdict.Overloaded(
+                        "This site's audit log cannot take the question. Make room on its disk."));
+              } else if (!verdict.isDone()) {
+                compute(planned);
+              }
+            });
   }
 
   private static Verdict verdictOf(Query asked, Computed<OwnRows> computed) {

@@ -47,6 +47,7 @@ record Events(String site, String question, long nowMillis, @Nullable String las
             .put("appeared_count", news.appeared().size())
             .put("changed_count", news.changed().size());
     event.set("columns", JSON.valueToTree(answer.columns()));
+    event.set("warnings", JSON.valueToTree(answer.warnings()));
     list(news.appeared(), event.putArray("appeared"));
     list(news.changed(), event.putArray("changed"));
     return event;
@@ -74,6 +75,17 @@ record Events(String site, String question, long nowMillis, @Nullable String las
     return begin("unanswered", "cannot be answered (" + code + ").")
         .put("code", code)
         .put("message", message);
+  }
+
+  /** No tick from that time until the present was asked, or will be. */
+  ObjectNode skipped(long fromMillis) {
+    String from = Timestamps.format(fromMillis);
+    String until = Timestamps.format(nowMillis);
+    return begin("unanswered", "was not asked from %s to %s.".formatted(from, until))
+        .put("code", "skipped")
+        .put("message", "News from that time may have been missed. Ask about it yourself.")
+        .put("from", from)
+        .put("until", until);
   }
 
   ObjectNode recovered() {

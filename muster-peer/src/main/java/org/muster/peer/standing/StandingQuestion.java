@@ -8,15 +8,19 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
@@ -53,7 +57,7 @@ final class StandingQuestion {
   private static final long FIRST_RETRY_MILLIS = 1_000;
   private static final long SAVE_RETRY_MILLIS = 1_000;
   private static final long LONGEST_RETRY_MILLIS = Duration.ofMinutes(5).toMillis();
-  private static final long OLDEST_REPEATED_MILLIS = Duration.ofHours(1).toMillis();
+
   private static final long KEPT_AFTER_EXPIRY_MILLIS = Duration.ofDays(7).toMillis();
 
   /** A standing question's file. */
@@ -71,7 +75,9 @@ final class StandingQuestion {
   private final Services services;
   private final State state;
   private final Saving saving;
+  private final Backlog backlog;
   private Settings settings;
+  private double allowedLoad = 1;
   private boolean isDeleted;
 
   private long lastSaveMillis;
@@ -84,6 +90,7 @@ final class StandingQuestion {
     this.settings = stored.settings();
     this.state = stored.state();
     this.saving = new Saving(services);
+    this.backlog = new Backlog(state, this::reportSkipped);
   }
 
   /** Takes up a question that was on the disk when the peer started. */
@@ -122,8 +129,10 @@ final class StandingQuestion {
 
   private void extend(State extended, Settings chosen) {
     extended.expiresAtMillis = now() + chosen.lifetimeMillis();
+    if (extended.hasExpired || extended.nextAsOfMillis == 0 || extended.nextAsOfMillis > now()) {
+      extended.nextAsOfMillis = now();
+    }
     extended.hasExpired = false;
-    extended.nextAsOfMillis = now();
   }
 
   synchronized void delete() throws IOException {
@@ -136,6 +145,7 @@ final class StandingQuestion {
   synchronized void expireIfDue() {
     if (!state.hasExpired && now() >= state.expiresAtMillis) {
       state.hasExpired = true;
+      backlog.abandon();
       state.outbox.add(events().expired());
       save();
     }
@@ -171,6 +181,7 @@ final class StandingQuestion {
   }
 
   synchronized boolean isTickDue(double mostLoad) {
+    allowedLoad = mostLoad;
     long interval = intervalMillis(mostLoad);
     if (isBrieflyOverloaded()) {
       interval = Math.min(interval, OVERLOAD_RETRY_MILLIS);
@@ -210,8 +221,11 @@ final class StandingQuestion {
     try {
       String name = tick.terms.name();
       String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
-      Question question = services.saved().read(name).asOf(tick.asOf).askedBy(asker);
+      Question question = services.saved().askedBy(asker, name, tick.asOf);
       endTick(tick, services.pact().ask(question, json -> tick.isWorthStoring(question, json)));
+    } catch (NoRoomException full) {
+      endTick(
+          tick, new Pact.Result(new Verdict.Overloaded(String.valueOf(full.getMessage())), 0, 0));
     } catch (HttpException | IOException | ExecutionException | RuntimeException trouble) {
       LOG.warn("A standing question could not be asked", trouble);
       fail(tick, events().unanswered("internal", "The peer failed; its log says why."));
@@ -219,10 +233,15 @@ final class StandingQuestion {
   }
 
   private synchronized Tick beginTick() {
+    OptionalLong missed = backlog.next(now(), intervalMillis(allowedLoad), settings.everyMillis());
     state.tickedAtMillis = now();
-    boolean repeats = !hasElapsed(OLDEST_REPEATED_MILLIS, state.unreportedAsOfMillis);
     return new Tick(
-        settings, state.reported, repeats ? state.unreportedAsOfMillis : savedAsOf(), repeats);
+        settings, state.reported, missed.orElseGet(this::savedAsOf), missed.isPresent());
+  }
+
+  private void reportSkipped(long fromMillis) {
+    state.hasReportedOutage = true;
+    state.outbox.add(events().skipped(fromMillis));
   }
 
   /** The present. If the disk has just begun to refuse that, the time that it was given before. */
@@ -233,7 +252,7 @@ final class StandingQuestion {
     save();
     return isOnDisk
             && saving.outcome() == Saving.Outcome.UNSAVED
-            && !hasElapsed(OLDEST_REPEATED_MILLIS, planned)
+            && !hasElapsed(Backlog.OLDEST_MILLIS, planned)
         ? planned
         : state.nextAsOfMillis;
   }
@@ -263,7 +282,9 @@ final class StandingQuestion {
         return false;
       }
       try {
-        Answer answer = Answer.parse(json.toStringUtf8());
+        Answer answer =
+            ReadingRoom.read(
+                ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
         Set<Integer> grouped =
             GroupedColumns.of(answer.sql(), question.lists(), Instant.ofEpochMilli(asOf));
         ReportedRows.News found = reported.compare(answer, grouped, terms, now());
@@ -287,6 +308,7 @@ final class StandingQuestion {
 
   private synchronized void endTick(Tick tick, Pact.Result result) {
     state.nextAsOfMillis = state.tickedAtMillis + settings.everyMillis();
+    backlog.noteTickEnded(now());
     // A tick that was turned away cost nothing, which says nothing about the next one.
     if (result.verdict() instanceof Verdict.Overloaded) {
       state.overloadsInARow++;
@@ -297,7 +319,7 @@ final class StandingQuestion {
     // A repeat that can never succeed must not hold up the present ticks.
     if (result.verdict() instanceof Verdict.Failed
         || result.verdict() instanceof Verdict.TurnedAway) {
-      state.unreportedAsOfMillis = 0;
+      backlog.abandon();
     }
     switch (result.verdict()) {
       case Verdict.Answered(ByteString json) -> answered(tick, AnswerSummary.of(json).id());
@@ -320,9 +342,11 @@ final class StandingQuestion {
     Answer draft = tick.draft;
     ReportedRows.News news = tick.news;
     // An answer that is unsuitable would be so again.
-    state.unreportedAsOfMillis = 0;
     if (tick.isRepeat) {
+      backlog.advance(now(), intervalMillis(allowedLoad));
       tickSoon();
+    } else {
+      state.unreportedAsOfMillis = 0;
     }
     if (draft == null || news == null) {
       fail(tick, events().unanswered("invalid_query", tick.objection));
@@ -344,7 +368,8 @@ final class StandingQuestion {
             id == null ? "unchanged" : "reported",
             draft.rows().size(),
             draft.manifest().covered().size(),
-            draft.manifest().members());
+            draft.manifest().members(),
+            draft.warnings());
     save();
   }
 
@@ -357,7 +382,8 @@ final class StandingQuestion {
             "unanswered",
             0,
             event.path("reached").asInt(),
-            event.path("members").asInt());
+            event.path("members").asInt(),
+            List.of());
     if (!state.hasReportedOutage && !isBrieflyOverloaded()) {
       state.hasReportedOutage = true;
       state.outbox.add(event);
