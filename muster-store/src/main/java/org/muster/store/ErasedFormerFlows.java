@@ -1,8 +1,8 @@
 package org.muster.store;
 
-import org.muster.core.plan.Table;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.muster.core.plan.Table;
 import org.muster.core.schema.IpAddress;
 
 /**

@@ -3,6 +3,7 @@ package org.muster.store;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -107,6 +108,16 @@ public final class ErasedRows {
                 .hashes()
                 .anyMatch(hash -> event.millis() <= barred.getOrDefault(hash, Head.NEVER));
     return row -> !barred.isEmpty() && Event.of(row).anyMatch(isBarred);
+  }
+
+  /** Returns a batch without the rows and held records that have been erased. */
+  public static LogBatch leftOutOf(LogBatch batch, Transaction transaction) throws SQLException {
+    Predicate<Row> isErased =
+        among(
+            transaction,
+            Stream.concat(
+                Streams.stream(batch.rows()), batch.remarks().stream().flatMap(LogBatch::rowsOf)));
+    return batch.without(isErased);
   }
 
   /**

@@ -219,7 +219,9 @@ final class Ledger {
       try (ResultSet line = statement.executeQuery()) {
         while (line.next()) {
           positions.put(line.getString(1), line.getString(2));
-        } } }
+        }
+      }
+    }
     String intact =
         """
         SELECT position FROM ledger WHERE source = $1 AND sequence < ALL
@@ -227,7 +229,11 @@ final class Ledger {
         ORDER BY sequence DESC LIMIT 1""";
     for (String name : sources) {
       if (name.startsWith(Bookmark.INTACT)) {
-        Sql.list(connection, intact, line -> line.getString(1), name.substring(Bookmark.INTACT.length()))
+        Sql.list(
+                connection,
+                intact,
+                line -> line.getString(1),
+                name.substring(Bookmark.INTACT.length()))
             .forEach(position -> positions.put(name, position));
       }
     }

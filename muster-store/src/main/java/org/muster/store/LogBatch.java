@@ -2,10 +2,13 @@ package org.muster.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
@@ -61,6 +64,21 @@ public record LogBatch(
 
   public LogBatch withRemarks(List<? extends Remark> remarks) {
     return new LogBatch(table, rows, key, bookmark, List.copyOf(remarks), origin);
+  }
+
+  /** Leaves out some rows, and the held records that would give any of them. */
+  LogBatch without(Predicate<Row> unwanted) {
+    return new LogBatch(
+        table,
+        Iterables.filter(rows, row -> !unwanted.test(row)),
+        key,
+        bookmark,
+        remarks.stream().filter(remark -> rowsOf(remark).noneMatch(unwanted)).toList(),
+        origin);
+  }
+
+  static Stream<? extends Row> rowsOf(Remark remark) {
+    return remark instanceof HeldRecord held ? held.rows().stream() : Stream.empty();
   }
 
   public LogBatch from(Origin origin) {

@@ -1,7 +1,5 @@
 package org.muster.store;
 
-import com.google.common.collect.Iterables;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.muster.core.schema.BlockedNetwork;
@@ -17,32 +15,28 @@ public final class RecentErasures {
 
   void note(SavedWithdrawal committed) {
     if (!committed.getAddress().isEmpty()) {
-      erasedAtMillis.put(IpAddress.of(committed.getAddress().toByteArray()), System.currentTimeMillis());
+      erasedAtMillis.put(
+          IpAddress.of(committed.getAddress().toByteArray()), System.currentTimeMillis());
     }
   }
 
   /** Leaves out the records that are dated before their address's erasure. For a transaction. */
   public LogBatch applyTo(LogBatch batch) {
-    return new LogBatch(
-        batch.table(),
-        Iterables.filter(batch.rows(), row -> !reach(row)),
-        batch.key(),
-        batch.bookmark(),
-        batch.remarks().stream()
-            .filter(remark -> !(remark instanceof HeldRecord held && held.rows().stream().anyMatch(this::reach)))
-            .toList(),
-        batch.origin());
+    return erasedAtMillis.isEmpty() ? batch : batch.without(this::reach);
   }
 
   private boolean reach(Row row) {
     return switch (row) {
       case Flow flow -> flow.timeMillis() <= erasedAt(flow.source(), flow.destination());
-      case FirewallEvent event -> event.timeMillis() <= erasedAt(event.source(), event.destination());
+      case FirewallEvent event ->
+          event.timeMillis() <= erasedAt(event.source(), event.destination());
       case BlockedNetwork _ -> false;
     };
   }
 
   private long erasedAt(IpAddress one, IpAddress other) {
-    return Math.max(erasedAtMillis.getOrDefault(one, Head.NEVER), erasedAtMillis.getOrDefault(other, Head.NEVER));
+    return Math.max(
+        erasedAtMillis.getOrDefault(one, Head.NEVER),
+        erasedAtMillis.getOrDefault(other, Head.NEVER));
   }
 }

@@ -8,7 +8,8 @@ final class SideTables {
       ImmutableList.of(
           new Gaps(),
           new WithdrawalIds(),
-          new Bars(), new ErasedFormerFlows(),
+          new Bars(),
+          new ErasedFormerFlows(),
           new TotalsTable.Upkeep(),
           RecordHashes.TABLE,
           ShippedHashes.TABLE,

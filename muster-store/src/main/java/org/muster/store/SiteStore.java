@@ -41,7 +41,7 @@ public final class SiteStore implements Closeable {
   private final Reorganiser reorganiser;
   private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
   private final RecentErasures recentErasures = new RecentErasures();
- private final UnstoredGaps unstoredGaps;
+  private final UnstoredGaps unstoredGaps;
 
   /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
   private record DatedAhead(Duration by, long storedNanos) {}
@@ -118,10 +118,10 @@ public final class SiteStore implements Closeable {
   }
 
   public RecentErasures recentErasures() {
- return recentErasures;
- }
+    return recentErasures;
+  }
 
- public WithdrawalJournal withdrawals() {
+  public WithdrawalJournal withdrawals() {
     return withdrawals;
   }
 
@@ -194,7 +194,7 @@ public final class SiteStore implements Closeable {
             attempted.set(receipt);
           }
           Head after = transaction.commit();
- transaction.withdrawals().forEach(recentErasures::note);
+          transaction.withdrawals().forEach(recentErasures::note);
           try {
             withdrawals.settle(open.database().writer());
           } finally {

@@ -239,7 +239,8 @@ public final class TotalsTable {
                     "packets * is_forth",
                     "bytes * is_forth",
                     "packets * (1 - is_forth)",
-                    "bytes * (1 - is_forth)"), ErasedFormerFlows.OF_A_FLOW,
+                    "bytes * (1 - is_forth)"),
+                ErasedFormerFlows.OF_A_FLOW,
                 TableReader.ofWriter(connection, transaction.before())
                     .rows(Table.FLOWS, new Restriction(period, null)),
                 upgrade.orElseThrow().lastSequence(),

@@ -32,8 +32,6 @@ final class Withdrawing {
   /** Names the bookmark by which a blocklist says which batch it was copied from. */
   static final String COPIED_LIST = "copied blocklist";
 
-  
-
   private static final Logger LOG = LoggerFactory.getLogger(Withdrawing.class);
 
   private final Ledger ledger;

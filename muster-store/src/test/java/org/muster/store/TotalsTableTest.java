@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.store.TotalsTable.Entry;
 import org.muster.store.TotalsTable.Rank;
 import org.muster.store.TotalsTable.Sum;
@@ -30,6 +31,24 @@ class TotalsTableTest {
   @AfterEach
   void close() {
     store.close();
+  }
+
+  @Test
+  void whatAnEarlierFormatCountedIsKnownAfterAnErasure() throws Exception {
+    Flow flow = (Flow) SampleRows.flows(5, 1).rows().iterator().next();
+    store.append(SampleRows.flows(5, 1));
+    close();
+    OldFormats.turnBack(folder, 4);
+    open();
+    store.withdraw(Withdrawal.ofAddress(flow.source()));
+    store.withdraw(Withdrawal.ofAddress(flow.destination()));
+
+    List<TotalsTable.Search> search = List.of(new TotalsTable.Search(flow, 0, 10));
+    store.transact(
+        null,
+        transaction ->
+            assertThat(new TotalsTable(transaction).sumsBeforeUpgrade(search))
+                .containsEntry(0, List.of(1L, flow.bytes(), 0L, 0L)));
   }
 
   @Test

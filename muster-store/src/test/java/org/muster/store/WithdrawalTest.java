@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -312,6 +313,24 @@ class WithdrawalTest {
       copy.append(mistake);
       assertThat(count(copy, Table.BLOCKLIST)).as("though its file was loaded again").isZero();
     }
+  }
+
+  @Test
+  void everyRowOfABusyAddressStaysErased() throws Exception {
+    IpAddress busy = IpAddress.parse("2001:db8::ffff:0:0:7");
+    long ahead = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    List<Flow> rows =
+        LongStream.concat(
+                LongStream.range(0, 30_000), LongStream.of(ahead, 30_000, ahead - 900_000))
+            .mapToObj(time -> new Flow(time, 5, busy, busy, null, null, 1, 1, 1, null))
+            .toList();
+    store.append(LogBatch.of(Table.FLOWS, rows.subList(0, 30_001)));
+    store.withdraw(Withdrawal.ofAddress(busy));
+
+    LogBatch again = LogBatch.of(Table.FLOWS, rows);
+    store.transact(
+        null, transaction -> transaction.append(ErasedRows.leftOutOf(again, transaction)));
+    assertThat(count(store, Table.FLOWS)).isEqualTo(2);
   }
 
   private void openOnAFullDisk() throws StoreException {

@@ -1,12 +1,12 @@
 package org.muster.ingest.files;
 
 import static java.util.stream.Collectors.toMap;
-import org.muster.store.Bookmark;
+
 import com.google.common.collect.Maps;
-import java.util.Collection;
-import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -17,6 +17,7 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.progress.FormerLog;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.totals.RunningTotal;
+import org.muster.store.Bookmark;
 import org.muster.store.HeldRecord;
 import org.muster.store.Remark;
 
@@ -69,7 +70,10 @@ final class FormerImport implements RecordSink {
 
   private void add(Row row) {
     try {
-      log = log != null ? log : FormerLog.find(this::intactParts, kind, record).orElseThrow(Enough::new);
+      log =
+          log != null
+              ? log
+              : FormerLog.find(this::intactParts, kind, record).orElseThrow(Enough::new);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.store.ErasedRows;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
@@ -131,7 +132,9 @@ public final class ShippedRecords {
         }
       }
       new ShippedHashes(transaction, sender).add(transaction.nextSequence(), hashesOf(byStamp));
-      transaction.append(LogBatch.of(table, rows).withRemarks(remarks).from(origin));
+      transaction.append(
+          ErasedRows.leftOutOf(
+              LogBatch.of(table, rows).withRemarks(remarks).from(origin), transaction));
     }
   }
 

@@ -256,7 +256,9 @@ final class RowQueue implements RecordSink, Closeable {
   }
 
   private void enqueueBatch(LogBatch batch) {
-    enqueue((_, origin, appender) -> appender.append(store.recentErasures().applyTo(batch).from(origin)));
+    enqueue(
+        (_, origin, appender) ->
+            appender.append(store.recentErasures().applyTo(batch).from(origin)));
   }
 
   private void commitWaiting() throws IOException {

@@ -18,6 +18,7 @@ import org.muster.core.plan.Table;
 import org.muster.core.schema.Flow;
 import org.muster.core.schema.Row;
 import org.muster.core.schema.Timestamps;
+import org.muster.store.ErasedRows;
 import org.muster.store.ImportedReports;
 import org.muster.store.LogBatch;
 import org.muster.store.Origin;
@@ -127,11 +128,9 @@ public final class TotalsBatch {
     table.add(
         Iterables.concat(known.newEntries(), Lists.transform(spans, TotalsBatch::entryOf)),
         origin.importId() == null);
-    if (origin.importId() != null) {
-      counter.leaveOutErased(transaction);
-    }
-    appender.append(
-        LogBatch.of(Table.FLOWS, counter.rows()).withRemarks(counter.held()).from(origin));
+    LogBatch batch =
+        LogBatch.of(Table.FLOWS, counter.rows()).withRemarks(counter.held()).from(origin);
+    appender.append(origin.importId() == null ? batch : ErasedRows.leftOutOf(batch, transaction));
     table.settle(counter.settlements());
   }
 

@@ -3,7 +3,6 @@ package org.muster.ingest.totals;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,16 +10,11 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.muster.core.schema.Flow;
-import org.muster.core.schema.Row;
 import org.muster.core.schema.RowText;
-import org.muster.store.ErasedRows;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.Settlement;
-import org.muster.store.Transaction;
 
 /**
  * Turns reports into rows. Each flow adds up to its highest totals. Where two flows may be one,
@@ -61,15 +55,6 @@ final class TotalsCounter {
     } else {
       share(total, flowOf(report, near, beforeUpgrade), near, Volume.of(report.getDeltasList()));
     }
-  }
-
-  void leaveOutErased(Transaction transaction) throws SQLException {
-    Predicate<Row> isErased =
-        ErasedRows.among(
-            transaction,
-            Stream.concat(rows.stream(), held.stream().flatMap(each -> each.rows().stream())));
-    rows.removeIf(isErased);
-    held.removeIf(each -> each.rows().stream().anyMatch(isErased));
   }
 
   List<Flow> rows() {

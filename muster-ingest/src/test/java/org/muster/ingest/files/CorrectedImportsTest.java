@@ -1,12 +1,12 @@
 package org.muster.ingest.files;
 
-import com.google.common.collect.ImmutableSortedSet;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.muster.ingest.FirewallLog.held;
 import static org.muster.ingest.FirewallLog.stored;
 
+import com.google.common.collect.ImmutableSortedSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -157,8 +157,10 @@ class CorrectedImportsTest {
     Importer grown = load(CUT_TABLE + "3\n", false);
     store.withdraw(Withdrawal.ofAddress(IpAddress.parse(erasedFirst ? "::3" : "::2")));
     assertThat(bytes()).isEmpty();
- if (!erasedFirst) { undo(grown); }
- load(CUT_TABLE, false);
+    if (!erasedFirst) {
+      undo(grown);
+    }
+    load(CUT_TABLE, false);
     assertThat(bytes()).isEmpty();
   }
 
@@ -309,7 +311,9 @@ class CorrectedImportsTest {
     zone = "Asia/Tokyo";
     assertThat(load(lines(0, 100), false).changedRecords()).isEqualTo(100);
     assertThat(hours()).containsOnly("18");
-    store.withdraw(new Withdrawal.OfBatches(ImmutableSortedSet.copyOf(load(lines(0, 100), true).batchesToReplace()), true));
+    store.withdraw(
+        new Withdrawal.OfBatches(
+            ImmutableSortedSet.copyOf(load(lines(0, 100), true).batchesToReplace()), true));
     assertThat(load(lines(0, 100), false).changedRecords()).isZero();
     assertThat(hours()).hasSize(101).containsOnly("9", "18").containsOnlyOnce("18");
   }

@@ -1,5 +1,6 @@
 package org.muster.ingest.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.muster.ingest.Exports.flowSets;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -26,11 +29,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
+import org.muster.core.testing.ExpectedFailure;
 import org.muster.ingest.Findings;
 import org.muster.ingest.LocalSite;
 import org.muster.ingest.SflowDatagrams;
 import org.muster.ingest.lines.ColumnMapping;
 import org.muster.ingest.lines.LineOptions;
+import org.muster.ingest.progress.FileRecord;
+import org.muster.ingest.progress.KnownLog;
 import org.muster.store.HeldSelection;
 import org.muster.store.SampleRows;
 import org.muster.store.SiteStore;
@@ -244,11 +250,36 @@ class OverlappingImportsTest {
     assertThat(rows()).isEqualTo(100_000);
   }
 
-  /** The last case is a known limit: see journal/bugs/redated-file-of-format-2-stored-again.md. */
-  @ParameterizedTest(name = "{0} days later")
-  @CsvSource({"1, 1", "11, 2"})
-  void aRawSflowFileOfAnEarlierReleaseIsKnownOnlyUnderANearbyDate(int days, int copies)
-      throws Exception {
+  @Test
+  void aRawSflowFileOfFormat3IsLookedUpByItsFirstBytes() throws Exception {
+    byte[] datagram = SflowDatagrams.ofASwitch();
+    Path file = Files.write(folder.resolve("sflow"), datagram);
+    List<String> asked = new ArrayList<>();
+    KnownLog.Finder site =
+        names -> {
+          asked.addAll(names);
+          return Map.of();
+        };
+    assertThat(
+            FormerImport.find(
+                site, "records", sink -> new Lookahead(LogFormat.SFLOW).read(file, options, sink)))
+        .isEmpty();
+    long hash = FileRecord.hash(new String(datagram, 0, 64, ISO_8859_1));
+    assertThat(asked.getFirst()).endsWith(HexFormat.of().toHexDigits(hash));
+  }
+
+  @Test
+  void aRawSflowFileOfFormat2IsKnownUnderANearbyDate() throws Exception {
+    importRawSflowOfFormat2Again(1);
+  }
+
+  @Test
+  @ExpectedFailure("redated-file-of-format-2-stored-again")
+  void aRawSflowFileOfFormat2IsKnownUnderAMuchLaterDate() throws Exception {
+    importRawSflowOfFormat2Again(11);
+  }
+
+  private void importRawSflowOfFormat2Again(int days) throws Exception {
     format = LogFormat.SFLOW;
     Path file = Files.write(folder.resolve("sflow"), SflowDatagrams.ofASwitch());
     load(file);
@@ -256,7 +287,7 @@ class OverlappingImportsTest {
     options = new LineOptions(Clock.offset(options.clock(), Duration.ofDays(days)), null);
     long before = count(store, Table.FLOWS);
     load(file);
-    assertThat(count(store, Table.FLOWS)).isEqualTo(copies * before);
+    assertThat(count(store, Table.FLOWS)).isEqualTo(before);
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.muster.core.plan.Table;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
 import org.muster.ingest.Findings;
 import org.muster.ingest.FirewallLog;
@@ -122,6 +123,19 @@ class RemovalHistoriesTest {
     store.withdraw(new Withdrawal.Before(store.head().newestRecord().orElseThrow() + 1_000));
     take(Step.IMPORT);
     assertThat(FirewallLog.stored(store)).isEqualTo(List.copyOf(expected));
+  }
+
+  @Test
+  void anErasureReachesWhatWaitsInACollector() throws Exception {
+    IpAddress address = IpAddress.parse("::7");
+    long now = System.currentTimeMillis();
+    try (RowQueue queue = new RowQueue(store, new SourceStatus("netflow"))) {
+      erase();
+      for (long time : new long[] {now - 1_000, now + 60_000}) {
+        queue.row(new Flow(time, 5, address, address, 1, 2, 6, 1, 1, null));
+      }
+    }
+    assertThat(SampleRows.count(store, Table.FLOWS)).isOne();
   }
 
   private void take(Step step) throws Exception {

@@ -167,12 +167,15 @@ class UpgradedFilesTest {
 
   private void withdrawBatchOf(int line) throws Exception {
     try (Snapshot snapshot = store.pin()) {
-      String batch = SampleRows.select(snapshot, "max(batch) FILTER (src_port = " + line + ")", Table.FIREWALL).getFirst();
+      String batch =
+          SampleRows.select(snapshot, "max(batch) FILTER (src_port = " + line + ")", Table.FIREWALL)
+              .getFirst();
       store.withdraw(Withdrawal.ofBatches(List.of(Long.valueOf(batch))));
     }
   }
 
-  @Test void anOldImportWhoseBatchIsWithdrawnCanBeRunAgain() throws Exception {
+  @Test
+  void anOldImportWhoseBatchIsWithdrawnCanBeRunAgain() throws Exception {
     store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence())));
     assertThat(stored(store)).doesNotContain(3_000);
     load(LogFormat.CSV, "table.csv");

@@ -60,7 +60,9 @@ class RestoredWithdrawalsIT {
     restore(site);
     assertThat(muster(site, "status").out()).contains("withdrawn or erased are back");
     succeed(site, "erase", "192.0.2.3");
+    long reused = ingest(site, "192.0.2.4", 0);
     restart(site);
+    assertThat(muster(site, "batches", "withdraw", reused).err()).contains("Nothing was withdrawn");
 
     Launcher.Result unaware = muster(site, "site", "accept-loss");
     assertThat(unaware.exit()).isNotZero();

@@ -47,6 +47,9 @@ public final class BatchCalls {
 
     /** Completes when the change may be acknowledged. */
     <T> CompletableFuture<T> change(Work<T> work);
+
+    /** Whether a withdrawal that a restore has lost may have meant another batch by this number. */
+    CompletableFuture<Boolean> mayHaveReused(long sequence);
   }
 
   private final Logs logs;
@@ -106,7 +109,24 @@ public final class BatchCalls {
     if (sequence == null) {
       throw new HttpException(404, "not_found", "That is not a batch's number.");
     }
-    withdraw(call, new Withdrawal.OfBatches(ImmutableSortedSet.of(sequence), withShared(call)));
+    Withdrawal withdrawal =
+        new Withdrawal.OfBatches(ImmutableSortedSet.of(sequence), withShared(call));
+    whenDone(
+        call.exchange(),
+        logs.mayHaveReused(sequence),
+        isReused -> {
+          if (isReused) {
+            call.exchange()
+                .reply(
+                    new HttpException(
+                        409,
+                        "conflict",
+                        "Nothing was withdrawn: the backup ends before this number, so the batch that had it"
+                            + " is gone already. To withdraw a new batch, first accept the loss."));
+          } else {
+            withdraw(call, withdrawal);
+          }
+        });
   }
 
   private void undoImport(Call call) throws HttpException {

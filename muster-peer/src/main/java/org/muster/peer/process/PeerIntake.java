@@ -61,6 +61,11 @@ final class PeerIntake implements TableCalls.Intake, BatchCalls.Logs {
     return read(work).thenCompose(this::whenNoted);
   }
 
+  @Override
+  public CompletableFuture<Boolean> mayHaveReused(long sequence) {
+    return CompletableFuture.supplyAsync(() -> recovery.mayHaveReused(sequence), loop::execute);
+  }
+
   private <T> CompletableFuture<T> whenNoted(T outcome) {
     CompletableFuture<T> noted = new CompletableFuture<>();
     loop.execute(() -> recovery.whenNoted(() -> noted.complete(outcome)));

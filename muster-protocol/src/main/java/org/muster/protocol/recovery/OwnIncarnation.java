@@ -174,7 +174,7 @@ final class OwnIncarnation {
           incarnation.getRecovering() ? present.get() : present.get().setSequence(0));
     }
     if (!recovering) {
-      next.clearLostWithdrawals().clearHasWithdrawnRows();
+      next.clearLostWithdrawals().clearHasWithdrawnRows().clearLastRestoredBatch();
     }
     return next.setGeneration(generation()).setNumber(number).setRecovering(recovering).build();
   }

@@ -169,6 +169,12 @@ public final class Recovery {
     return incarnation.get().getHasWithdrawnRows();
   }
 
+  /** Whether a lost withdrawal that is repeated by this number would take another batch. */
+  public boolean mayHaveReused(long sequence) {
+    long last = incarnation.get().getLastRestoredBatch();
+    return last > 0 && sequence > last;
+  }
+
   /** Whether the disk may lack what this peer had stored for others, until {@link #refilled}. */
   public boolean mayLackCopies() {
     return incarnation.get().getRefilling()
@@ -570,7 +576,10 @@ public final class Recovery {
         && !history.hasWithdrawals(digest)
         && incarnation.isCredible(note)) {
       incarnation.update(
-          next -> next.setLostWithdrawals(digest).setHasWithdrawnRows(atStart.sequence() > 0));
+          next ->
+              next.setLostWithdrawals(digest)
+                  .setHasWithdrawnRows(atStart.sequence() > 0)
+                  .setLastRestoredBatch(atStart.sequence()));
     }
   }
 
