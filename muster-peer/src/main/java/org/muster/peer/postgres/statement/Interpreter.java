@@ -37,7 +37,7 @@ public final class Interpreter {
     this.budgets = budgets;
     this.session = new SessionCommands(settings);
     this.pact = new PactQuestions(questions, local, settings, analyst);
-    this.catalogue = new Catalogue(settings, analyst.name(), database);
+    this.catalogue = new Catalogue(pact, settings, analyst.name(), database);
   }
 
   public Result run(SqlText given, List<AttachedList> lists) throws SqlError {
@@ -48,8 +48,14 @@ public final class Interpreter {
       return catalogue.query(session.setConfiguration(statement, true));
     }
     session.noteQuery();
+    Result result = query(statement, lists);
+    session.noteSuccess();
+    return result;
+  }
+
+  private Result query(SqlText statement, List<AttachedList> lists) throws SqlError {
     if (isBareAnswer(statement)) {
-      return storedAnswer(statement);
+      return pact.show(Call.in(statement, ANSWER).id());
     } else if (isBare(statement, BudgetRows.NAME)) {
       return budgetsAt(Call.in(statement, BudgetRows.NAME).id());
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
@@ -67,7 +73,8 @@ public final class Interpreter {
     } else if (SessionCommands.setsConfiguration(statement)) {
       return catalogue.query(session.setConfiguration(statement, false)).fields();
     } else if (isBareAnswer(statement)) {
-      return storedAnswer(statement).fields();
+      return AnswerRows.of(pact.fetch(Call.in(statement, ANSWER).id()), List.of(), List.of())
+          .fields();
     } else if (isBare(statement, BudgetRows.NAME)) {
       return BudgetRows.FIELDS;
     } else if (statement.find(ManifestList.NAME, "(") >= 0) {
@@ -151,6 +158,11 @@ public final class Interpreter {
     return session.inTransaction();
   }
 
+  /** Stops the question that is under way, and all later ones. It may be called from any thread. */
+  public void abandon() {
+    pact.abandon();
+  }
+
   /** Stops the question that is under way, if there is one. It may be called from any thread. */
   public void cancel() {
     pact.cancel();
@@ -174,12 +186,6 @@ public final class Interpreter {
     } catch (IllegalArgumentException unknown) {
       throw new SqlError(State.INVALID_VALUE, String.valueOf(unknown.getMessage()));
     }
-  }
-
-  private Result storedAnswer(SqlText statement) throws SqlError {
-    Call call = Call.in(statement, ANSWER);
-
-    return AnswerRows.of(pact.fetch(call.id()), List.of(), List.of());
   }
 
   /** A call of a function whose one optional argument is an answer's ID. */
