@@ -1,6 +1,6 @@
 # A file that state format 2 imported is stored again if it now gives much later times
 
-**Known limit.** Wrong answer, until retention has dropped that format's rows.
+**Open.** Wrong answer, until retention has dropped that format's rows.
 
 **How it shows.** A raw sFlow file is dated by its last change. If one that format 2 imported is imported again, with a date that is after the upgrade or
 over 26 hours after that format's newest row, it is stored again. So is a table whose new mapping moves its times that far.
@@ -12,6 +12,8 @@ In the other it imported file B, with like packets under other sequence numbers,
 Asking that of a whole batch still holds a small export of polls, and misses a file that has grown. Anything between is a threshold of likeness, which
 [was tried](equal-rows-taken-for-old-ones.md).
 
+**What is left to try.** While that format's rows are retained, hold every import of raw sFlow or of a mapped table, whatever its times.
+
 **Cost.** 3acf31bf refused such an import, by how alike the first rows were. Keep files' times when copying them, or undo the second import.
 
-**Test.** `OverlappingImportsTest.aRawSflowFileOfAnEarlierReleaseIsKnownOnlyUnderANearbyDate`.
+**Test.** `OverlappingImportsTest.aRawSflowFileOfFormat2IsKnownUnderAMuchLaterDate`, which is expected to fail.
