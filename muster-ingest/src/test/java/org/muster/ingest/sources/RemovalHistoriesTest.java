@@ -83,6 +83,7 @@ class RemovalHistoriesTest {
   @BeforeEach
   void start() throws Exception {
     live = top.resolve("fw.log");
+    backup = top.resolve("none yet");
     Files.createDirectory(top.resolve("marks"));
     open(top.resolve("store"));
     for (Step step : List.of(Step.WRITE, Step.BACK_UP, Step.WRITE)) {
