@@ -1,6 +1,5 @@
 package org.muster.store;
 
-import com.google.common.collect.Iterables;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.muster.core.schema.BlockedNetwork;
@@ -23,18 +22,7 @@ public final class RecentErasures {
 
   /** Leaves out the records that are dated before their address's erasure. For a transaction. */
   public LogBatch applyTo(LogBatch batch) {
-    return new LogBatch(
-        batch.table(),
-        Iterables.filter(batch.rows(), row -> !reach(row)),
-        batch.key(),
-        batch.bookmark(),
-        batch.remarks().stream()
-            .filter(
-                remark ->
-                    !(remark instanceof HeldRecord held
-                        && held.rows().stream().anyMatch(this::reach)))
-            .toList(),
-        batch.origin());
+    return erasedAtMillis.isEmpty() ? batch : batch.without(this::reach);
   }
 
   private boolean reach(Row row) {

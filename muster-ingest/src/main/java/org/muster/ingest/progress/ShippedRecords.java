@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.muster.core.plan.Table;
 import org.muster.core.schema.Row;
+import org.muster.store.ErasedRows;
 import org.muster.store.HeldRecord;
 import org.muster.store.HoldCause;
 import org.muster.store.LogBatch;
@@ -162,7 +163,7 @@ public final class ShippedRecords {
       }
       new ShippedHashes(transaction, sender)
           .add(transaction.nextSequence(), hashesOf(ofTable.getValue()));
-      transaction.append(LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin));
+      transaction.append(ErasedRows.leftOutOf(LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin), transaction));
     }
   }
 

@@ -169,7 +169,7 @@ public final class Shipment {
               isNew.set(true);
               records.admit(transaction, origin);
               if (rows > 0) {
-                transaction.appendNewGaps(lastGaps.get(), origin);
+                transaction.appendGaps(lastGaps.get(), origin);
               }
             });
     if (!isNew.get()) {
@@ -180,7 +180,7 @@ public final class Shipment {
     }
     if (rows == 0 && malformed > 0) {
       // This leaves the key unused, so that the batch may come again with other options.
-      store.transact(null, transaction -> transaction.appendNewGaps(lastGaps.get(), origin));
+      store.transact(null, transaction -> transaction.appendGaps(lastGaps.get(), origin));
     }
     status.stored(receipt);
     status.tally().addHeld(receipt.heldRecords());
