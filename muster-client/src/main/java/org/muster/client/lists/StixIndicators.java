@@ -1,6 +1,5 @@
 package org.muster.client.lists;
 
-import java.io.UncheckedIOException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -15,6 +14,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -121,7 +121,10 @@ final class StixIndicators {
           .toList();
     } catch (JacksonException malformed) {
       throw new IllegalArgumentException(
-          "The file is not a STIX bundle: " + malformed.getOriginalMessage(), malformed); } catch (IOException impossible) { throw new UncheckedIOException(impossible); }
+          "The file is not a STIX bundle: " + malformed.getOriginalMessage(), malformed);
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
   }
 
   private record Bundle(@Nullable List<Entry> objects) {}

@@ -163,7 +163,9 @@ public final class ShippedRecords {
       }
       new ShippedHashes(transaction, sender)
           .add(transaction.nextSequence(), hashesOf(ofTable.getValue()));
-      transaction.append(ErasedRows.leftOutOf(LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin), transaction));
+      transaction.append(
+          ErasedRows.leftOutOf(
+              LogBatch.of(ofTable.getKey(), rows).withRemarks(remarks).from(origin), transaction));
     }
   }
 

@@ -58,7 +58,8 @@ class ShipmentTest {
     }
     try (Snapshot snapshot = store.pin()) {
       assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, Period.ALWAYS)).getGapsList())
-          .filteredOn(gap -> gap.getCause().equals("malformed")).singleElement()
+          .filteredOn(gap -> gap.getCause().equals("malformed"))
+          .singleElement()
           .matches(gap -> gap.getRecords() == 3);
     }
   }
