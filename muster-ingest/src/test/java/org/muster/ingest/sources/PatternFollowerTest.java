@@ -1,4 +1,6 @@
 package org.muster.ingest.sources;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -43,7 +45,7 @@ class PatternFollowerTest {
   private final List<SourceStatus> shown = new CopyOnWriteArrayList<>();
   private Path folder;
   private SiteStore store;
-  private PatternFollower follower;
+  private @Nullable PatternFollower follower;
   private String pattern = "*.log";
   private final LogFormat format = LogFormat.NETFILTER;
   private int written;
@@ -263,7 +265,7 @@ class PatternFollowerTest {
   }
 
   private List<String> gaps() throws Exception {
-    Runnable hide = store.unstoredGaps().show(follower::unstoredGaps);
+    Runnable hide = store.unstoredGaps().show(requireNonNull(follower)::unstoredGaps);
     try (Snapshot snapshot = store.pin()) {
       return snapshot.covered(() -> Map.of(Table.FIREWALL, Period.ALWAYS)).getGapsList().stream()
           .map(CoveredSite.Gap::getCause)

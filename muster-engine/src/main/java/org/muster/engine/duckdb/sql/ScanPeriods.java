@@ -85,7 +85,7 @@ public final class ScanPeriods {
 
   private static boolean isOtherBound(Expression condition, Scan scan) {
     Call call = condition.getCall();
-    return condition.hasCall() && call.getOperator() == Call.Operator.AND
+    return (condition.hasCall() && call.getOperator() == Call.Operator.AND)
         ? call.getArgumentsList().stream().anyMatch(part -> isOtherBound(part, scan))
         : passedBy(call, scan).isEmpty() && testsTime(condition);
   }
