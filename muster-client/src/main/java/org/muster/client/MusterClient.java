@@ -86,6 +86,14 @@ public final class MusterClient {
     return get("/v1/counters");
   }
 
+  public void acceptLoss(boolean withdrawalsToo) throws IOException {
+    call(
+        "POST",
+        "/v1/recovery/accept?withdrawals=" + (withdrawalsToo ? "any" : "none"),
+        BodyPublishers.noBody());
+  }
+
+  /** The same, with just those lost withdrawals that the site reports now. */
   public void acceptLoss() throws IOException {
     call("POST", "/v1/recovery/accept", BodyPublishers.noBody());
   }

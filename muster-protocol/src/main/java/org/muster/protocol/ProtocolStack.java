@@ -36,9 +36,11 @@ import org.muster.protocol.membership.GiantCheck;
 import org.muster.protocol.membership.Membership;
 import org.muster.protocol.membership.PortCheck;
 import org.muster.protocol.overlay.Overlay;
+import org.muster.protocol.recovery.Acceptance;
 import org.muster.protocol.recovery.OwnBatches;
 import org.muster.protocol.recovery.Recovery;
 import org.muster.protocol.recovery.Standing;
+import org.muster.protocol.recovery.Waiver;
 import org.muster.protocol.verification.AnswerInspector;
 
 /**
@@ -190,15 +192,15 @@ public final class ProtocolStack {
    * Records that the operator accepts whatever this site's disk has lost, and that the site is to
    * stop waiting for others to say what that was. The first acceptance is about the site's own
    * logs. Only one that finds those settled gives up on the holders of its answers.
-   *
-   * @param done hears false if that could not be saved
    */
-  public void acceptLoss(Consumer<Boolean> done) {
-    membership.acceptSubstitutes();
-    if (readiness() == Readiness.AWAITING_ANSWERS && recovery.standing() == Standing.INTACT) {
-      answers.acceptLoss();
+  public void acceptLoss(Waiver waiver, Consumer<Acceptance> done) {
+    if (!recovery.refuses(waiver)) {
+      membership.acceptSubstitutes();
+      if (readiness() == Readiness.AWAITING_ANSWERS && recovery.standing() == Standing.INTACT) {
+        answers.acceptLoss();
+      }
     }
-    recovery.accept(done);
+    recovery.accept(waiver, done);
   }
 
   /** See {@link Dataflow#takesOnlyLookUps}. */

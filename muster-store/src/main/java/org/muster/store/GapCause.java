@@ -20,6 +20,9 @@ public enum GapCause {
   /** A file was rotated away before it had been read. */
   MISSED_FILE,
 
+  /** The site's disk has lost batches. Nothing is left to say how their records were dated. */
+  LOST_LOGS,
+
   /** Records were in doubt, and there was no room to hold them. */
   HELD_AREA_FULL,
 

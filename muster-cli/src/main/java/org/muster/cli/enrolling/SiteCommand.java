@@ -1,6 +1,5 @@
 package org.muster.cli.enrolling;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -93,12 +92,7 @@ public final class SiteCommand {
               description = "Go on although withdrawals or erasures were lost. Repeat them first.")
           boolean withdrawalsToo)
       throws IOException {
-    for (JsonNode problem : peer.client().get("/v1/health").path("problems")) {
-      if (!withdrawalsToo && problem.path("code").asText().equals("withdrawals_lost")) {
-        throw new IOException("Nothing was accepted. " + problem.path("message").asText());
-      }
-    }
-    peer.client().acceptLoss();
+    peer.client().acceptLoss(withdrawalsToo);
     out().println("Accepted. The site is counted with the logs that it has now.");
   }
 

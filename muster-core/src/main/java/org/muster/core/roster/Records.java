@@ -54,6 +54,7 @@ public final class Records {
         Statement.Move.newBuilder()
             .setGeneration(roster.generationOf(site))
             .setSequence(roster.moveSequenceOf(site) + 1)
+            .setPlacement(roster.placementOf(site))
             .setAddress(member.address())
             .setLinkMegabits(member.linkMegabits())
             .setOutboundOnly(member.outboundOnly())
@@ -67,6 +68,14 @@ public final class Records {
                 .filter(known -> statementOf(known).hasAdmission())
                 .toList())
         .build();
+  }
+
+  /** Returns the sequence of the operator's last move that these records show, or 0. */
+  public static long placementIn(SiteRecords records) {
+    return records.getRecordsList().stream()
+        .mapToLong(record -> statementOf(record).getMove().getPlacement())
+        .max()
+        .orElse(0);
   }
 
   public SignedRecord resignation(String site, long generation, SigningKey siteKey) {

@@ -356,6 +356,11 @@ public final class Roster {
     return entry(site).map(RosterEntry::moveSequence).orElse(0L);
   }
 
+  /** See {@link Records#placementIn}. */
+  public long placementOf(String site) {
+    return recordsOf(site).map(Records::placementIn).orElse(0L);
+  }
+
   /**
    * Returns a roster that includes the records. It is this same object if they hold nothing new.
    * Records that the latest amendment voids are left out, whether they come before it or after.

@@ -6,12 +6,17 @@ import static org.muster.peer.api.Replies.whenDone;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.muster.core.roster.Member;
 import org.muster.peer.api.Caller.Right;
 import org.muster.peer.api.Routes.Call;
+import org.muster.peer.http.HttpException;
+import org.muster.protocol.recovery.Acceptance;
+import org.muster.protocol.recovery.Waiver;
 
 /** The calls about the peer itself, and about its pact. */
 public final class SiteCalls {
@@ -25,7 +30,38 @@ public final class SiteCalls {
     routes.add(
         "POST /v1/recovery/accept",
         Right.ADMINISTER,
-        call -> reply(call, site.acceptLoss().thenCompose(_ -> site.status()), SiteCalls::status));
+        call ->
+            reply(
+                call,
+                site.acceptLoss(waiverOf(call))
+                    .thenAccept(SiteCalls::requireAccepted)
+                    .thenCompose(_ -> site.status()),
+                SiteCalls::status));
+  }
+
+  private static Waiver waiverOf(Call call) throws HttpException {
+    return switch (call.exchange().parameter("withdrawals").orElse("known")) {
+      case "none" -> Waiver.NO_WITHDRAWALS;
+      case "known" -> Waiver.KNOWN_WITHDRAWALS;
+      case "any" -> Waiver.ANY_WITHDRAWALS;
+      default -> throw new HttpException(400, "bad_request", "withdrawals is none, known or any.");
+    };
+  }
+
+  private static void requireAccepted(Acceptance acceptance) {
+    switch (acceptance) {
+      case ACCEPTED -> {}
+      case UNSAVED ->
+          throw new CompletionException(
+              new IOException("The acceptance cannot be saved: check the state folder's disk."));
+      case WITHDRAWALS_LOST ->
+          throw new CompletionException(
+              new HttpException(
+                  409,
+                  "conflict",
+                  "Nothing was accepted. Withdrawals are among what this disk has lost. Repeat them as"
+                      + " `muster status` says, and then run `muster site accept-loss --withdrawals-too`."));
+    }
   }
 
   /**

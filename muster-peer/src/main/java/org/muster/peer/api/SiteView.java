@@ -3,6 +3,8 @@ package org.muster.peer.api;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.muster.core.roster.Roster;
+import org.muster.protocol.recovery.Acceptance;
+import org.muster.protocol.recovery.Waiver;
 
 /** The running peer, as its operator sees it. Thread-safe; no method blocks. */
 public interface SiteView {
@@ -20,7 +22,7 @@ public interface SiteView {
    * Accepts the loss of logs, and completes once that is on disk. It is harmless if nothing was
    * lost.
    */
-  CompletableFuture<Void> acceptLoss();
+  CompletableFuture<Acceptance> acceptLoss(Waiver waiver);
 
   /** What the peer has done since it started, and what it holds now. */
   CompletableFuture<SortedMap<String, Long>> counters();

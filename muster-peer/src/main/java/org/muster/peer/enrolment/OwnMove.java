@@ -1,8 +1,11 @@
 package org.muster.peer.enrolment;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Directory;
+import org.muster.core.roster.Member;
 import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SignedRecord;
@@ -23,6 +26,30 @@ public final class OwnMove {
         .map(Records::statementOf)
         .filter(Statement::hasMove)
         .forEach(moved -> directory.onChange(() -> renew(moved.getMove(), key, directory)));
+  }
+
+  /**
+   * Completes with the site's address once the roster has a later move than this machine's. Call it
+   * while the directory knows only what the site's own files say of it.
+   */
+  public static CompletableFuture<String> whenSuperseded(Directory directory) {
+    String site = directory.site();
+    Roster own = directory.get();
+    Optional<String> ownAddress = own.find(site).map(Member::address);
+    long placement = own.placementOf(site);
+    long sequence = own.moveSequenceOf(site);
+    CompletableFuture<String> superseded = new CompletableFuture<>();
+    directory.onChange(
+        () -> {
+          Roster roster = directory.get();
+          Optional<String> address = roster.find(site).map(Member::address);
+          // A move of 0.2.0 differs from what a peer declares by itself only in its address.
+          if (roster.placementOf(site) > placement
+              || (roster.moveSequenceOf(site) > sequence && !address.equals(ownAddress))) {
+            address.ifPresent(superseded::complete);
+          }
+        });
+    return superseded;
   }
 
   private static void renew(Statement.Move move, SigningKey key, Directory directory) {

@@ -145,10 +145,12 @@ public final class SiteFolder {
    */
   public void move(String address, int megabits) throws IOException {
     Member member = memberOf(roster);
+    long sequence = after(roster.moveSequenceOf(site));
     Statement.Move move =
         Statement.Move.newBuilder()
             .setGeneration(roster.generationOf(site))
-            .setSequence(after(roster.moveSequenceOf(site)))
+            .setSequence(sequence)
+            .setPlacement(sequence)
             .setAddress(address)
             .setLinkMegabits(megabits == 0 ? member.linkMegabits() : megabits)
             .build();

@@ -17,6 +17,7 @@ import org.muster.peer.backup.StateFolder;
 import org.muster.peer.configuration.LogRetention;
 import org.muster.peer.configuration.SiteConfiguration;
 import org.muster.peer.context.NetworkDatabases;
+import org.muster.peer.enrolment.OwnMove;
 import org.muster.peer.health.HealthMonitor;
 import org.muster.peer.health.SizeLimits;
 import org.muster.peer.metrics.PeerMetrics;
@@ -29,6 +30,7 @@ import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.dataflow.trust.Appointments;
+import org.muster.protocol.recovery.Recovery;
 import org.muster.runtime.files.FannedDisk;
 import org.muster.runtime.files.FileDisk;
 import org.muster.runtime.files.Tripwire;
@@ -37,6 +39,8 @@ import org.muster.runtime.transport.Claim;
 import org.muster.runtime.transport.Credentials;
 import org.muster.runtime.transport.LinkSettings;
 import org.muster.runtime.transport.NettyTransport;
+import org.muster.store.Gap;
+import org.muster.store.GapCause;
 import org.muster.store.SiteStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +51,7 @@ final class Peer implements Closeable {
 
   private final Closer closer = Closer.create();
   private final PeerMetrics metrics = new PeerMetrics();
-  private final CompletableFuture<String> twin = new CompletableFuture<>();
+  private final CompletableFuture<String> failure = new CompletableFuture<>();
   private final SiteConfiguration configuration;
   private final SiteStore store;
   private final SharedResources resources;
@@ -79,6 +83,13 @@ final class Peer implements Closeable {
     try {
       networks = NetworkDatabases.open(configuration.contextDatabases());
       identity = SiteIdentity.read(configuration, resources);
+      var _ =
+          OwnMove.whenSuperseded(identity.directory())
+              .thenAccept(
+                  address ->
+                      giveWay(
+                          "%s has moved to a machine at %s with the same key"
+                              .formatted(configuration.site(), address)));
       marks = marksFolder();
       store.withdrawals().open(marks.resolve("withdrawals"));
       SiteProfile profile =
@@ -104,6 +115,11 @@ final class Peer implements Closeable {
       NettyTransport transport = listenToPeers(identity);
       ClientServices.checkPorts(configuration);
       ProtocolStack stack = protocol(identity, transport, policy(identity, ledger));
+      if (failure.isDone()) {
+        // The stored roster has a later move than this machine's.
+        return;
+      }
+      closer.register(store.unstoredGaps().show(() -> lostLogs(stack.recovery()))::run);
       stack.keepReceiptsWith(ledger::sealed);
       stack.contributeOnlyIf(warmUp::letsQuestionIn);
       StatisticsCache statistics =
@@ -169,6 +185,9 @@ final class Peer implements Closeable {
       ClientServices clients = new ClientServices(parts, stack, questions, closer);
       // The peer joins meanwhile. No client may hear that it is ready before it contributes.
       warmUp.await();
+      if (failure.isDone()) {
+        return;
+      }
       clients.serve(transport, monitor);
     } catch (IOException failure) {
       closer.close();
@@ -183,15 +202,40 @@ final class Peer implements Closeable {
 
   private void watchForTwin(ProtocolStack stack, NettyTransport transport) {
     transport.afterDisplacement(stack.recovery()::wasDisplaced);
+    transport.afterConnecting(stack.recovery()::madeConnection);
     transport.yieldToTwin(
         stack.overlay()::neighbours,
-        () ->
-            switch (stack.recovery().standing()) {
+        () -> claimOf(stack.recovery()),
+        member ->
+            giveWay(
+                "Another peer runs %s with the same key, as %s has found"
+                    .formatted(configuration.site(), member)));
+    // Its hellos would now show the later move, and members would let it in.
+    var _ = failure.thenRun(transport::close);
+  }
+
+  private static Claim.Builder claimOf(Recovery recovery) {
+    return Claim.newBuilder()
+        .setTimesCopied(recovery.timesCopied())
+        .setLogs(
+            switch (recovery.standing()) {
               case CHECKING -> Claim.Logs.LOGS_UNCHECKED;
               case INTACT -> Claim.Logs.LOGS_WHOLE;
               case RECOVERING -> Claim.Logs.LOGS_LACKING;
-            },
-        twin::complete);
+            });
+  }
+
+  private void giveWay(String why) {
+    failure.complete(
+        why
+            + ", so this peer stops. To run the site here, stop the other, and run `muster site move` here.");
+  }
+
+  /** It is in no batch, since the sequence goes on from what the disk holds. */
+  private List<Gap> lostLogs(Recovery recovery) {
+    long from = Math.max(0, store.head().retainedFromMillis());
+    long until = recovery.lostUntilMillis();
+    return from < until ? List.of(new Gap(null, from, until, GapCause.LOST_LOGS, null)) : List.of();
   }
 
   private void reportRestore(ProtocolStack stack) {
@@ -318,11 +362,7 @@ final class Peer implements Closeable {
 
   /** Completes with the reason if the peer has cut its links for good, and must be closed. */
   CompletableFuture<String> failure() {
-    return twin.thenApply(
-        member ->
-            ("Another peer runs %s with the same key, as %s has found, so this one stops."
-                    + " To run the site here, stop that peer first.")
-                .formatted(configuration.site(), member));
+    return failure;
   }
 
   /** Takes no more questions, and completes when those that were asked here have ended. */

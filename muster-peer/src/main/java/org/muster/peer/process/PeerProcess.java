@@ -34,6 +34,7 @@ public final class PeerProcess implements Closeable {
   private final CompletableFuture<String> failure = new CompletableFuture<>();
   private final Warming warming = new Warming();
   private final Closer closer = Closer.create();
+  private final Closer pidFiles = Closer.create();
   private final List<Peer> peers = new ArrayList<>();
 
   private PeerProcess() {}
@@ -55,6 +56,8 @@ public final class PeerProcess implements Closeable {
   }
 
   private void open(List<SiteConfiguration> sites, PeerHooks hooks) throws IOException {
+    // It is closed last, so that the state can be copied as soon as those files have gone.
+    closer.register(pidFiles);
     // Stores are opened first, because a store locks its folder. Until then, another process may be
     // using that folder, and nothing in it may be touched.
     List<SiteStore> stores = new ArrayList<>();
@@ -151,9 +154,16 @@ public final class PeerProcess implements Closeable {
   private void writePid(Path file) throws IOException {
     Files.createDirectories(Objects.requireNonNull(file.getParent()));
     Path next = file.resolveSibling(file.getFileName() + ".next");
-    Files.writeString(next, ProcessHandle.current().pid() + "\n");
+    String pid = ProcessHandle.current().pid() + "\n";
+    Files.writeString(next, pid);
     Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-    closer.register(() -> Files.deleteIfExists(file));
+    pidFiles.register(
+        () -> {
+          // A successor may have locked the store by now, and written its own.
+          if (Files.exists(file) && Files.readString(file).equals(pid)) {
+            Files.deleteIfExists(file);
+          }
+        });
   }
 
   /**

@@ -1,12 +1,14 @@
 package org.muster.peer.process;
 
-import java.io.IOException;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.muster.peer.api.SiteView;
 import org.muster.protocol.ProtocolStack;
+import org.muster.protocol.recovery.Acceptance;
 import org.muster.protocol.recovery.Standing;
+import org.muster.protocol.recovery.Waiver;
 import org.muster.runtime.loop.NettyLoop;
 import org.muster.runtime.transport.NettyTransport;
 import org.muster.runtime.transport.Traffic;
@@ -47,10 +49,17 @@ final class PeerSite implements SiteView {
   }
 
   @Override
-  public CompletableFuture<Void> acceptLoss() {
-    return CompletableFuture.runAsync(
-            this::acceptLostRows, Thread.ofPlatform().name("accept-loss").daemon()::start)
-        .thenCompose(_ -> acceptLostBatches());
+  public CompletableFuture<Acceptance> acceptLoss(Waiver waiver) {
+    CompletableFuture<Acceptance> outcome = new CompletableFuture<>();
+    loop.execute(() -> accept(waiver, outcome::complete));
+    return outcome.thenApplyAsync(
+        acceptance -> {
+          if (acceptance == Acceptance.ACCEPTED) {
+            acceptLostRows();
+          }
+          return acceptance;
+        },
+        Thread.ofPlatform().name("accept-loss").daemon()::start);
   }
 
   private void acceptLostRows() {
@@ -61,16 +70,20 @@ final class PeerSite implements SiteView {
     }
   }
 
-  private CompletableFuture<Void> acceptLostBatches() {
-    CompletableFuture<Boolean> saved = new CompletableFuture<>();
-    loop.execute(() -> stack.acceptLoss(saved::complete));
-    return saved.thenCompose(
-        done ->
-            done
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(
-                    new IOException(
-                        "The acceptance cannot be saved: check the state folder's disk.")));
+  private void accept(Waiver waiver, Consumer<Acceptance> done) {
+    Consumer<Boolean> onceDated =
+        saved -> {
+          if (saved) {
+            stack.acceptLoss(waiver, done);
+          } else {
+            done.accept(Acceptance.UNSAVED);
+          }
+        };
+    if (store.hasLostLogs()) {
+      stack.recovery().storeHasLostRows(onceDated);
+    } else {
+      onceDated.accept(true);
+    }
   }
 
   @Override

@@ -405,6 +405,11 @@ paths:
   /v1/recovery/accept:
     post:
       summary: Accept the loss of this site's own logs. Harmless when nothing was lost.
+      parameters:
+        - name: withdrawals
+          in: query
+          description: Which lost withdrawals to give up. With `none`, a site that knows of any gives a 409.
+          schema: {type: string, enum: [none, known, any], default: known}
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}

@@ -115,6 +115,29 @@ class SiteFolderTest {
   }
 
   @Test
+  void onlyTheOperatorsLaterMoveLeavesAMachineBehind() throws IOException {
+    Charter charter = enrolClinic();
+    clinic().join(admission(charter, 1_000));
+    clinic().move("new.example:7400", 0);
+    Path file = root.resolve("clinic/admission");
+    Roster own = Roster.founding(charter).with(List.of(PublicFiles.records(file)));
+    Directory directory = new Directory("clinic", own);
+    var superseded = OwnMove.whenSuperseded(directory);
+
+    SigningKey key = SigningKey.read(root.resolve("clinic/site.key"));
+    directory.learn(
+        List.of(
+            Records.declare(
+                own, own.find("clinic").orElseThrow(), move -> move.setGiant(true), key.notary())));
+    assertThat(superseded).isNotDone();
+    for (int move = 0; move < 2; move++) {
+      clinic().move("new.example:7400", 0);
+    }
+    directory.learn(List.of(PublicFiles.records(file)));
+    assertThat(superseded).isCompletedWithValue("new.example:7400");
+  }
+
+  @Test
   void aResignationFromSuchAFolderIsKnownToBeVoid() throws IOException {
     Charter charter = enrolClinic();
     clinic().join(admission(charter, 1_000));

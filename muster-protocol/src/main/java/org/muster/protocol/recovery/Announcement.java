@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Calls;
@@ -29,7 +29,7 @@ final class Announcement {
   private final Overlay overlay;
   private final Note note;
   private final Predicate<Set<String>> isQuorum;
-  private final Consumer<NoteReply> replies;
+  private final BiConsumer<String, NoteReply> replies;
   private final Set<String> witnesses = new LinkedHashSet<>();
   private final Set<String> awaited = new HashSet<>();
   private final Set<String> holders = new LinkedHashSet<>();
@@ -45,7 +45,10 @@ final class Announcement {
    * @param replies hears what the witnesses held before, in case the site has lost that
    */
   Announcement(
-      Overlay overlay, Note note, Predicate<Set<String>> isQuorum, Consumer<NoteReply> replies) {
+      Overlay overlay,
+      Note note,
+      Predicate<Set<String>> isQuorum,
+      BiConsumer<String, NoteReply> replies) {
     this.overlay = overlay;
     this.note = note;
     this.isQuorum = isQuorum;
@@ -103,7 +106,7 @@ final class Announcement {
     return new ReplyListener<>() {
       @Override
       public void replied(NoteReply reply) {
-        replies.accept(reply);
+        replies.accept(site, reply);
         if (!reply.getUnsaved()) {
           holders.add(site);
         }

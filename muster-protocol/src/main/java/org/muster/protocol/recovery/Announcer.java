@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class Announcer {
   private final Loop loop;
   private final long sequenceAtStart;
   private final Supplier<Note.Builder> present;
-  private final Consumer<NoteReply> replies;
+  private final BiConsumer<String, NoteReply> replies;
 
   /** The witnesses for which the note was repeated at once. None can have that done more often. */
   private final Set<String> renewedSinceReview = new HashSet<>();
@@ -56,7 +56,7 @@ final class Announcer {
   private @Nullable Announcement lastAnnouncement;
   private boolean renewalIsDue;
 
-  /** Whether the witnesses may have taken a note of another run since they last replied. */
+  /** Whether the witnesses may hold a note that this peer does not know of. */
   private boolean mayBeOvertaken;
 
   /**
@@ -69,7 +69,7 @@ final class Announcer {
       WitnessInquiry inquiry,
       long sequenceAtStart,
       Supplier<Note.Builder> present,
-      Consumer<NoteReply> replies) {
+      BiConsumer<String, NoteReply> replies) {
     this.overlay = overlay;
     this.loop = overlay.loop();
     this.sequenceAtStart = sequenceAtStart;
@@ -99,13 +99,12 @@ final class Announcer {
     }
   }
 
-  /** Repeats the note for the sake of the replies, and has {@link #whenQuorumHas} wait for them. */
+  /** Has the next note ask for replies, and {@link #whenQuorumHas} wait for them. */
   void askAgain() {
     if (!mayBeOvertaken) {
       mayBeOvertaken = true;
       lastAnnouncement = null;
     }
-    whenAllHaveNoted(() -> {});
   }
 
   long notedSequence() {

@@ -34,10 +34,10 @@ final class Edition {
     return saved;
   }
 
-  /** Takes in a note of an earlier run, and returns whether the disk was older than that. */
-  boolean isBehind(Note note) {
+  /** Takes in a note, and returns whether the disk has gone back since. */
+  boolean isBehind(Note note, boolean isOfThisRun) {
     highestNoted = Math.max(highestNoted, note.getEdition());
-    return note.getEdition() > atStart;
+    return note.getEdition() > (isOfThisRun ? saved : atStart);
   }
 
   /**

@@ -70,8 +70,15 @@ final class OwnIncarnation {
     save(_ -> {});
   }
 
+  /** Notes that logs from before now are lost. The next save keeps that. */
+  void dateLoss() {
+    long until = Math.max(incarnation.getLostUntilMillis(), overlay.loop().wallClock());
+    incarnation = incarnation.toBuilder().setLostUntilMillis(until).build();
+  }
+
   /** Rises above a note whose batches the disk lacks. */
   void riseAbove(Note lost, boolean recovering) {
+    dateLoss();
     incarnation = incarnation.toBuilder().setUnheardRise(lost).build();
     become(highestWith(lost) + 1, recovering);
   }

@@ -3,12 +3,16 @@ package org.muster.protocol.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.ListMultimap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -30,6 +34,7 @@ public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final long CHECK_EVERY_MILLIS = 100;
   private static final long RETRY_MILLIS = 1_000;
+  private static final int REMEMBERED_MARKS = 64;
 
   private final Overlay overlay;
   private final Loop loop;
@@ -48,6 +53,7 @@ public final class Recovery {
 
   private LongSupplier copies = () -> 0;
   private volatile Standing standing;
+  private volatile long lostUntilMillis;
 
   /** Null until the check is over. */
   private @Nullable Announcer announcer;
@@ -74,10 +80,19 @@ public final class Recovery {
   /** Witnesses mostly hold the same note, and each look-up queues behind the site's batches. */
   private final ListMultimap<Mark, Note> beingLookedUp = ArrayListMultimap.create();
 
-  /**
-   * Whether the operator has accepted a loss in this run. A disk cannot go back in time while its
-   * peer runs, so one acceptance covers all that is heard later.
-   */
+  /** The marks of this run's latest notes, which need no look-up when witnesses give them back. */
+  private final Queue<Mark> ownMarks = EvictingQueue.create(REMEMBERED_MARKS);
+
+  /** The members that have told this run all that they remembered of the site. */
+  private final Set<String> heard = new HashSet<>();
+
+  /** What they remembered. Any other note shows a new loss, which no acceptance covers yet. */
+  private final Set<Note> inherited = new HashSet<>();
+
+  private final long numberAtStart;
+  private int timesCopied;
+
+  /** Whether the operator has accepted a loss in this run. */
   private boolean accepted;
 
   /**
@@ -99,6 +114,9 @@ public final class Recovery {
     markedNote = new MarkedNote(loop, marks);
     incarnation = new OwnIncarnation(overlay, disk, markedNote.atStart(), this::present);
     standing = incarnation.get().getRecovering() ? Standing.RECOVERING : Standing.CHECKING;
+    numberAtStart = incarnation.number();
+    markedNote.atStart().ifPresent(inherited::add);
+    lostUntilMillis = incarnation.get().getLostUntilMillis();
     run = loop.random().nextLong();
     atStart = history.newest();
     provisionalSequence = atStart.sequence();
@@ -123,6 +141,7 @@ public final class Recovery {
       // The last run may have ended between saving the roster and saving what follows from it.
       forgetWitnessesIfAlone();
     }
+    timesCopied = incarnation.get().getTimesCopied() + (machineWentBack() ? 1 : 0);
     witness.start();
   }
 
@@ -155,13 +174,41 @@ public final class Recovery {
   public void wasDisplaced() {
     if (announcer != null) {
       announcer.askAgain();
+      announcer.whenAllHaveNoted(() -> {});
     }
+  }
+
+  /**
+   * Has the witnesses asked again with the next note or contribution. A machine that was set back
+   * with its memory sees no other sign of that than new connections.
+   */
+  public void madeConnection() {
+    if (announcer != null) {
+      announcer.askAgain();
+    }
+  }
+
+  /** How many restores or copies of a whole machine lie between the site's first state and this. */
+  public int timesCopied() {
+    return timesCopied;
   }
 
   /** Returns what the site knows about its disk. It may be called from any thread. */
   public Standing standing() {
     boolean hasNewWitnesses = checkedAlone && overlay.roster().members().size() > 1;
     return standing == Standing.INTACT && hasNewWitnesses ? Standing.CHECKING : standing;
+  }
+
+  /** When the site last found that it had lost logs, or 0. It may be called from any thread. */
+  public long lostUntilMillis() {
+    return lostUntilMillis;
+  }
+
+  /** Records a loss that the store has found by itself, and says whether that could be saved. */
+  public void storeHasLostRows(Consumer<Boolean> saved) {
+    incarnation.dateLoss();
+    updateStanding();
+    incarnation.save(saved);
   }
 
   /** Whether accepting the loss may bring withdrawn or erased rows back into answers. */
@@ -231,7 +278,7 @@ public final class Recovery {
     if (sequence > Math.max(markedNote.sequence(), atStart.sequence())) {
       mark();
     }
-    requireNonNull(announcer).whenQuorumHas(sequence, once);
+    requireNonNull(announcer).whenQuorumHas(sequence, () -> afterLookUps(once));
     if (!once.done) {
       limitWait(once);
     }
@@ -250,6 +297,15 @@ public final class Recovery {
             mark();
           }
         });
+  }
+
+  /** The replies that made the quorum may have brought a note that shows a loss. */
+  private void afterLookUps(Once task) {
+    if (beingLookedUp.isEmpty()) {
+      task.run();
+    } else if (!task.done) {
+      loop.schedule(CHECK_EVERY_MILLIS, () -> afterLookUps(task));
+    }
   }
 
   private void mark() {
@@ -282,7 +338,9 @@ public final class Recovery {
             .build();
     for (String site : inquiry.everyone()) {
       Cancellable call =
-          overlay.calls().call(site, Witness.NOTE, request, Calls.URGENT, this::compare);
+          overlay
+              .calls()
+              .call(site, Witness.NOTE, request, Calls.URGENT, reply -> compare(site, reply));
       loop.schedule(Announcement.LIFETIME_MILLIS, call::cancel);
     }
   }
@@ -297,13 +355,24 @@ public final class Recovery {
    * Records that the operator accepts whatever this disk has lost, whether or not the loss is known
    * yet.
    *
-   * @param done hears false if that could not be saved; the site then stays as it was
+   * @param done unless it hears that the loss is accepted, the site stays as it was
    */
-  public void accept(Consumer<Boolean> done) {
+  public void accept(Waiver waiver, Consumer<Acceptance> done) {
+    if (refuses(waiver)) {
+      done.accept(Acceptance.WITHDRAWALS_LOST);
+      return;
+    }
+    if (waiver == Waiver.ANY_WITHDRAWALS || incarnation.get().getLostWithdrawals() != 0) {
+      incarnation.update(Incarnation.Builder::clearWithdrawalsOwedFrom);
+    } else if (standing != Standing.INTACT
+        && atStart.sequence() > 0
+        && !incarnation.get().hasWithdrawalsOwedFrom()) {
+      incarnation.update(next -> next.setWithdrawalsOwedFrom(numberAtStart));
+    }
     if (standing == Standing.INTACT) {
       accepted = true;
       checkedAlone = false;
-      done.accept(true);
+      done.accept(Acceptance.ACCEPTED);
       return;
     }
     long next = incarnation.number() + 1;
@@ -311,14 +380,26 @@ public final class Recovery {
         next,
         saved -> {
           if (!saved) {
-            done.accept(false);
+            done.accept(Acceptance.UNSAVED);
+            return;
+          }
+          if (hasLostWithdrawals() && incarnation.get().hasWithdrawalsOwedFrom()) {
+            // They were heard of during the save, and the save of that news follows it.
+            done.accept(Acceptance.WITHDRAWALS_LOST);
             return;
           }
           accepted = true;
           become(Math.max(next, incarnation.number() + 1), false);
           endCheck();
-          whenNoted(() -> done.accept(true));
+          whenNoted(() -> done.accept(Acceptance.ACCEPTED));
         });
+  }
+
+  /**
+   * Whether an acceptance would bring back withdrawn rows that the operator has not allowed for.
+   */
+  public boolean refuses(Waiver waiver) {
+    return waiver == Waiver.NO_WITHDRAWALS && hasLostWithdrawals();
   }
 
   /**
@@ -348,6 +429,7 @@ public final class Recovery {
             "{} or its witnesses have lost their disks, and no member remembers how far its logs had"
                 + " got. It is left out of answers until its operator accepts a possible loss.",
             overlay.self());
+        incarnation.dateLoss();
         become(incarnation.number() + 1, true);
       }
       endCheck();
@@ -426,7 +508,7 @@ public final class Recovery {
       witness.rosterHasCaughtUp();
       anchor.lay(
           incarnation.get().getAnchor(),
-          stamp -> incarnation.update(next -> next.setAnchor(stamp)));
+          stamp -> incarnation.update(next -> next.setAnchor(stamp).setTimesCopied(timesCopied)));
     } else {
       loop.schedule(RETRY_MILLIS, this::layAnchorOnceCaughtUp);
     }
@@ -451,15 +533,18 @@ public final class Recovery {
   private void endInquiry() {
     inquiry.awaitLatecomers();
     incarnation.inquiryEnded();
+    if (rosterCaughtUp.getAsBoolean() && inquiry.silent().isEmpty()) {
+      incarnation.update(Incarnation.Builder::clearWithdrawalsOwedFrom);
+    }
   }
 
-  private void noted(NoteReply reply) {
+  private void noted(String site, NoteReply reply) {
     if (!reply.getUnsaved()) {
       incarnation.update(next -> next.setWitnessed(true).clearUnheardRise());
       // The last witness may have replied just before it departed.
       rosterChanged();
     }
-    compare(reply);
+    compare(site, reply);
   }
 
   /** Call it on the loop after each change of the roster. */
@@ -476,7 +561,10 @@ public final class Recovery {
     }
   }
 
-  private void compare(NoteReply reply) {
+  private void compare(String site, NoteReply reply) {
+    if (heard.add(site)) {
+      inherited.addAll(List.of(reply.getEarlier(), reply.getProvisional()));
+    }
     witnessHadNote |= !reply.getForgetful() && reply.hasEarlier() && isCurrent(reply.getEarlier());
     if (reply.hasProvisional()) {
       compare(reply.getProvisional(), !anchor.wasMissing());
@@ -499,18 +587,22 @@ public final class Recovery {
    *     before that has marks and provisional notes, but may never have had a notebook
    */
   private void compare(Note note, boolean hasEndedACheck) {
-    lookForLostWithdrawals(note);
-    if (note.getRun() == run || incarnation.isAllowedFor(note) || !incarnation.isCredible(note)) {
+    Mark noted = new Mark(note.getSequence(), note.getChain());
+    boolean isOfThisRun = note.getRun() == run;
+    if (isOfThisRun && ownMarks.contains(noted) && note.getEdition() <= edition.number()) {
       return;
     }
-    foundNote = true;
-    if ((note.getGeneration() == incarnation.generation() && edition.isBehind(note))
-        || (hasEndedACheck && witness.beganWithoutNotebook())) {
+    lookForLostWithdrawals(note);
+    if (incarnation.isAllowedFor(note) || !incarnation.isCredible(note)) {
+      return;
+    }
+    foundNote |= !isOfThisRun;
+    if ((note.getGeneration() == incarnation.generation() && edition.isBehind(note, isOfThisRun))
+        || (!isOfThisRun && hasEndedACheck && witness.beganWithoutNotebook())) {
       diskWentBack();
     }
-    Mark noted = new Mark(note.getSequence(), note.getChain());
     // A second peer with this site's key may note batches that this run has stored since its start.
-    if (note.getRecovering() || noted.sequence() > history.newest().sequence()) {
+    if ((note.getRecovering() && !isOfThisRun) || noted.sequence() > history.newest().sequence()) {
       judge(note, true);
     } else if (noted.sequence() == atStart.sequence()) {
       judge(note, !noted.equals(atStart));
@@ -547,7 +639,9 @@ public final class Recovery {
       return;
     }
     if (lost) {
-      if (!accepted && !incarnation.get().getRecovering()) {
+      boolean isAccepted =
+          accepted && inherited.contains(note) && !incarnation.get().getRecovering();
+      if (!isAccepted && !incarnation.get().getRecovering()) {
         LOG.warn(
             "{} had reached batch {}, and its disk no longer holds that history. It is left out of"
                 + " answers until the disk is restored or the loss is accepted.",
@@ -555,7 +649,7 @@ public final class Recovery {
             note.getSequence());
         diskWentBack();
       }
-      incarnation.riseAbove(note, !accepted);
+      incarnation.riseAbove(note, !isAccepted);
       lookForLostWithdrawals(note);
       updateStanding();
     } else {
@@ -565,10 +659,16 @@ public final class Recovery {
 
   private void lookForLostWithdrawals(Note note) {
     long digest = note.getWithdrawals();
-    if (incarnation.get().getRecovering()
-        && incarnation.get().getLostWithdrawals() == 0
+    Incarnation own = incarnation.get();
+    boolean isOwed =
+        own.hasWithdrawalsOwedFrom() && note.getIncarnation() >= own.getWithdrawalsOwedFrom();
+    if ((own.getRecovering() || isOwed)
+        && own.getLostWithdrawals() == 0
         && !history.hasWithdrawals(digest)
         && incarnation.isCredible(note)) {
+      if (!own.getRecovering()) {
+        become(incarnation.number() + 1, true);
+      }
       incarnation.update(
           next -> next.setLostWithdrawals(digest).setHasWithdrawnRows(atStart.sequence() > 0));
     }
@@ -589,6 +689,7 @@ public final class Recovery {
   }
 
   private void updateStanding() {
+    lostUntilMillis = incarnation.get().getLostUntilMillis();
     Standing withoutLoss = announcer != null ? Standing.INTACT : Standing.CHECKING;
     standing = incarnation.get().getRecovering() ? Standing.RECOVERING : withoutLoss;
     rosterChanged();
@@ -596,6 +697,9 @@ public final class Recovery {
 
   private Note.Builder present() {
     Mark newest = history.newest();
+    if (!ownMarks.contains(newest)) {
+      ownMarks.add(newest);
+    }
     // A later restore must still hear of a lost withdrawal, when this note has replaced the last.
     long lost = incarnation.get().getLostWithdrawals();
     return Note.newBuilder()

@@ -7,8 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.overlay.Calls;
@@ -27,7 +27,7 @@ final class WitnessInquiry {
 
   private final Overlay overlay;
   private final Predicate<Note> isCredible;
-  private final Consumer<NoteReply> replies;
+  private final BiConsumer<String, NoteReply> replies;
   private final BooleanSupplier wentBack;
   private final Map<String, Cancellable> asked = new LinkedHashMap<>();
   private final Set<String> heard = new HashSet<>();
@@ -53,7 +53,7 @@ final class WitnessInquiry {
   WitnessInquiry(
       Overlay overlay,
       Predicate<Note> isCredible,
-      Consumer<NoteReply> replies,
+      BiConsumer<String, NoteReply> replies,
       BooleanSupplier wentBack) {
     this.overlay = overlay;
     this.isCredible = isCredible;
@@ -194,7 +194,7 @@ final class WitnessInquiry {
       newest = note;
     }
     weighHearsay(site, reply);
-    replies.accept(reply);
+    replies.accept(site, reply);
   }
 
   /**

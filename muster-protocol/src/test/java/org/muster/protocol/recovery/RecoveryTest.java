@@ -1451,6 +1451,78 @@ class RecoveryTest {
     assertThat(whenItAnswers).isEqualTo(RECOVERING);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5})
+  void aRunningPeerThatIsSetBackWithItsMemoryIsNotCounted(int batchesSince) {
+    Site site = startPact();
+    for (int batch = 0; batch < 100; batch++) {
+      site.ingest();
+    }
+    site.hasForgottenItsNoteOf(
+        new Mark(102, ByteString.copyFromUtf8("a batch after the snapshot")));
+    for (int batch = 0; batch < batchesSince; batch++) {
+      site.batches.add(++contents);
+    }
+    site.recovery.madeConnection();
+
+    Standing whenItAnswers =
+        world.await(
+            5_000, done -> site.recovery.whenNoted(100, () -> done.accept(site.standing())));
+    assertThat(whenItAnswers).isEqualTo(RECOVERING);
+    assertThat(site.accept()).isTrue();
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void anAcceptanceDoesNotCoverABatchThatATwinTakesLater() {
+    Site site = startPact();
+    site.ingest();
+    assertThat(site.accept()).isTrue();
+    site.hasTwinWith(new Mark(2, ByteString.copyFromUtf8("a batch that this peer lacks")));
+    site.recovery.wasDisplaced();
+    world.runFor(2_000);
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcceptanceBehindACutDoesNotCoverALostErasure(boolean restarts) {
+    roster = SeededPact.of(4).roster();
+    Site site = startPact();
+    site.ingest();
+    Backup old = site.backUp();
+    site.withdrawals = 1;
+    site.ingest();
+    site.restoreOnANewMachine(old);
+    site.withdrawals = 0;
+    Cancellable cut = world.network().partition(List.of(site.name));
+    assertThat(site.restart()).isEqualTo(CHECKING);
+    assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.ACCEPTED);
+    if (restarts) {
+      site.restart();
+    }
+    world.runFor(2 * Announcer.REPEAT_EVERY_MILLIS);
+    cut.cancel();
+    world.runFor(30_000);
+
+    assertThat(site.standing()).isEqualTo(RECOVERING);
+    assertThat(site.accept(Waiver.NO_WITHDRAWALS)).isEqualTo(Acceptance.WITHDRAWALS_LOST);
+    assertThat(site.accept(Waiver.ANY_WITHDRAWALS)).isEqualTo(Acceptance.ACCEPTED);
+    assertThat(site.restart()).isEqualTo(INTACT);
+  }
+
+  @Test
+  void aRestoredCopyRemembersThatItIsOne() {
+    Site site = startPact();
+    site.restart();
+    assertThat(site.recovery.timesCopied()).isZero();
+    site.restoreOnANewMachine(site.backUp());
+    for (int start = 0; start < 2; start++) {
+      site.restart();
+      assertThat(site.recovery.timesCopied()).isOne();
+    }
+  }
+
   @Test
   void aMarkThatCouldNotBeWrittenIsWrittenLater() {
     roster = SeededPact.of(1).roster();
@@ -1738,6 +1810,7 @@ class RecoveryTest {
     boolean missesItsRoster;
     boolean knowsOfItsRestore;
     int copies;
+    long withdrawals;
 
     Site(String name) {
       this.name = name;
@@ -1768,7 +1841,21 @@ class RecoveryTest {
     }
 
     boolean accept() {
-      return world.await(5_000, recovery::accept);
+      return accept(Waiver.KNOWN_WITHDRAWALS) == Acceptance.ACCEPTED;
+    }
+
+    Acceptance accept(Waiver waiver) {
+      return world.await(5_000, done -> recovery.accept(waiver, done));
+    }
+
+    @Override
+    public long withdrawalsDigest() {
+      return withdrawals;
+    }
+
+    @Override
+    public boolean hasWithdrawals(long digest) {
+      return digest <= withdrawals;
     }
 
     /** Comes back as a witness that tells every site that it had once got much further. */
@@ -1792,11 +1879,34 @@ class RecoveryTest {
               .setRevision(1_000)
               .setSequence(newest.sequence())
               .setChain(newest.chain());
+      tellWitnesses(note);
+    }
+
+    private void tellWitnesses(Note.Builder note) {
       NoteRequest request =
           NoteRequest.newBuilder().setNote(Notes.sign(overlay, note.build())).build();
       witnesses()
           .forEach(each -> overlay.calls().call(each.name, Witness.NOTE, request, 0, _ -> {}));
       world.runFor(500);
+    }
+
+    /** Gives the witnesses a note of this very run, of which its memory has no trace. */
+    void hasForgottenItsNoteOf(Mark lost) {
+      String witness = witnesses().getFirst().name;
+      NoteReply held =
+          world.await(
+              5_000,
+              done ->
+                  overlay
+                      .calls()
+                      .call(
+                          witness,
+                          Witness.NOTE,
+                          NoteRequest.getDefaultInstance(),
+                          0,
+                          done::accept));
+      tellWitnesses(
+          held.getEarlier().toBuilder().setSequence(lost.sequence()).setChain(lost.chain()));
     }
 
     List<Site> witnesses() {

@@ -7,6 +7,7 @@ import org.muster.core.identity.Notary;
 import org.muster.core.roster.Directory;
 import org.muster.core.roster.InvalidRecordException;
 import org.muster.core.roster.Member;
+import org.muster.core.roster.Records;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
 import org.muster.core.roster.Stewards;
@@ -62,6 +63,22 @@ public record Credentials(Notary notary, Directory directory) {
         .flatMap(_ -> roster().recordsOf(hello.getSite()))
         .map(SiteRecords::toByteString)
         .orElse(ByteString.EMPTY);
+  }
+
+  /**
+   * A member's records, if its operator has signed a move that the sender of this hello lacks. They
+   * are how a machine that was left behind finds out.
+   */
+  Optional<ByteString> laterMove(Hello hello) throws InvalidProtocolBufferException {
+    long shown = Records.placementIn(SiteRecords.parseFrom(hello.getRecords()));
+    if (roster().placementOf(hello.getSite()) > shown) {
+      // The sender may hold a later admission, which voids that move.
+      directory.introduced(hello.getRecords());
+    }
+    return roster()
+        .recordsOf(hello.getSite())
+        .filter(known -> Records.placementIn(known) > shown)
+        .map(SiteRecords::toByteString);
   }
 
   /**

@@ -140,7 +140,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     Optional<Member> member =
         credentials.identify(hello, certificate, dialled != null && dialled.site() == null);
     if (member.isPresent()) {
-      return member;
+      Optional<ByteString> move = credentials.laterMove(hello);
+      return move.isEmpty() ? member : refuse(channel, site + " has moved", move.get());
     }
     if (credentials.roster().hasDeparted(site)) {
       ByteString records = credentials.recordsForDeparted(hello, certificate);

@@ -43,9 +43,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Listener listener;
   private @Nullable Receiver receiver;
   private Supplier<List<String>> neighbours = List::of;
-  private Supplier<Claim.Logs> logs = () -> Claim.Logs.LOGS_UNCHECKED;
+  private Supplier<Claim.Builder> disk = Claim::newBuilder;
   private Consumer<String> yielded = _ -> {};
   private Runnable displaced = () -> {};
+  private Runnable connected = () -> {};
   private boolean isLeaving;
   private boolean closed;
   private boolean reviewIsDue;
@@ -58,11 +59,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.credentials = credentials;
     this.settings = settings;
     names = new HostNames(loop, InetAddress::getByName);
-    run =
-        new Run(
-            loop,
-            credentials,
-            () -> Claim.newBuilder().setNeighbours(linkedNeighbours()).setLogs(logs.get()));
+    run = new Run(loop, credentials, () -> disk.get().setNeighbours(linkedNeighbours()));
     handshaker = new Handshaker(loop, tls, credentials, run.number(), settings.handshakeMillis());
     uplink = new Uplink(loop, settings.uplinkMegabits(), HeapAccounts.OF_THIS_PROCESS);
     listener = new Listener(loop, handshaker, settings, this::accept);
@@ -91,11 +88,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
    * it loses one.
    *
    * @param neighbours the members whose links count in it
+   * @param disk gives what a claim says of this peer's disk
    * @param yielded is then given the member that reached both
    */
   public void yieldToTwin(
-      Supplier<List<String>> neighbours, Supplier<Claim.Logs> logs, Consumer<String> yielded) {
-    this.logs = logs;
+      Supplier<List<String>> neighbours, Supplier<Claim.Builder> disk, Consumer<String> yielded) {
+    this.disk = disk;
     this.neighbours = neighbours;
     this.yielded = yielded;
   }
@@ -103,6 +101,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Has the task run when a member says that a twin had this peer's place for a while. */
   public void afterDisplacement(Runnable task) {
     displaced = task;
+  }
+
+  /** Has the task run for each new connection, before any frame of it is delivered. */
+  public void afterConnecting(Runnable task) {
+    connected = task;
   }
 
   /**
@@ -331,6 +334,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     @Override
     public void taken(Connection connection) {
+      loop.run(connected);
       if (linkedRuns.add(connection.authenticated().member().site(), connection.run())) {
         connection.say(Contest.newBuilder().setWasDisplaced(true).build());
       }

@@ -15,8 +15,9 @@ import org.slf4j.LoggerFactory;
 /**
  * This start of a site's peer, and its side of a contest with a twin, which is another process with
  * the same key. A member that reaches both summons them ({@link Fence}), and each signs the other's
- * challenge. One that knows that it lacks logs yields to one that has them all. Otherwise the one
- * that fewer neighbours keep to yields, or else the younger.
+ * challenge. One that knows that it lacks logs yields to one that has them all. Otherwise a copy
+ * yields to its original, or else the one that fewer neighbours keep to, or else the younger. A
+ * machine that lacks the site's latest move gets no link, and so enters no contest.
  *
  * <p>The member only carries the messages. It cannot make a claim, use one twice, or choose the
  * winner.
@@ -114,6 +115,11 @@ final class Run {
     if (EnumSet.of(one.getLogs(), other.getLogs())
         .equals(EnumSet.of(Claim.Logs.LOGS_WHOLE, Claim.Logs.LOGS_LACKING))) {
       return one.getLogs() == Claim.Logs.LOGS_WHOLE;
+    }
+    if (one.hasTimesCopied()
+        && other.hasTimesCopied()
+        && one.getTimesCopied() != other.getTimesCopied()) {
+      return one.getTimesCopied() < other.getTimesCopied();
     }
     return STRENGTH.compare(one, other) > 0;
   }

@@ -25,6 +25,7 @@ class FenceTest {
   private final Loopback network = new Loopback(4);
   private final BlockingQueue<Endpoint> yielded = new LinkedBlockingQueue<>();
   private final Map<Endpoint, Claim.Logs> logs = new ConcurrentHashMap<>();
+  private final Map<Endpoint, Integer> timesCopied = new ConcurrentHashMap<>();
   private int spareAddress = 10;
 
   @AfterEach
@@ -91,6 +92,22 @@ class FenceTest {
     link(real, member);
 
     assertThat(next(yielded)).isSameAs(copy);
+    assertThat(yielded).isEmpty();
+  }
+
+  @Test
+  void aRestoredCopyThatHasEveryLinkYieldsToItsOriginal() throws Exception {
+    Endpoint member = network.start(1);
+    Endpoint copy = startRun();
+    logs.put(copy, Claim.Logs.LOGS_WHOLE);
+    timesCopied.put(copy, 1);
+    link(copy, member);
+    Endpoint real = startRun();
+
+    real.send(member.site(), frame(1, 10), 0);
+
+    assertThat(next(yielded)).isSameAs(copy);
+    assertThat(member.receive().number()).isEqualTo(1);
     assertThat(yielded).isEmpty();
   }
 
@@ -252,7 +269,10 @@ class FenceTest {
         () ->
             run.transport.yieldToTwin(
                 () -> neighbours,
-                () -> logs.getOrDefault(run, Claim.Logs.LOGS_UNCHECKED),
+                () ->
+                    Claim.newBuilder()
+                        .setLogs(logs.getOrDefault(run, Claim.Logs.LOGS_UNCHECKED))
+                        .setTimesCopied(timesCopied.getOrDefault(run, 0)),
                 _ -> yielded.add(run)));
     return run;
   }

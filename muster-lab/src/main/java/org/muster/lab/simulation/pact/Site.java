@@ -26,6 +26,7 @@ import org.muster.protocol.Readiness;
 import org.muster.protocol.answers.AnswerLimits;
 import org.muster.protocol.membership.StoredRoster;
 import org.muster.protocol.recovery.Standing;
+import org.muster.protocol.recovery.Waiver;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.SimulatedDisk;
@@ -177,7 +178,7 @@ public final class Site {
   /** Does what an operator does with {@code muster site accept-loss}. */
   public void acceptLoss() {
     pact.tell("the operator of " + name() + " accepts a loss");
-    stack().acceptLoss(_ -> {});
+    stack().acceptLoss(Waiver.KNOWN_WITHDRAWALS, _ -> {});
   }
 
   public SortedMap<String, Long> counters() {
