@@ -15,4 +15,9 @@ public interface Notary {
 
   /** Returns whether the signature is valid. A malformed key or signature gives false. */
   boolean verify(ByteString publicKey, String purpose, ByteString content, ByteString signature);
+
+  /** Makes a new key for encryption. Others can trust it once this site has signed it. */
+  default Envelopes newEnvelopes() {
+    return new X25519Envelopes();
+  }
 }

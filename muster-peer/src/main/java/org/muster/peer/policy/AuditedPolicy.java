@@ -1,4 +1,5 @@
 package org.muster.peer.policy;
+import java.util.List;
 
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -28,7 +29,9 @@ public record AuditedPolicy(
     return new PolicyCheck(this, query, admitted, declined);
   }
 
-  /** Sites release their rows on the understanding that the asker gets only the plan's result. */
+  @Override public void forwarding(Query query, List<String> recipients, Consumer<Boolean> done) { ledger.recordForwarding(query, recipients, done); }
+
+/** Sites release their rows on the understanding that the asker gets only the plan's result. */
   @Override
   public <T> Computed<T> redacted(Computed<T> computed) {
     Policy policy = ledger.policy();

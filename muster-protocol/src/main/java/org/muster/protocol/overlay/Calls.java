@@ -1,4 +1,5 @@
 package org.muster.protocol.overlay;
+import org.muster.core.identity.Notary;
 
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
@@ -47,12 +48,12 @@ public final class Calls {
       String self,
       Loop loop,
       Transport transport,
-      OriginProofs proofs,
+      OriginProofs proofs, Notary notary,
       Supplier<List<String>> neighbours,
       Relays relays) {
     this.loop = loop;
 
-    this.links = new Links(self, loop, transport, proofs, new Inbound(), neighbours, relays);
+    this.links = new Links(self, loop, transport, proofs, notary, new Inbound(), neighbours, relays);
     this.incoming = new IncomingCalls(loop, links);
   }
 
@@ -73,8 +74,7 @@ public final class Calls {
   }
 
   /**
-   * The same, through none but these relays. While only another leads to the site, it counts as
-   * silent.
+   * The same, but if the site cannot decrypt, then through none but these relays. While only another leads to such a site, it counts as silent. A relay that is refused is asked about again at each renewal.
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site,
@@ -92,7 +92,7 @@ public final class Calls {
     return open(site, procedure, request, order, _ -> true, listener);
   }
 
-  /** The same, through none but these relays. */
+  /** The same, with the relays that may read it, as for a call. */
   public <Q extends MessageLite, R extends MessageLite> Session<Q> open(
       String site,
       Procedure<Q, R> procedure,
@@ -111,12 +111,17 @@ public final class Calls {
     }
   }
 
-  /** The peer through which frames for the site now pass, and which could read them. */
+  /** The peer through which frames for the site now pass. */
   public Optional<String> relayTo(String site) {
     return Optional.ofNullable(links.detector().routeTo(site).relay());
   }
 
-  /** Renews calls less often for a while, since their replies are known to be slow in coming. */
+  /** The same, if that peer could read them. */
+public Optional<String> readerOnWayTo(String site) {
+ return links.secrecy().readerOn(links.detector().routeTo(site));
+}
+
+/** Renews calls less often for a while, since their replies are known to be slow in coming. */
   public void relaxFor(long millis) {
     links.detector().tempo().noteBusyFor(millis);
   }
@@ -161,7 +166,7 @@ public final class Calls {
         case PROBE -> incoming.probed(route, frame.getProbe());
         case REPLY -> withCallsTo(site, calls -> calls.replied(frame.getReply()));
         case PROBE_REPLY -> withCallsTo(site, calls -> calls.repair(frame.getProbeReply()));
-        case DOUBT, HEALED, STARVED, TO_RELAY, FROM_RELAY, KIND_NOT_SET -> {}
+        case DOUBT, HEALED, STARVED, TO_RELAY, FROM_RELAY, ENCRYPTED, KIND_NOT_SET -> {}
       }
     }
 

@@ -300,10 +300,13 @@ public final class FailureDetector {
    * healed.
    */
   public void lookAfresh(String site) {
-    Contact contact = want(site);
-    if (!contact.state.isSuspected()) {
-      check(site, -1);
-    } else if (loop.now() - contact.lookedAt >= FRESH_LOOK_MILLIS) {
+    if (want(site).state.isSuspected()) { dialAfresh(site); } else { check(site, -1); }
+}
+
+/** Tries for a new link, unless that has just been done. */
+void dialAfresh(String site) {
+Contact contact = want(site);
+if (loop.now() - contact.lookedAt >= FRESH_LOOK_MILLIS) {
       contact.lookedAt = loop.now();
       redial(contact);
     }

@@ -154,7 +154,7 @@ final class IncomingCalls {
 
     @Override
     public Optional<String> relay() {
-      return Optional.ofNullable(route.relay());
+      return links.secrecy().readerOn(route);
     }
 
     @Override

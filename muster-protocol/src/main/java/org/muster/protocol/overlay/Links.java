@@ -1,4 +1,5 @@
 package org.muster.protocol.overlay;
+import org.muster.core.identity.Notary;
 
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -26,6 +27,7 @@ public final class Links {
   private final Transport transport;
   private final Listener listener;
   private final Inbound inbound = new Inbound();
+  private final RelaySecrecy secrecy;
   private final Router router;
   private final FailureDetector detector;
   private final Starvation starvation;
@@ -37,7 +39,7 @@ public final class Links {
       String self,
       Loop loop,
       Transport transport,
-      OriginProofs proofs,
+      OriginProofs proofs, Notary notary,
       Listener listener,
       Supplier<List<String>> neighbours,
       Relays relays) {
@@ -45,7 +47,8 @@ public final class Links {
 
     this.transport = transport;
     this.listener = listener;
-    this.router = new Router(self, loop, transport, inbound, proofs);
+    this.secrecy = new RelaySecrecy(notary, site -> loop.execute(() -> introduced(site)));
+this.router = new Router(self, loop, transport, inbound, proofs, secrecy);
     this.detector =
         new FailureDetector(
             self,
@@ -106,7 +109,13 @@ public final class Links {
     send(site, Frame.newBuilder().setStarved(true).build(), Transport.URGENT);
   }
 
-  FailureDetector detector() {
+  private void introduced(String site) {
+ if (!detector.suspects(site)) { listener.reconnected(site); }
+}
+
+RelaySecrecy secrecy() { return secrecy; }
+
+FailureDetector detector() {
     return detector;
   }
 

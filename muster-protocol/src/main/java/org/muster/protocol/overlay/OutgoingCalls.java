@@ -100,10 +100,7 @@ final class OutgoingCalls {
 
   void reconnected() {
     for (Call<?, ?> call : List.copyOf(calls.values())) {
-      if (call.hasForbiddenRoute()) {
-        call.setSilent(true);
-        continue;
-      }
+      if (call.hasForbiddenRoute()) { call.seekAnotherWay(); continue; }
       call.setSilent(false);
       if (call.isOpen() && (call.stage == Stage.HELD_BACK || call.isQueuedOnOldRoute())) {
         call.send();
@@ -144,9 +141,8 @@ final class OutgoingCalls {
       gap = Math.min(gap, call.gapMillis(usualMillis));
       if (call.hasForbiddenRoute()) {
         // The callee would send its reply back by the way that a renewal came.
-        loop.execute(call::reviewSilence);
-        continue;
-      }
+        loop.execute(call::seekAnotherWay); continue; }
+if (probing && (call.stage == Stage.HELD_BACK || call.silent)) { loop.execute(call::resume); }
       // A probe would overtake a request that is still queued, and find it unknown.
       call.probed |= probing && call.stage == Stage.SENT;
       if (probing && (call.stage == Stage.SENT || call.hasOpenedSession())) {
@@ -170,7 +166,7 @@ final class OutgoingCalls {
 
   /** Where the newest version of a call's request is. */
   private enum Stage {
-    /** Not sent, because the callee is suspected. */
+    /** Not sent, because the callee is suspected, or the route is forbidden. */
     HELD_BACK,
     QUEUED,
     SENT
@@ -192,7 +188,11 @@ final class OutgoingCalls {
     int sendings;
     int newestReport;
     long sentAt;
-    boolean probed;
+
+/** When a forbidden route begins to count as silence. */
+long patientUntil = Long.MAX_VALUE;
+
+boolean probed;
     boolean silent;
 
     Call(
@@ -302,14 +302,35 @@ final class OutgoingCalls {
       return false;
     }
 
-    boolean hasForbiddenRoute() {
-      String relay = detector.routeTo(site).relay();
-      return relay != null && !mayRelay.test(relay);
-    }
+boolean hasForbiddenRoute() {
+ Route now = detector.routeTo(site);
+ return links.secrecy().awaitsIntroduction(now) || links.secrecy().readerOn(now).filter(mayRelay.negate()).isPresent();
+}
 
-    void reviewSilence() {
-      setSilent(isOpen() && (detector.suspects(site) || hasForbiddenRoute()));
-    }
+/**
+ * A probe brings the callee's key, and has an outbound-only callee dial this peer. A dial finds that a cut has healed. They are given time before the callee counts as silent.
+ */
+void seekAnotherWay() {
+ if (!isOpen() || !hasForbiddenRoute()) { return; }
+ if (links.secrecy().awaitsIntroduction(detector.routeTo(site))) {
+   detector.check(site, -1);
+ } else if (patientUntil == Long.MAX_VALUE) {
+   patientUntil = loop.now() + FailureDetector.FRESH_LOOK_MILLIS;
+   detector.dialAfresh(site);
+   loop.schedule(FailureDetector.FRESH_LOOK_MILLIS, this::reviewSilence);
+ }
+ reviewSilence();
+}
+
+/** Goes on if the relay has been allowed meanwhile. */
+void resume() {
+ reviewSilence();
+ if (isOpen() && stage == Stage.HELD_BACK && !detector.suspects(site)) { send(); }
+}
+
+void reviewSilence() {
+ setSilent(isOpen() && (detector.suspects(site) || (loop.now() >= patientUntil && hasForbiddenRoute())));
+}
 
     private void holdBack() {
       queued.cancel();
@@ -320,8 +341,7 @@ final class OutgoingCalls {
 
     void send() {
       if (hasForbiddenRoute()) {
-        holdBack();
-        loop.execute(this::reviewSilence);
+        holdBack(); loop.execute(this::seekAnotherWay);
         return;
       }
       queued.cancel();

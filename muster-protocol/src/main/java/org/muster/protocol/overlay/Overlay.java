@@ -55,8 +55,7 @@ public final class Overlay {
             transport,
             new OriginProofs(
                 self, notary, roster, transport.run().orElseGet(loop.random()::nextLong)),
-            this::neighbours,
-            relays);
+            notary, this::neighbours, relays);
     this.firstDials = new FirstDials(loop, calls.links().detector());
   }
 

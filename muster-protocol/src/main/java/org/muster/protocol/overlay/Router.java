@@ -35,6 +35,7 @@ final class Router {
   private final Transport transport;
   private final Transport.Receiver loopback;
   private final OriginProofs proofs;
+  private final RelaySecrecy secrecy;
 
   /** One origin may have the chunks of two blocks in flight. */
   private final Backlog largeFrames = new Backlog(17 << 20, 48 << 20);
@@ -47,7 +48,8 @@ final class Router {
       Loop loop,
       Transport transport,
       Transport.Receiver loopback,
-      OriginProofs proofs) {
+      OriginProofs proofs, RelaySecrecy secrecy) {
+ this.secrecy = secrecy;
     this.proofs = proofs;
     this.self = self;
     this.loop = loop;
@@ -66,7 +68,7 @@ final class Router {
     } else if (route.relay() == null) {
       return transport.send(route.site(), frame, order, left);
     } else {
-      ByteString bytes = Messages.serialize(frame);
+      ByteString bytes = secrecy.wrap(route.site(), frame);
       var relayed =
           Frame.Relayed.newBuilder()
               .setSite(route.site())
@@ -100,7 +102,7 @@ final class Router {
       return Optional.empty();
     }
     try {
-      return Optional.of(Messages.parse(Frame.parser(), relayed.getFrame()));
+      return Optional.of(secrecy.unwrap(relayed.getSite(), relayed.getFrame()));
     } catch (InvalidProtocolBufferException malformed) {
       LoggerFactory.getLogger(Router.class)
           .warn("A frame relayed from {} is malformed", relayed.getSite());

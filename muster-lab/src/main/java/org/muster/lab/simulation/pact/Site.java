@@ -1,4 +1,7 @@
 package org.muster.lab.simulation.pact;
+import org.muster.protocol.dataflow.engine.OpenPolicy;
+import org.muster.protocol.dataflow.engine.SitePolicy;
+import com.google.protobuf.ByteString;
 
 import static java.util.Objects.requireNonNull;
 
@@ -52,6 +55,9 @@ public final class Site {
   private Set<Misconduct> misconduct = Set.of();
   private boolean wasEverHostile;
   private long dismissedByEarlierProcesses;
+  private long starts;
+private SitePolicy policy = new OpenPolicy();
+private boolean encrypts = true;
   private Cancellable downtime;
   private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
@@ -273,7 +279,7 @@ public final class Site {
     model.padBatchesTo(pact.paddedBytes());
     ModelEngine engine = new ModelEngine(model, host.loop());
     Notary notary =
-        new SiteNotary(ModelNotary.of(directory.get(), name()), () -> pact.keys().key(name()));
+        new SiteNotary(ModelNotary.of(directory.get(), name()), () -> pact.keys().key(name()), new ModelEnvelopes(encrypts ? ModelEnvelopes.keyOf(name(), ++starts) : ByteString.EMPTY));
     try {
       var storage =
           new ProtocolStack.Storage(
@@ -287,7 +293,7 @@ public final class Site {
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;
-      var stack = new ProtocolStack(host.loop(), transport, directory, notary, engine, storage);
+      var stack = new ProtocolStack(host.loop(), transport, directory, notary, engine, policy, storage);
       process = new Running(directory, engine, stack, hostile);
       if (hostile != null) {
         hostile.takeOver(stack.overlay());
@@ -335,7 +341,13 @@ public final class Site {
     answerLimits = limits;
   }
 
-  SimulatedDisk answersDisk() {
+  /** Sets the policy, from the next start on. */
+void enforce(SitePolicy changed) { policy = changed; }
+
+/** From the next start on, it has no key for relayed frames, like a peer of release 0.2.0. */
+void stopEncrypting() { encrypts = false; }
+
+SimulatedDisk answersDisk() {
     return host.disk().folder("answers");
   }
 

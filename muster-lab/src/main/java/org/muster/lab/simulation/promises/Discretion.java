@@ -12,7 +12,7 @@ import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.testkit.world.Network;
 
 /**
- * Reads every frame, relayed or not, and checks that a question's text reaches only the sites that
+ * Reads every frame, relayed or not, as its receiver could, and checks that a question's text reaches only the sites that
  * it is for.
  */
 public final class Discretion implements Network.Observer {

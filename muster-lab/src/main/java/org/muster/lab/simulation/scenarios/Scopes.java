@@ -85,8 +85,7 @@ final class Scopes {
   }
 
   /**
-   * Neighbours offer a way round the cut, which the question must not take. Nor may it stay
-   * blocked.
+   * Neighbours offer a way round the cut, and must not be able to read the question.
    */
   private void askAcrossACut() {
     List<Site> dialable = sites.stream().filter(site -> !site.host().blocksInbound()).toList();
@@ -102,13 +101,7 @@ final class Scopes {
   private void demandAll(Site asker, Terms terms) {
     long framesBefore = frames;
     long start = trial.world.now();
-    // Two sites that cannot be dialled need a relay between them, which may not be addressed.
-    boolean mayLackRelay =
-        terms.getSites().getNamesList().stream()
-                .filter(name -> trial.pact.site(name).host().blocksInbound())
-                .count()
-            > 1;
-    Terms strict = terms.toBuilder().setMinCoverage(mayLackRelay ? 0 : 1).build();
+    Terms strict = terms.toBuilder().setMinCoverage(1).build();
     Reply reply =
         trial.world.await(
             2 * terms.getDeadlineMillis(),

@@ -1,4 +1,5 @@
 package org.muster.protocol.dataflow.aggregator;
+import org.muster.protocol.dataflow.wire.Timetable;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -21,13 +22,6 @@ import org.muster.protocol.dataflow.wire.Topology;
 
 /** One seal at its aggregator: the merged rows, and their partitions once there is a layout. */
 final class SealedRows {
-  /**
-   * The log has this long to take the receipts, or a fifth of the deadline if that is more. To the
-   * root, an aggregator whose disk hangs looks like one that waits for its sites, so it must
-   * resign.
-   */
-  private static final long LEAST_LOGGING_MILLIS = 1_500;
-
   private final Job job;
   private final String root;
   private final BlockStore store;
@@ -53,7 +47,7 @@ final class SealedRows {
     store.add(job.context().self(), seal.getId(), merged);
     job.context().attestations().keep(job.query(), receipts, this::receiptsKept);
     if (!hasReceipts) {
-      long limit = Math.max(LEAST_LOGGING_MILLIS, job.query().getTerms().getDeadlineMillis() / 5);
+      long limit = Timetable.longestLogging(job.query());
       job.own(job.context().loop().schedule(limit, () -> receiptsKept(hasReceipts)));
     }
   }

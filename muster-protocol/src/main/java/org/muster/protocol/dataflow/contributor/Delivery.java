@@ -1,4 +1,6 @@
 package org.muster.protocol.dataflow.contributor;
+import java.util.HashMap;
+import java.util.Map;
 
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +45,7 @@ final class Delivery implements Cancellable {
   private final long readyAt;
   private final boolean isGiant;
   private final Scope scope = new Scope();
+private final Map<String, Boolean> isReleasedByRelay = new HashMap<>();
 
   Delivery(
       Context context,
@@ -136,7 +139,18 @@ final class Delivery implements Cancellable {
     responder.reply(without.build());
   }
 
-  void whenCancelled(Cancellable action) {
+  /** Whether a copy for that relay has been paid for and logged. The first call sees to that. */
+boolean mayBeReadBy(String relay) {
+ if (isReleasedByRelay.putIfAbsent(relay, false) == null) {
+  permit.copyTo(relay, isAllowed -> {
+    isReleasedByRelay.put(relay, isAllowed);
+    if (!isAllowed) { context.loop().execute(this::decline); }
+  });
+ }
+ return isReleasedByRelay.getOrDefault(relay, false);
+}
+
+void whenCancelled(Cancellable action) {
     scope.add(action);
   }
 
@@ -154,10 +168,7 @@ final class Delivery implements Cancellable {
       return;
     }
     responder.onUpdate(_ -> {});
-    whenReleasedTo(() -> context.overlay().calls().relayTo(aggregator()), this::push);
-  }
-
-  private void push() {
+    
     long block = context.loop().random().nextLong();
     Destination to = Destination.newBuilder().setSite(aggregator()).setStore(store).build();
     scope.add(
@@ -167,17 +178,14 @@ final class Delivery implements Cancellable {
                 query,
                 Precedence.of(query) + (isGiant ? GIANTS_DELAY_MILLIS : 0),
                 aggregator(),
-                to,
-                block,
-                rows(),
+                to, this::mayBeReadBy, block, rows(),
                 1,
                 () -> replyWithBlock(block),
                 _ -> responder.reply(Contributor.absent(MissingSite.Reason.FAILED))));
   }
 
   /**
-   * Sends once the site's policy lets that peer, if there is one, read the rows. A relay can, and
-   * the way to the aggregator may change while the site logs the copy.
+   * Sends once the site's policy lets that peer, if there is one, read the rows. The way to the aggregator may change while the site logs the copy.
    */
   private void whenReleasedTo(Supplier<Optional<String>> reader, Runnable send) {
     Optional<String> peer = reader.get();

@@ -132,8 +132,7 @@ final class DeltaQueue {
     Delivery first = group.getFirst();
     Cancellable call =
         context
-            .dht()
-            .call(
+            .dht().readableBy(relay -> group.stream().allMatch(each -> each.mayBeReadBy(relay))).call(
                 first.aggregator(),
                 Procedures.DELTAS,
                 message,

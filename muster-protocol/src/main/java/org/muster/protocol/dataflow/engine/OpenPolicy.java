@@ -43,8 +43,9 @@ public record OpenPolicy(SitePolicy.Permit permit) implements SitePolicy {
     };
   }
 
-  @Override
-  public <T> Computed<T> redacted(Computed<T> computed) {
+  @Override public void forwarding(Query query, List<String> recipients, Consumer<Boolean> done) { done.accept(true); }
+
+@Override public <T> Computed<T> redacted(Computed<T> computed) {
     return computed;
   }
 }

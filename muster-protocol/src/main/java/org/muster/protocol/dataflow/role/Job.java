@@ -34,7 +34,8 @@ public final class Job implements Cancellable {
   private final Context context;
   private final Query query;
   private final Dht dht;
-  private final Runnable review;
+  private final Recipients recipients;
+private final Runnable review;
   private final Consumer<Ending> onFault;
   private final Scope scope = new Scope();
   private boolean reviewIsDue;
@@ -45,7 +46,8 @@ public final class Job implements Cancellable {
     this.context = context;
     this.query = query;
     this.dht = context.dht().confinedTo(query);
-    this.review = review;
+    this.recipients = new Recipients(this, context.self());
+this.review = review;
     this.onFault = onFault;
     scope.add(() -> alarm.cancel());
   }
@@ -119,7 +121,12 @@ public final class Job implements Cancellable {
     return !hasReached(Math.min(limit, context.overlay().detector().mayBeBusyUntil(site)));
   }
 
-  /** Has the engine do some work, gives {@code done} the result, and then reviews the role. */
+  /**
+ * Whether these peers may be sent rows, which they may once the audit log names them, and the asker never. This has them logged, and the role is reviewed when that is done.
+ */
+public boolean mayShowRowsTo(List<String> sites) { return recipients.admit(sites); }
+
+/** Has the engine do some work, gives {@code done} the result, and then reviews the role. */
   public <T> Cancellable compute(
       Function<Consumer<Computed<T>>, Cancellable> work, Consumer<T> done) {
     return own(

@@ -1,4 +1,5 @@
 package org.muster.protocol.dataflow.transfer;
+import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -42,8 +43,7 @@ final class Push implements Cancellable {
    */
   record Means(
       Loop loop, Dht dht, Spills spills, MemoryBudget firstChunks, MemoryBudget furtherChunks) {
-    Means confinedTo(Query query) {
-      return new Means(loop, dht.confinedTo(query), spills, firstChunks, furtherChunks);
+    Means confinedTo(Query query, Predicate<String> mayRead) { return new Means(loop, dht.confinedTo(query).readableBy(mayRead), spills, firstChunks, furtherChunks);
     }
   }
 

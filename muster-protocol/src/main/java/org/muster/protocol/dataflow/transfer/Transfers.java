@@ -1,4 +1,5 @@
 package org.muster.protocol.dataflow.transfer;
+import java.util.function.Predicate;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -130,6 +131,7 @@ public final class Transfers {
    * Pushes one block, and runs {@code delivered} when the consumer holds all of it.
    *
    * @param order its place in the queue for the link
+   * @param mayRead asked about any relay that could read a chunk, each time that one is to be sent
    * @param fellows how many blocks share the window with this one, itself included
    * @param failed told why, if the rows had been spilled and cannot be read back
    */
@@ -137,8 +139,7 @@ public final class Transfers {
       Query query,
       long order,
       String creator,
-      Destination to,
-      long block,
+      Destination to, Predicate<String> mayRead, long block,
       Bundle rows,
       int fellows,
       Runnable delivered,
@@ -152,7 +153,7 @@ public final class Transfers {
             .setCount(chunks.size())
             .build();
     Push push =
-        new Push(means.confinedTo(query), to.getSite(), header, chunks, order, delivered, failed);
+        new Push(means.confinedTo(query, mayRead), to.getSite(), header, chunks, order, delivered, failed);
     push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
     return push;
   }
