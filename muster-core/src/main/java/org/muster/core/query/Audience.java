@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 
-/** The members that a question addresses. No other is asked, given a role, or used as a relay. */
+/** The members that a question addresses. No other is asked, is given a role, or can read it. */
 public record Audience(
     ImmutableSet<String> names, ImmutableSet<String> kinds, ImmutableSet<String> regions) {
   public static final Audience ALL =
@@ -43,7 +43,10 @@ public record Audience(
     return names.isEmpty() && kinds.isEmpty() && regions.isEmpty();
   }
 
-  /** The same terms, for these members. */
+  /** Whether it picks by kind or region alone, and so may address members that a peer has yet to hear of. */
+public boolean isOpenEnded() { return names.isEmpty() && !isAll(); }
+
+/** The same terms, for these members. */
   public Terms address(Terms terms) {
     return isAll()
         ? terms

@@ -1,4 +1,5 @@
 package org.muster.protocol.membership;
+import org.muster.core.runtime.Cancellable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -237,7 +238,23 @@ public final class Membership implements RosterSync {
     gossip.learnFrom(site, done);
   }
 
-  /** Runs the task when the peer first becomes ready, or now if it has. */
+  @Override
+public Cancellable learnOfReadySites(Runnable done) {
+ Scope scope = new Scope();
+ readRosters(1, scope, done);
+ return scope;
+}
+
+private void readRosters(int attempt, Scope scope, Runnable done) {
+ rollCalls.hold(List.of(), caughtUp ? Quorum::isReachedForReading : Quorum::isReached, _ -> {}, reached -> {
+  if (scope.isCancelled()) { return; }
+  if (reached) { done.run(); } else {
+   scope.add(overlay.loop().schedule(retryGapMillis(attempt), () -> readRosters(attempt + 1, scope, done)));
+  }
+ });
+}
+
+/** Runs the task when the peer first becomes ready, or now if it has. */
   public void whenReady(Runnable task) {
     if (caughtUp) {
       task.run();

@@ -39,6 +39,7 @@ public final class ModelSite implements OwnBatches {
   private long computingUntil;
   private double meanSlowdown = 1;
   private boolean flooded;
+  private long scanDelayMillis;
   private boolean failing;
   private long delayMillis;
   private long slowUntil;
@@ -66,7 +67,11 @@ public final class ModelSite implements OwnBatches {
     delayEachJob(HANG_MILLIS);
   }
 
-  public void delayEachJob(long millis) {
+  public void delayEachScan(long millis) { scanDelayMillis = millis; }
+
+long scanDelayMillis() { return scanDelayMillis; }
+
+public void delayEachJob(long millis) {
     delayMillis = millis;
   }
 

@@ -63,7 +63,7 @@ public final class Pact {
     world.network().observe(lostNotes);
     RandomGenerator random = world.newRandom();
     for (int number = 0; number < profile.sites(); number++) {
-      Site site = add();
+      Site site = add(details(number).getKind());
       world.schedule(
           random.nextInt(startSpreadMillis),
           profile.enrolment().hasJoinedEarlier(number)
@@ -75,8 +75,9 @@ public final class Pact {
   }
 
   /** Starts a newcomer, which alone knows of its admission. */
-  public Site admit() {
-    Site site = add();
+  public Site admit() { return admit(details(sites.size()).getKind()); }
+
+Site admit(String kind) { Site site = add(kind);
     site.start();
     return site;
   }
@@ -194,14 +195,14 @@ public final class Pact {
     return keys;
   }
 
-  private Site add() {
+  private Site add(String kind) {
     int number = sites.size();
     String name = SeededPact.siteName(number);
     Enrolment enrolment = profile.enrolment();
     List<SiteRecords> admission =
         enrolment.isFounder(number)
             ? List.of()
-            : List.of(keys.admit(details(number), enrolment.generationOf(number)));
+            : List.of(keys.admit(details(number).toBuilder().setKind(kind).build(), enrolment.generationOf(number)));
     Site site =
         new Site(
             this,

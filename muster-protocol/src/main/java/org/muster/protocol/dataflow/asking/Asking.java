@@ -77,14 +77,16 @@ public final class Asking implements Cancellable {
   private static final String NOT_RECEIVED =
       "The answer was computed, but this peer could not take it in by the deadline. Allow more time, or ask for fewer rows.";
 
-  private static final String ROOT_FELL_SILENT =
+  private static final String NO_MAJORITY = "Too few members replied by the deadline to tell which sites are of these kinds or regions. Ask again, or name the sites.";
+
+private static final String ROOT_FELL_SILENT =
       "The peer that led the query did not reply by the deadline.";
 
   private final Context context;
   private final AnswerCheck answerCheck;
   private final Archive archive;
   private final IssueDates dates;
-  private final Roster roster;
+  
   private final Query query;
   private final SignedQuery signed;
   private final boolean isScout;
@@ -98,9 +100,13 @@ public final class Asking implements Cancellable {
    * This peer, in a pact that is large enough for the others to refuse to follow it. It leads its
    * own query only when it can reach nobody else, so that its refusal can say who is missing.
    */
-  private final @Nullable String lastResort;
+  private @Nullable String lastResort;
 
-  private final Put<RunRequest, Outcome> roots;
+/** The answer must name all of its members that are addressed. */
+private Roster roster;
+
+private Put<RunRequest, Outcome> roots;
+private boolean awaitsRoster;
   private final Set<Holder> takenOn = new HashSet<>();
   private final Set<Holder> backedUp = new HashSet<>();
 
@@ -143,11 +149,11 @@ public final class Asking implements Cancellable {
           freeRoom();
         };
     this.isScout = question.isScout();
-    this.roster = cells.roster();
+    
     this.startedAt = context.loop().now();
     this.deadline = startedAt + rootsMillis(remainingMillis);
     this.giveUpAt = startedAt + longestMillis(remainingMillis);
-    this.lastResort = context.appointments().mayLeadOwn(question.terms()) ? null : context.self();
+    
 
     Query unstamped =
         Query.newBuilder()
@@ -173,8 +179,14 @@ public final class Asking implements Cancellable {
             query,
             this::review,
             bug -> finish(Outcome.newBuilder().setFailure(bug.getFailure()).build()));
-    this.roots =
-        job.own(
+    adoptRoster();
+}
+
+private void adoptRoster() {
+roster = context.overlay().roster();
+lastResort = context.appointments().mayLeadOwn(query.getTerms()) ? null : context.self();
+Cells cells = new Cells(roster, query.getCellBits());
+roots = job.own(
             job.dht()
                 .put(
                     RoleKeys.root(query.getKey(), cells.bits(), cells.cellOf(context.self())),
@@ -219,7 +231,16 @@ public final class Asking implements Cancellable {
     job.own(context.loop().schedule(Math.max(0, giveUpAt - job.now()), this::giveUp));
     job.own(() -> progressCall.cancel());
     unled = job.own(context.admission().outsideTheQueue());
-    roots.review();
+awaitsRoster = Audience.of(query).isOpenEnded() && !isScout;
+if (awaitsRoster) {
+ // The sites that it covers may be few, and may all have missed a newcomer.
+ job.own(context.rosterSync().learnOfReadySites(() -> { adoptRoster(); findRoot(); }));
+} else { findRoot(); }
+}
+
+private void findRoot() {
+awaitsRoster = false;
+roots.review();
     job.reviewSoon();
   }
 
@@ -416,7 +437,9 @@ public final class Asking implements Cancellable {
             site.equals(context.self())
                 || detector.isReachable(site)
                 || !(isCutOff || detector.suspects(site));
-    finish(
+var unanswered = refusal(overlay.roster(), query.getTerms(), isReachable).toBuilder();
+if (awaitsRoster) { unanswered.setMessage(NO_MAJORITY); }
+finish(
         unconfirmed.values().stream()
             .findFirst()
             .or(() -> Optional.ofNullable(unlessReceived))
@@ -424,7 +447,7 @@ public final class Asking implements Cancellable {
             .orElseGet(
                 () ->
                     Outcome.newBuilder()
-                        .setRefusal(refusal(overlay.roster(), query.getTerms(), isReachable))
+                        .setRefusal(unanswered)
                         .build()));
   }
 

@@ -256,7 +256,7 @@ public final class Transfers {
 
   /**
    * Stores the group's blocks that an aggregator here still wants. The sender puts any others in
-   * its replies.
+   * its replies. An empty group passes through the engine too, and so shows that it works.
    */
   private void receivedGroup(DeltaGroup group, Responder<DeltaGroupReply> responder) {
     String sender = responder.caller();
@@ -267,7 +267,7 @@ public final class Transfers {
         wanted.add(part);
       }
     }
-    if (wanted.isEmpty()) {
+    if (wanted.isEmpty() && group.getSerializedSize() > 0) {
       responder.reply(DeltaGroupReply.getDefaultInstance());
       return;
     }
