@@ -1,4 +1,5 @@
 package org.muster.protocol.dataflow.transfer;
+import java.util.function.Predicate;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -130,6 +131,7 @@ public final class Transfers {
    * Pushes one block, and runs {@code delivered} when the consumer holds all of it.
    *
    * @param order its place in the queue for the link
+   * @param mayRead asked about any relay that could read a chunk, each time that one is to be sent
    * @param fellows how many blocks share the window with this one, itself included
    * @param failed told why, if the rows had been spilled and cannot be read back
    */
@@ -137,8 +139,7 @@ public final class Transfers {
       Query query,
       long order,
       String creator,
-      Destination to,
-      long block,
+      Destination to, Predicate<String> mayRead, long block,
       Bundle rows,
       int fellows,
       Runnable delivered,
@@ -152,7 +153,7 @@ public final class Transfers {
             .setCount(chunks.size())
             .build();
     Push push =
-        new Push(means.confinedTo(query), to.getSite(), header, chunks, order, delivered, failed);
+        new Push(means.confinedTo(query, mayRead), to.getSite(), header, chunks, order, delivered, failed);
     push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
     return push;
   }
@@ -255,7 +256,7 @@ public final class Transfers {
 
   /**
    * Stores the group's blocks that an aggregator here still wants. The sender puts any others in
-   * its replies.
+   * its replies. An empty group passes through the engine too, and so shows that it works.
    */
   private void receivedGroup(DeltaGroup group, Responder<DeltaGroupReply> responder) {
     String sender = responder.caller();
@@ -266,7 +267,7 @@ public final class Transfers {
         wanted.add(part);
       }
     }
-    if (wanted.isEmpty()) {
+    if (wanted.isEmpty() && group.getSerializedSize() > 0) {
       responder.reply(DeltaGroupReply.getDefaultInstance());
       return;
     }
