@@ -77,7 +77,8 @@ final class X25519Envelopes implements Envelopes {
       byte[] nonce = new byte[NONCE_BYTES];
       random.nextBytes(nonce);
       try {
-        return ByteString.copyFrom(nonce).concat(apply(Cipher.ENCRYPT_MODE, sending, nonce, message));
+        return ByteString.copyFrom(nonce)
+            .concat(apply(Cipher.ENCRYPT_MODE, sending, nonce, message));
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException("This JDK lacks AES-GCM", e);
       }
@@ -90,7 +91,8 @@ final class X25519Envelopes implements Envelopes {
       }
       byte[] nonce = encrypted.substring(0, NONCE_BYTES).toByteArray();
       try {
-        return Optional.of(apply(Cipher.DECRYPT_MODE, receiving, nonce, encrypted.substring(NONCE_BYTES)));
+        return Optional.of(
+            apply(Cipher.DECRYPT_MODE, receiving, nonce, encrypted.substring(NONCE_BYTES)));
       } catch (GeneralSecurityException forAnotherKey) {
         return Optional.empty();
       }

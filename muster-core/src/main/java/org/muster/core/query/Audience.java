@@ -43,10 +43,15 @@ public record Audience(
     return names.isEmpty() && kinds.isEmpty() && regions.isEmpty();
   }
 
-  /** Whether it picks by kind or region alone, and so may address members that a peer has yet to hear of. */
-public boolean isOpenEnded() { return names.isEmpty() && !isAll(); }
+  /**
+   * Whether it picks by kind or region alone, and so may address members that a peer has yet to
+   * hear of.
+   */
+  public boolean isOpenEnded() {
+    return names.isEmpty() && !isAll();
+  }
 
-/** The same terms, for these members. */
+  /** The same terms, for these members. */
   public Terms address(Terms terms) {
     return isAll()
         ? terms

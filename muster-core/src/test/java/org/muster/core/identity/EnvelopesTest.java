@@ -6,34 +6,39 @@ import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
 class EnvelopesTest {
- private static final ByteString TEXT = ByteString.copyFromUtf8("rows");
- private final Envelopes sender = new X25519Envelopes();
- private final Envelopes receiver = new X25519Envelopes();
- private final ByteString encrypted = channel(sender, receiver).encrypt(TEXT);
+  private static final ByteString TEXT = ByteString.copyFromUtf8("rows");
+  private final Envelopes sender = new X25519Envelopes();
+  private final Envelopes receiver = new X25519Envelopes();
+  private final ByteString encrypted = channel(sender, receiver).encrypt(TEXT);
 
- @Test void onlyTheOtherEndDecrypts() {
-  assertThat(channel(receiver, sender).decrypt(encrypted)).contains(TEXT);
-  assertThat(channel(sender, receiver).decrypt(encrypted)).isEmpty();
-  assertThat(channel(new X25519Envelopes(), sender).decrypt(encrypted)).isEmpty();
- }
-
- @Test void equalMessagesLookDifferent() {
-  assertThat(channel(sender, receiver).encrypt(TEXT)).isNotEqualTo(encrypted);
- }
-
- @Test void aCutMessageIsRejected() {
-  for (int length = 0; length < encrypted.size(); length++) {
-   assertThat(channel(receiver, sender).decrypt(encrypted.substring(0, length))).isEmpty();
+  @Test
+  void onlyTheOtherEndDecrypts() {
+    assertThat(channel(receiver, sender).decrypt(encrypted)).contains(TEXT);
+    assertThat(channel(sender, receiver).decrypt(encrypted)).isEmpty();
+    assertThat(channel(new X25519Envelopes(), sender).decrypt(encrypted)).isEmpty();
   }
- }
 
- @Test void anUnsoundKeyIsRejected() {
-  ByteString ofSmallOrder = sender.publicKey().substring(0, 12).concat(ByteString.copyFrom(new byte[32]));
-  assertThat(receiver.with(ofSmallOrder)).isEmpty();
-  assertThat(receiver.with(TEXT)).isEmpty();
- }
+  @Test
+  void equalMessagesLookDifferent() {
+    assertThat(channel(sender, receiver).encrypt(TEXT)).isNotEqualTo(encrypted);
+  }
 
- private static Envelopes.Channel channel(Envelopes own, Envelopes other) {
-  return own.with(other.publicKey()).orElseThrow();
- }
+  @Test
+  void aCutMessageIsRejected() {
+    for (int length = 0; length < encrypted.size(); length++) {
+      assertThat(channel(receiver, sender).decrypt(encrypted.substring(0, length))).isEmpty();
+    }
+  }
+
+  @Test
+  void anUnsoundKeyIsRejected() {
+    ByteString ofSmallOrder =
+        sender.publicKey().substring(0, 12).concat(ByteString.copyFrom(new byte[32]));
+    assertThat(receiver.with(ofSmallOrder)).isEmpty();
+    assertThat(receiver.with(TEXT)).isEmpty();
+  }
+
+  private static Envelopes.Channel channel(Envelopes own, Envelopes other) {
+    return own.with(other.publicKey()).orElseThrow();
+  }
 }

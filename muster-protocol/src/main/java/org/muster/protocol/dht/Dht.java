@@ -53,14 +53,15 @@ public final class Dht {
   private final Overlay overlay;
   private final Reputation reputation;
   private final Audience audience;
-private final Predicate<String> mayRead;
+  private final Predicate<String> mayRead;
 
   public Dht(Overlay overlay, Reputation reputation) {
     this(overlay, reputation, Audience.ALL, _ -> true);
   }
 
-  private Dht(Overlay overlay, Reputation reputation, Audience audience, Predicate<String> mayRead) {
-this.mayRead = mayRead;
+  private Dht(
+      Overlay overlay, Reputation reputation, Audience audience, Predicate<String> mayRead) {
+    this.mayRead = mayRead;
     this.audience = audience;
     this.overlay = overlay;
     this.reputation = reputation;
@@ -71,12 +72,20 @@ this.mayRead = mayRead;
     return new Dht(overlay, new Reputation(_ -> false, _ -> false, _ -> false));
   }
 
-  /** The table as one query uses it: only the members that it addresses own keys, or can read its calls. */
+  /**
+   * The table as one query uses it: only the members that it addresses own keys, or can read its
+   * calls.
+   */
   public Dht confinedTo(Query query) {
-    return query.getTerms().hasSites() ? new Dht(overlay, reputation, Audience.of(query), mayRead) : this; }
+    return query.getTerms().hasSites()
+        ? new Dht(overlay, reputation, Audience.of(query), mayRead)
+        : this;
+  }
 
-/** The table for calls that carry rows: a relay that could read them must also pass this test. */
-public Dht readableBy(Predicate<String> relays) { return new Dht(overlay, reputation, audience, relays); }
+  /** The table for calls that carry rows: a relay that could read them must also pass this test. */
+  public Dht readableBy(Predicate<String> relays) {
+    return new Dht(overlay, reputation, audience, relays);
+  }
 
   /** Whether the only known way to the site is through a member that may not relay. */
   public boolean hasNoWayTo(String site) {

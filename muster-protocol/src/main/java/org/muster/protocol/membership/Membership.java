@@ -1,5 +1,4 @@
 package org.muster.protocol.membership;
-import org.muster.core.runtime.Cancellable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.overlay.Overlay;
@@ -239,22 +239,34 @@ public final class Membership implements RosterSync {
   }
 
   @Override
-public Cancellable learnOfReadySites(Runnable done) {
- Scope scope = new Scope();
- readRosters(1, scope, done);
- return scope;
-}
-
-private void readRosters(int attempt, Scope scope, Runnable done) {
- rollCalls.hold(List.of(), caughtUp ? Quorum::isReachedForReading : Quorum::isReached, _ -> {}, reached -> {
-  if (scope.isCancelled()) { return; }
-  if (reached) { done.run(); } else {
-   scope.add(overlay.loop().schedule(retryGapMillis(attempt), () -> readRosters(attempt + 1, scope, done)));
+  public Cancellable learnOfReadySites(Runnable done) {
+    Scope scope = new Scope();
+    readRosters(1, scope, done);
+    return scope;
   }
- });
-}
 
-/** Runs the task when the peer first becomes ready, or now if it has. */
+  private void readRosters(int attempt, Scope scope, Runnable done) {
+    rollCalls.hold(
+        List.of(),
+        caughtUp ? Quorum::isReachedForReading : Quorum::isReached,
+        _ -> {},
+        reached -> {
+          if (scope.isCancelled()) {
+            return;
+          }
+          if (reached) {
+            done.run();
+          } else {
+            scope.add(
+                overlay
+                    .loop()
+                    .schedule(
+                        retryGapMillis(attempt), () -> readRosters(attempt + 1, scope, done)));
+          }
+        });
+  }
+
+  /** Runs the task when the peer first becomes ready, or now if it has. */
   public void whenReady(Runnable task) {
     if (caughtUp) {
       task.run();

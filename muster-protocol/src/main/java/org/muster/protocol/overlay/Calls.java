@@ -1,5 +1,4 @@
 package org.muster.protocol.overlay;
-import org.muster.core.identity.Notary;
 
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.muster.core.identity.Notary;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
@@ -48,12 +48,14 @@ public final class Calls {
       String self,
       Loop loop,
       Transport transport,
-      OriginProofs proofs, Notary notary,
+      OriginProofs proofs,
+      Notary notary,
       Supplier<List<String>> neighbours,
       Relays relays) {
     this.loop = loop;
 
-    this.links = new Links(self, loop, transport, proofs, notary, new Inbound(), neighbours, relays);
+    this.links =
+        new Links(self, loop, transport, proofs, notary, new Inbound(), neighbours, relays);
     this.incoming = new IncomingCalls(loop, links);
   }
 
@@ -74,7 +76,9 @@ public final class Calls {
   }
 
   /**
-   * The same, but if the site cannot decrypt, then through none but these relays. While only another leads to such a site, it counts as silent. A relay that is refused is asked about again at each renewal.
+   * The same, but if the site cannot decrypt, then through none but these relays. While only
+   * another leads to such a site, it counts as silent. A relay that is refused is asked about again
+   * at each renewal.
    */
   public <Q extends MessageLite, R extends MessageLite> Cancellable call(
       String site,
@@ -117,11 +121,11 @@ public final class Calls {
   }
 
   /** The same, if that peer could read them. */
-public Optional<String> readerOnWayTo(String site) {
- return links.secrecy().readerOn(links.detector().routeTo(site));
-}
+  public Optional<String> readerOnWayTo(String site) {
+    return links.secrecy().readerOn(links.detector().routeTo(site));
+  }
 
-/** Renews calls less often for a while, since their replies are known to be slow in coming. */
+  /** Renews calls less often for a while, since their replies are known to be slow in coming. */
   public void relaxFor(long millis) {
     links.detector().tempo().noteBusyFor(millis);
   }

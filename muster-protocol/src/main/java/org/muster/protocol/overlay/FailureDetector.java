@@ -300,13 +300,17 @@ public final class FailureDetector {
    * healed.
    */
   public void lookAfresh(String site) {
-    if (want(site).state.isSuspected()) { dialAfresh(site); } else { check(site, -1); }
-}
+    if (want(site).state.isSuspected()) {
+      dialAfresh(site);
+    } else {
+      check(site, -1);
+    }
+  }
 
-/** Tries for a new link, unless that has just been done. */
-void dialAfresh(String site) {
-Contact contact = want(site);
-if (loop.now() - contact.lookedAt >= FRESH_LOOK_MILLIS) {
+  /** Tries for a new link, unless that has just been done. */
+  void dialAfresh(String site) {
+    Contact contact = want(site);
+    if (loop.now() - contact.lookedAt >= FRESH_LOOK_MILLIS) {
       contact.lookedAt = loop.now();
       redial(contact);
     }

@@ -1,9 +1,9 @@
 package org.muster.protocol.overlay;
-import org.muster.core.identity.Notary;
 
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.muster.core.identity.Notary;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
@@ -39,7 +39,8 @@ public final class Links {
       String self,
       Loop loop,
       Transport transport,
-      OriginProofs proofs, Notary notary,
+      OriginProofs proofs,
+      Notary notary,
       Listener listener,
       Supplier<List<String>> neighbours,
       Relays relays) {
@@ -48,7 +49,7 @@ public final class Links {
     this.transport = transport;
     this.listener = listener;
     this.secrecy = new RelaySecrecy(notary, site -> loop.execute(() -> introduced(site)));
-this.router = new Router(self, loop, transport, inbound, proofs, secrecy);
+    this.router = new Router(self, loop, transport, inbound, proofs, secrecy);
     this.detector =
         new FailureDetector(
             self,
@@ -110,12 +111,16 @@ this.router = new Router(self, loop, transport, inbound, proofs, secrecy);
   }
 
   private void introduced(String site) {
- if (!detector.suspects(site)) { listener.reconnected(site); }
-}
+    if (!detector.suspects(site)) {
+      listener.reconnected(site);
+    }
+  }
 
-RelaySecrecy secrecy() { return secrecy; }
+  RelaySecrecy secrecy() {
+    return secrecy;
+  }
 
-FailureDetector detector() {
+  FailureDetector detector() {
     return detector;
   }
 

@@ -100,7 +100,10 @@ final class OutgoingCalls {
 
   void reconnected() {
     for (Call<?, ?> call : List.copyOf(calls.values())) {
-      if (call.hasForbiddenRoute()) { call.seekAnotherWay(); continue; }
+      if (call.hasForbiddenRoute()) {
+        call.seekAnotherWay();
+        continue;
+      }
       call.setSilent(false);
       if (call.isOpen() && (call.stage == Stage.HELD_BACK || call.isQueuedOnOldRoute())) {
         call.send();
@@ -141,8 +144,12 @@ final class OutgoingCalls {
       gap = Math.min(gap, call.gapMillis(usualMillis));
       if (call.hasForbiddenRoute()) {
         // The callee would send its reply back by the way that a renewal came.
-        loop.execute(call::seekAnotherWay); continue; }
-if (probing && (call.stage == Stage.HELD_BACK || call.silent)) { loop.execute(call::resume); }
+        loop.execute(call::seekAnotherWay);
+        continue;
+      }
+      if (probing && (call.stage == Stage.HELD_BACK || call.silent)) {
+        loop.execute(call::resume);
+      }
       // A probe would overtake a request that is still queued, and find it unknown.
       call.probed |= probing && call.stage == Stage.SENT;
       if (probing && (call.stage == Stage.SENT || call.hasOpenedSession())) {
@@ -189,10 +196,10 @@ if (probing && (call.stage == Stage.HELD_BACK || call.silent)) { loop.execute(ca
     int newestReport;
     long sentAt;
 
-/** When a forbidden route begins to count as silence. */
-long patientUntil = Long.MAX_VALUE;
+    /** When a forbidden route begins to count as silence. */
+    long patientUntil = Long.MAX_VALUE;
 
-boolean probed;
+    boolean probed;
     boolean silent;
 
     Call(
@@ -302,35 +309,43 @@ boolean probed;
       return false;
     }
 
-boolean hasForbiddenRoute() {
- Route now = detector.routeTo(site);
- return links.secrecy().awaitsIntroduction(now) || links.secrecy().readerOn(now).filter(mayRelay.negate()).isPresent();
-}
+    boolean hasForbiddenRoute() {
+      Route now = detector.routeTo(site);
+      return links.secrecy().awaitsIntroduction(now)
+          || links.secrecy().readerOn(now).filter(mayRelay.negate()).isPresent();
+    }
 
-/**
- * A probe brings the callee's key, and has an outbound-only callee dial this peer. A dial finds that a cut has healed. They are given time before the callee counts as silent.
- */
-void seekAnotherWay() {
- if (!isOpen() || !hasForbiddenRoute()) { return; }
- if (links.secrecy().awaitsIntroduction(detector.routeTo(site))) {
-   detector.check(site, -1);
- } else if (patientUntil == Long.MAX_VALUE) {
-   patientUntil = loop.now() + FailureDetector.FRESH_LOOK_MILLIS;
-   detector.dialAfresh(site);
-   loop.schedule(FailureDetector.FRESH_LOOK_MILLIS, this::reviewSilence);
- }
- reviewSilence();
-}
+    /**
+     * A probe brings the callee's key, and has an outbound-only callee dial this peer. A dial finds
+     * that a cut has healed. They are given time before the callee counts as silent.
+     */
+    void seekAnotherWay() {
+      if (!isOpen() || !hasForbiddenRoute()) {
+        return;
+      }
+      if (links.secrecy().awaitsIntroduction(detector.routeTo(site))) {
+        detector.check(site, -1);
+      } else if (patientUntil == Long.MAX_VALUE) {
+        patientUntil = loop.now() + FailureDetector.FRESH_LOOK_MILLIS;
+        detector.dialAfresh(site);
+        loop.schedule(FailureDetector.FRESH_LOOK_MILLIS, this::reviewSilence);
+      }
+      reviewSilence();
+    }
 
-/** Goes on if the relay has been allowed meanwhile. */
-void resume() {
- reviewSilence();
- if (isOpen() && stage == Stage.HELD_BACK && !detector.suspects(site)) { send(); }
-}
+    /** Goes on if the relay has been allowed meanwhile. */
+    void resume() {
+      reviewSilence();
+      if (isOpen() && stage == Stage.HELD_BACK && !detector.suspects(site)) {
+        send();
+      }
+    }
 
-void reviewSilence() {
- setSilent(isOpen() && (detector.suspects(site) || (loop.now() >= patientUntil && hasForbiddenRoute())));
-}
+    void reviewSilence() {
+      setSilent(
+          isOpen()
+              && (detector.suspects(site) || (loop.now() >= patientUntil && hasForbiddenRoute())));
+    }
 
     private void holdBack() {
       queued.cancel();
@@ -341,7 +356,8 @@ void reviewSilence() {
 
     void send() {
       if (hasForbiddenRoute()) {
-        holdBack(); loop.execute(this::seekAnotherWay);
+        holdBack();
+        loop.execute(this::seekAnotherWay);
         return;
       }
       queued.cancel();

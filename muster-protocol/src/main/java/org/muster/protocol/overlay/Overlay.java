@@ -55,7 +55,9 @@ public final class Overlay {
             transport,
             new OriginProofs(
                 self, notary, roster, transport.run().orElseGet(loop.random()::nextLong)),
-            notary, this::neighbours, relays);
+            notary,
+            this::neighbours,
+            relays);
     this.firstDials = new FirstDials(loop, calls.links().detector());
   }
 

@@ -1,9 +1,9 @@
 package org.muster.protocol.overlay;
-import org.muster.core.runtime.Cancellable;
 
 import java.util.List;
 import java.util.function.Consumer;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.Cancellable;
 
 /**
  * Settles a difference between two rosters at once. A name that another member mentions proves
@@ -15,9 +15,12 @@ public interface RosterSync {
    */
   void learnFrom(String site, Consumer<Boolean> done);
 
-  /** Learns of every site that has become ready by now. It tries until a majority has answered, and only then runs the task. */
-Cancellable learnOfReadySites(Runnable done);
+  /**
+   * Learns of every site that has become ready by now. It tries until a majority has answered, and
+   * only then runs the task.
+   */
+  Cancellable learnOfReadySites(Runnable done);
 
-/** Learns records that the site has sent. {@code done} hears false if any is not genuine. */
+  /** Learns records that the site has sent. {@code done} hears false if any is not genuine. */
   void learn(String site, List<SiteRecords> records, Consumer<Boolean> done);
 }

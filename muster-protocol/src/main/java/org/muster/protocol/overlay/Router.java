@@ -8,7 +8,6 @@ import java.util.Optional;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
-import org.muster.core.transport.Messages;
 import org.muster.core.transport.Transport;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +47,9 @@ final class Router {
       Loop loop,
       Transport transport,
       Transport.Receiver loopback,
-      OriginProofs proofs, RelaySecrecy secrecy) {
- this.secrecy = secrecy;
+      OriginProofs proofs,
+      RelaySecrecy secrecy) {
+    this.secrecy = secrecy;
     this.proofs = proofs;
     this.self = self;
     this.loop = loop;

@@ -416,7 +416,11 @@ class RoleScriptsTest {
 
   /** All peers have one roster, so there is nothing to learn. */
   private static final class SharedRoster implements RosterSync {
-@Override public Cancellable learnOfReadySites(Runnable done) { done.run(); return Cancellable.NOTHING; }
+    @Override
+    public Cancellable learnOfReadySites(Runnable done) {
+      done.run();
+      return Cancellable.NOTHING;
+    }
 
     @Override
     public void learnFrom(String site, Consumer<Boolean> done) {

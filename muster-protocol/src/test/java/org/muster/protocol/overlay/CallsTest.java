@@ -325,28 +325,31 @@ class CallsTest {
   }
 
   @Test
-void aRelayCanReadNeitherARequestNorItsReply() {
- findRelay();
- List<ByteString> relayed = new ArrayList<>();
- world.network().observe((_, _, frame) -> relayed.add(frame.getToRelay().getFrame()));
- call(1_000);
- world.runFor(2_000);
- assertThat(events).containsExactly("replied");
- assertThat(relayed).filteredOn(bytes -> bytes.size() > 1_000).hasSize(2).noneMatch(bytes -> bytes.toStringUtf8().contains("\0".repeat(100)));
-}
+  void aRelayCanReadNeitherARequestNorItsReply() {
+    findRelay();
+    List<ByteString> relayed = new ArrayList<>();
+    world.network().observe((_, _, frame) -> relayed.add(frame.getToRelay().getFrame()));
+    call(1_000);
+    world.runFor(2_000);
+    assertThat(events).containsExactly("replied");
+    assertThat(relayed)
+        .filteredOn(bytes -> bytes.size() > 1_000)
+        .hasSize(2)
+        .noneMatch(bytes -> bytes.toStringUtf8().contains("\0".repeat(100)));
+  }
 
-@Test
-void aRelayedCallOutlastsTheCalleesChangeOfKey() {
- findRelay();
- host(callee).crash();
- host(callee).restart();
- start(callee);
- call(10);
- world.runFor(8_000);
- assertThat(events).endsWith("replied");
-}
+  @Test
+  void aRelayedCallOutlastsTheCalleesChangeOfKey() {
+    findRelay();
+    host(callee).crash();
+    host(callee).restart();
+    start(callee);
+    call(10);
+    world.runFor(8_000);
+    assertThat(events).endsWith("replied");
+  }
 
-private String findRelay() {
+  private String findRelay() {
     world.network().cutPair(caller, callee);
     call(10);
     world.runFor(5_000);

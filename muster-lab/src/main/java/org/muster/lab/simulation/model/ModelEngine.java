@@ -60,7 +60,11 @@ public final class ModelEngine implements Engine {
       Query query, long leastSequence, Runnable started, Consumer<Contribution> done) {
     Shape shape = Shape.of(query.getSql());
     double millis = site.charge(MILLIS_PER_JOB + shape.scanMillis() * site.scannedSize());
-    return work.submit(query, millis + site.scanDelayMillis(), started, () -> done.accept(contribution(query, shape)));
+    return work.submit(
+        query,
+        millis + site.scanDelayMillis(),
+        started,
+        () -> done.accept(contribution(query, shape)));
   }
 
   @Override

@@ -67,11 +67,15 @@ public final class ModelSite implements OwnBatches {
     delayEachJob(HANG_MILLIS);
   }
 
-  public void delayEachScan(long millis) { scanDelayMillis = millis; }
+  public void delayEachScan(long millis) {
+    scanDelayMillis = millis;
+  }
 
-long scanDelayMillis() { return scanDelayMillis; }
+  long scanDelayMillis() {
+    return scanDelayMillis;
+  }
 
-public void delayEachJob(long millis) {
+  public void delayEachJob(long millis) {
     delayMillis = millis;
   }
 

@@ -25,7 +25,9 @@ final class LostNotes implements Network.Observer {
       if (frame.hasFromRelay()) {
         Frame.Relayed relayed = frame.getFromRelay();
         delivering(relayed.getSite(), to, Frame.parseFrom(relayed.getFrame()));
-      } else if (frame.hasEncrypted()) { delivering(from, to, Frame.parseFrom(ModelEnvelopes.contentOf(frame.getEncrypted()))); } else if (frame.getRequest().getProcedure().equals("note")) {
+      } else if (frame.hasEncrypted()) {
+        delivering(from, to, Frame.parseFrom(ModelEnvelopes.contentOf(frame.getEncrypted())));
+      } else if (frame.getRequest().getProcedure().equals("note")) {
         of(from).requested(to, frame.getRequest());
       } else if (frame.hasReply()) {
         of(to).replied(frame.getReply());

@@ -1,11 +1,11 @@
 package org.muster.lab.simulation.pact;
-import org.muster.core.roster.Member;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Optional;
 import org.muster.core.identity.Envelopes;
+import org.muster.core.roster.Member;
 
 /**
  * Envelopes of the real length that open only at the run that they are for. They hide nothing from
@@ -20,11 +20,15 @@ record ModelEnvelopes(ByteString publicKey) implements Envelopes {
   }
 
   static ByteString keyOf(String site, long run) {
-    return ByteString.copyFrom(Arrays.copyOf(Longs.toByteArray(Member.idOf(site) + run), KEY_BYTES));
+    return ByteString.copyFrom(
+        Arrays.copyOf(Longs.toByteArray(Member.idOf(site) + run), KEY_BYTES));
   }
 
   @Override
-  public Optional<Channel> with(ByteString other) { if (publicKey.isEmpty()) { return Optional.empty(); }
+  public Optional<Channel> with(ByteString other) {
+    if (publicKey.isEmpty()) {
+      return Optional.empty();
+    }
     return Optional.of(
         new Channel() {
           @Override

@@ -75,9 +75,12 @@ public final class Pact {
   }
 
   /** Starts a newcomer, which alone knows of its admission. */
-  public Site admit() { return admit(details(sites.size()).getKind()); }
+  public Site admit() {
+    return admit(details(sites.size()).getKind());
+  }
 
-Site admit(String kind) { Site site = add(kind);
+  Site admit(String kind) {
+    Site site = add(kind);
     site.start();
     return site;
   }
@@ -202,7 +205,10 @@ Site admit(String kind) { Site site = add(kind);
     List<SiteRecords> admission =
         enrolment.isFounder(number)
             ? List.of()
-            : List.of(keys.admit(details(number).toBuilder().setKind(kind).build(), enrolment.generationOf(number)));
+            : List.of(
+                keys.admit(
+                    details(number).toBuilder().setKind(kind).build(),
+                    enrolment.generationOf(number)));
     Site site =
         new Site(
             this,

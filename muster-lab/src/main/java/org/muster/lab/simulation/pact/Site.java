@@ -1,10 +1,8 @@
 package org.muster.lab.simulation.pact;
-import org.muster.protocol.dataflow.engine.OpenPolicy;
-import org.muster.protocol.dataflow.engine.SitePolicy;
-import com.google.protobuf.ByteString;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -27,6 +25,8 @@ import org.muster.lab.simulation.model.ModelSite;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.Readiness;
 import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.dataflow.engine.OpenPolicy;
+import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.membership.StoredRoster;
 import org.muster.protocol.recovery.Standing;
 import org.muster.protocol.recovery.Waiver;
@@ -57,8 +57,8 @@ public final class Site {
   private boolean wasEverHostile;
   private long dismissedByEarlierProcesses;
   private long starts;
-private SitePolicy policy = new OpenPolicy();
-private boolean encrypts = true;
+  private SitePolicy policy = new OpenPolicy();
+  private boolean encrypts = true;
   private Cancellable downtime;
   private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
@@ -280,7 +280,11 @@ private boolean encrypts = true;
     model.padBatchesTo(pact.paddedBytes());
     ModelEngine engine = new ModelEngine(model, host.loop());
     Notary notary =
-        new SiteNotary(ModelNotary.of(directory.get(), name()), () -> pact.keys().key(name()), new ModelEnvelopes(encrypts ? ModelEnvelopes.keyOf(name(), ++starts) : ByteString.EMPTY));
+        new SiteNotary(
+            ModelNotary.of(directory.get(), name()),
+            () -> pact.keys().key(name()),
+            new ModelEnvelopes(
+                encrypts ? ModelEnvelopes.keyOf(name(), ++starts) : ByteString.EMPTY));
     try {
       var storage =
           new ProtocolStack.Storage(
@@ -294,7 +298,8 @@ private boolean encrypts = true;
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;
-      var stack = new ProtocolStack(host.loop(), transport, directory, notary, engine, policy, storage);
+      var stack =
+          new ProtocolStack(host.loop(), transport, directory, notary, engine, policy, storage);
       process = new Running(directory, engine, stack, hostile);
       if (hostile != null) {
         hostile.takeOver(stack.overlay());
@@ -343,12 +348,16 @@ private boolean encrypts = true;
   }
 
   /** Sets the policy, from the next start on. */
-void enforce(SitePolicy changed) { policy = changed; }
+  void enforce(SitePolicy changed) {
+    policy = changed;
+  }
 
-/** From the next start on, it has no key for relayed frames, like a peer of release 0.2.0. */
-void stopEncrypting() { encrypts = false; }
+  /** From the next start on, it has no key for relayed frames, like a peer of release 0.2.0. */
+  void stopEncrypting() {
+    encrypts = false;
+  }
 
-SimulatedDisk answersDisk() {
+  SimulatedDisk answersDisk() {
     return host.disk().folder("answers");
   }
 

@@ -1,8 +1,8 @@
 package org.muster.lab.simulation.pact;
-import org.muster.core.identity.Envelopes;
 
 import com.google.protobuf.ByteString;
 import java.util.function.Supplier;
+import org.muster.core.identity.Envelopes;
 import org.muster.core.identity.Notary;
 import org.muster.core.identity.SigningKey;
 import org.muster.core.roster.Records;

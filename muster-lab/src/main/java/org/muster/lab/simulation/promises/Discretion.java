@@ -12,8 +12,8 @@ import org.muster.protocol.dataflow.wire.SignedQuery;
 import org.muster.testkit.world.Network;
 
 /**
- * Reads every frame, relayed or not, as its receiver could, and checks that a question's text reaches only the sites that
- * it is for.
+ * Reads every frame, relayed or not, as its receiver could, and checks that a question's text
+ * reaches only the sites that it is for.
  */
 public final class Discretion implements Network.Observer {
   private static final String NAME = "only the addressed sites";

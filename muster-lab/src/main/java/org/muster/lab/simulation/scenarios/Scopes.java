@@ -84,9 +84,7 @@ final class Scopes {
     counting.cancel();
   }
 
-  /**
-   * Neighbours offer a way round the cut, and must not be able to read the question.
-   */
+  /** Neighbours offer a way round the cut, and must not be able to read the question. */
   private void askAcrossACut() {
     List<Site> dialable = sites.stream().filter(site -> !site.host().blocksInbound()).toList();
     Site asker = dialable.getLast();

@@ -142,33 +142,33 @@ class MuteMemberTest {
   }
 
   /** Work that outlasts its question ends with it, and the site is then as quick as ever. */
-@ParameterizedTest
-@ValueSource(ints = {1, 3})
-void aSiteThatMissedHeavyQuestionsIsAwaitedByTheNextLightOne(int heavy) {
- Pact pact = readyPact(6);
- Site large = pact.site(Cells.of(pact.firstRoster()).ranked(0, 0).getLast().site());
- for (Site asker : pact.sites()) {
-  large.model().delayEachScan(60_000);
-  ask(pact, List.of(asker), TERMS, heavy);
-  large.model().delayEachScan(4_000);
-  pact.world().runFor(30_000);
-  assertThat(ask(pact, List.of(asker), TERMS, 4)).allMatch(wait -> wait.covered() == 6);
- }
-}
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aSiteThatMissedHeavyQuestionsIsAwaitedByTheNextLightOne(int heavy) {
+    Pact pact = readyPact(6);
+    Site large = pact.site(Cells.of(pact.firstRoster()).ranked(0, 0).getLast().site());
+    for (Site asker : pact.sites()) {
+      large.model().delayEachScan(60_000);
+      ask(pact, List.of(asker), TERMS, heavy);
+      large.model().delayEachScan(4_000);
+      pact.world().runFor(30_000);
+      assertThat(ask(pact, List.of(asker), TERMS, 4)).allMatch(wait -> wait.covered() == 6);
+    }
+  }
 
-@Test
-void aSiteWhoseEngineWorksAgainIsAwaitedAtOnce() {
- Pact pact = readyPact(20);
- Site culprit = ownerOfASlot(pact);
- culprit.model().hang();
- askAround(pact, culprit, TERMS, 4);
- pact.world().runFor(60_000);
- culprit.model().delayEachJob(1_500);
- pact.world().runFor(20_000);
- assertThat(askAround(pact, culprit, TERMS, 1)).allMatch(wait -> wait.covered() == 20);
-}
+  @Test
+  void aSiteWhoseEngineWorksAgainIsAwaitedAtOnce() {
+    Pact pact = readyPact(20);
+    Site culprit = ownerOfASlot(pact);
+    culprit.model().hang();
+    askAround(pact, culprit, TERMS, 4);
+    pact.world().runFor(60_000);
+    culprit.model().delayEachJob(1_500);
+    pact.world().runFor(20_000);
+    assertThat(askAround(pact, culprit, TERMS, 1)).allMatch(wait -> wait.covered() == 20);
+  }
 
-private record Wait(long millis, int covered) {}
+  private record Wait(long millis, int covered) {}
 
   /** Each of the others asks in turn, so many times over. */
   private static List<Wait> askAround(Pact pact, Site except, Terms terms, int turns) {

@@ -12,61 +12,72 @@ import org.muster.lab.simulation.model.Shape;
 import org.muster.testkit.world.World;
 
 class ScopedAnswersTest {
- private static final Terms TERMS = Terms.newBuilder().setMinCoverage(0).setDeadlineMillis(20_000).build();
+  private static final Terms TERMS =
+      Terms.newBuilder().setMinCoverage(0).setDeadlineMillis(20_000).build();
 
- @ParameterizedTest
- @ValueSource(ints = {1, 2, 3, 4})
- void nameASiteThatJoinedWhileTheAskerWasCutOff(int seed) {
-  Pact pact = new Pact(new World(seed), new PactSize(4, 0.01, 1));
-  pact.world().runFor(30_000);
-  Site asker = pact.admit("hospital");
-  pact.world().runFor(30_000);
-  Cancellable cut = pact.world().network().partition(List.of(asker.name()));
-  Site newcomer = pact.admit("hospital");
-  pact.world().runFor(30_000);
-  assertThat(newcomer.stack().isReady()).isTrue();
-  pact.world().schedule(2_000, cut::cancel);
-  assertThat(ask(pact, asker, Audience.of(List.of(), List.of("hospital"), List.of())).members()).isEqualTo(2);
- }
-
- @ParameterizedTest
- @ValueSource(booleans = {true, false})
- void coverASiteThatCanOnlyDialOut(boolean encrypts) {
-  Pact pact = new Pact(new World(1), new PactSize(81, 0.01, 1));
-  Site hidden = pact.sites().getLast();
-  hidden.host().setBlocksInbound(true);
-  if (!encrypts) { hidden.stopEncrypting(); }
-  pact.world().runFor(90_000);
-  for (Site other : pact.sites().subList(1, 80)) {
-   assertThat(ask(pact, pact.sites().getFirst(), named(hidden, other)).covered()).as("with %s", other).hasSize(2);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void nameASiteThatJoinedWhileTheAskerWasCutOff(int seed) {
+    Pact pact = new Pact(new World(seed), new PactSize(4, 0.01, 1));
+    pact.world().runFor(30_000);
+    Site asker = pact.admit("hospital");
+    pact.world().runFor(30_000);
+    Cancellable cut = pact.world().network().partition(List.of(asker.name()));
+    Site newcomer = pact.admit("hospital");
+    pact.world().runFor(30_000);
+    assertThat(newcomer.stack().isReady()).isTrue();
+    pact.world().schedule(2_000, cut::cancel);
+    assertThat(ask(pact, asker, Audience.of(List.of(), List.of("hospital"), List.of())).members())
+        .isEqualTo(2);
   }
- }
 
- @ParameterizedTest
- @ValueSource(booleans = {true, false})
- void coverBothEndsOfACutThatHasHealed(boolean encrypts) {
-  for (int number = 2; number < 6; number++) {
-   Pact pact = new Pact(new World(number), new PactSize(6, 0.01, 1));
-   Site one = pact.sites().get(1);
-   Site other = pact.sites().get(number);
-   if (!encrypts) { other.stopEncrypting(); }
-   pact.world().runFor(30_000);
-   Cancellable cut = pact.world().network().cutPair(one.name(), other.name());
-   pact.world().runFor(62_000);
-   cut.cancel();
-   pact.world().runFor(5_000);
-   assertThat(ask(pact, pact.sites().getFirst(), named(one, other)).covered()).hasSize(2);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void coverASiteThatCanOnlyDialOut(boolean encrypts) {
+    Pact pact = new Pact(new World(1), new PactSize(81, 0.01, 1));
+    Site hidden = pact.sites().getLast();
+    hidden.host().setBlocksInbound(true);
+    if (!encrypts) {
+      hidden.stopEncrypting();
+    }
+    pact.world().runFor(90_000);
+    for (Site other : pact.sites().subList(1, 80)) {
+      assertThat(ask(pact, pact.sites().getFirst(), named(hidden, other)).covered())
+          .as("with %s", other)
+          .hasSize(2);
+    }
   }
- }
 
- private static Audience named(Site one, Site other) {
-  return Audience.of(List.of(one.name(), other.name()), List.of(), List.of());
- }
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void coverBothEndsOfACutThatHasHealed(boolean encrypts) {
+    for (int number = 2; number < 6; number++) {
+      Pact pact = new Pact(new World(number), new PactSize(6, 0.01, 1));
+      Site one = pact.sites().get(1);
+      Site other = pact.sites().get(number);
+      if (!encrypts) {
+        other.stopEncrypting();
+      }
+      pact.world().runFor(30_000);
+      Cancellable cut = pact.world().network().cutPair(one.name(), other.name());
+      pact.world().runFor(62_000);
+      cut.cancel();
+      pact.world().runFor(5_000);
+      assertThat(ask(pact, pact.sites().getFirst(), named(one, other)).covered()).hasSize(2);
+    }
+  }
 
- private static SeenAnswer ask(Pact pact, Site asker, Audience audience) {
-  SimulatedClients clients = new SimulatedClients(pact.world());
-  Reply reply = pact.world().await(30_000, done -> clients.ask(asker, Shape.HISTOGRAM, audience.address(TERMS), done));
-  assertThat(reply).isInstanceOf(Reply.Answered.class);
-  return ((Reply.Answered) reply).answer();
- }
+  private static Audience named(Site one, Site other) {
+    return Audience.of(List.of(one.name(), other.name()), List.of(), List.of());
+  }
+
+  private static SeenAnswer ask(Pact pact, Site asker, Audience audience) {
+    SimulatedClients clients = new SimulatedClients(pact.world());
+    Reply reply =
+        pact.world()
+            .await(
+                30_000, done -> clients.ask(asker, Shape.HISTOGRAM, audience.address(TERMS), done));
+    assertThat(reply).isInstanceOf(Reply.Answered.class);
+    return ((Reply.Answered) reply).answer();
+  }
 }

@@ -1,5 +1,4 @@
 package org.muster.protocol.dataflow.aggregator;
-import org.muster.protocol.dataflow.wire.Timetable;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.muster.protocol.dataflow.transfer.BlockStore;
 import org.muster.protocol.dataflow.wire.Assignment;
 import org.muster.protocol.dataflow.wire.Seal;
 import org.muster.protocol.dataflow.wire.Step;
+import org.muster.protocol.dataflow.wire.Timetable;
 import org.muster.protocol.dataflow.wire.Topology;
 
 /** One seal at its aggregator: the merged rows, and their partitions once there is a layout. */

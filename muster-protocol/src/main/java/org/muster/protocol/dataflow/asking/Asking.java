@@ -77,16 +77,17 @@ public final class Asking implements Cancellable {
   private static final String NOT_RECEIVED =
       "The answer was computed, but this peer could not take it in by the deadline. Allow more time, or ask for fewer rows.";
 
-  private static final String NO_MAJORITY = "Too few members replied by the deadline to tell which sites are of these kinds or regions. Ask again, or name the sites.";
+  private static final String NO_MAJORITY =
+      "Too few members replied by the deadline to tell which sites are of these kinds or regions. Ask again, or name the sites.";
 
-private static final String ROOT_FELL_SILENT =
+  private static final String ROOT_FELL_SILENT =
       "The peer that led the query did not reply by the deadline.";
 
   private final Context context;
   private final AnswerCheck answerCheck;
   private final Archive archive;
   private final IssueDates dates;
-  
+
   private final Query query;
   private final SignedQuery signed;
   private final boolean isScout;
@@ -102,11 +103,11 @@ private static final String ROOT_FELL_SILENT =
    */
   private @Nullable String lastResort;
 
-/** The answer must name all of its members that are addressed. */
-private Roster roster;
+  /** The answer must name all of its members that are addressed. */
+  private Roster roster;
 
-private Put<RunRequest, Outcome> roots;
-private boolean awaitsRoster;
+  private Put<RunRequest, Outcome> roots;
+  private boolean awaitsRoster;
   private final Set<Holder> takenOn = new HashSet<>();
   private final Set<Holder> backedUp = new HashSet<>();
 
@@ -149,11 +150,10 @@ private boolean awaitsRoster;
           freeRoom();
         };
     this.isScout = question.isScout();
-    
+
     this.startedAt = context.loop().now();
     this.deadline = startedAt + rootsMillis(remainingMillis);
     this.giveUpAt = startedAt + longestMillis(remainingMillis);
-    
 
     Query unstamped =
         Query.newBuilder()
@@ -180,13 +180,14 @@ private boolean awaitsRoster;
             this::review,
             bug -> finish(Outcome.newBuilder().setFailure(bug.getFailure()).build()));
     adoptRoster();
-}
+  }
 
-private void adoptRoster() {
-roster = context.overlay().roster();
-lastResort = context.appointments().mayLeadOwn(query.getTerms()) ? null : context.self();
-Cells cells = new Cells(roster, query.getCellBits());
-roots = job.own(
+  private void adoptRoster() {
+    roster = context.overlay().roster();
+    lastResort = context.appointments().mayLeadOwn(query.getTerms()) ? null : context.self();
+    Cells cells = new Cells(roster, query.getCellBits());
+    roots =
+        job.own(
             job.dht()
                 .put(
                     RoleKeys.root(query.getKey(), cells.bits(), cells.cellOf(context.self())),
@@ -231,16 +232,25 @@ roots = job.own(
     job.own(context.loop().schedule(Math.max(0, giveUpAt - job.now()), this::giveUp));
     job.own(() -> progressCall.cancel());
     unled = job.own(context.admission().outsideTheQueue());
-awaitsRoster = Audience.of(query).isOpenEnded() && !isScout;
-if (awaitsRoster) {
- // The sites that it covers may be few, and may all have missed a newcomer.
- job.own(context.rosterSync().learnOfReadySites(() -> { adoptRoster(); findRoot(); }));
-} else { findRoot(); }
-}
+    awaitsRoster = Audience.of(query).isOpenEnded() && !isScout;
+    if (awaitsRoster) {
+      // The sites that it covers may be few, and may all have missed a newcomer.
+      job.own(
+          context
+              .rosterSync()
+              .learnOfReadySites(
+                  () -> {
+                    adoptRoster();
+                    findRoot();
+                  }));
+    } else {
+      findRoot();
+    }
+  }
 
-private void findRoot() {
-awaitsRoster = false;
-roots.review();
+  private void findRoot() {
+    awaitsRoster = false;
+    roots.review();
     job.reviewSoon();
   }
 
@@ -437,18 +447,16 @@ roots.review();
             site.equals(context.self())
                 || detector.isReachable(site)
                 || !(isCutOff || detector.suspects(site));
-var unanswered = refusal(overlay.roster(), query.getTerms(), isReachable).toBuilder();
-if (awaitsRoster) { unanswered.setMessage(NO_MAJORITY); }
-finish(
+    var unanswered = refusal(overlay.roster(), query.getTerms(), isReachable).toBuilder();
+    if (awaitsRoster) {
+      unanswered.setMessage(NO_MAJORITY);
+    }
+    finish(
         unconfirmed.values().stream()
             .findFirst()
             .or(() -> Optional.ofNullable(unlessReceived))
             .or(() -> Optional.ofNullable(ownRefusal))
-            .orElseGet(
-                () ->
-                    Outcome.newBuilder()
-                        .setRefusal(unanswered)
-                        .build()));
+            .orElseGet(() -> Outcome.newBuilder().setRefusal(unanswered).build()));
   }
 
   /** An answer's ID is given out only once this peer has the replicas' receipts for it. */

@@ -1,8 +1,8 @@
 package org.muster.protocol.dataflow.contributor;
-import java.util.HashMap;
-import java.util.Map;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,7 +45,7 @@ final class Delivery implements Cancellable {
   private final long readyAt;
   private final boolean isGiant;
   private final Scope scope = new Scope();
-private final Map<String, Boolean> isReleasedByRelay = new HashMap<>();
+  private final Map<String, Boolean> isReleasedByRelay = new HashMap<>();
 
   Delivery(
       Context context,
@@ -140,17 +140,21 @@ private final Map<String, Boolean> isReleasedByRelay = new HashMap<>();
   }
 
   /** Whether a copy for that relay has been paid for and logged. The first call sees to that. */
-boolean mayBeReadBy(String relay) {
- if (isReleasedByRelay.putIfAbsent(relay, false) == null) {
-  permit.copyTo(relay, isAllowed -> {
-    isReleasedByRelay.put(relay, isAllowed);
-    if (!isAllowed) { context.loop().execute(this::decline); }
-  });
- }
- return isReleasedByRelay.getOrDefault(relay, false);
-}
+  boolean mayBeReadBy(String relay) {
+    if (isReleasedByRelay.putIfAbsent(relay, false) == null) {
+      permit.copyTo(
+          relay,
+          isAllowed -> {
+            isReleasedByRelay.put(relay, isAllowed);
+            if (!isAllowed) {
+              context.loop().execute(this::decline);
+            }
+          });
+    }
+    return isReleasedByRelay.getOrDefault(relay, false);
+  }
 
-void whenCancelled(Cancellable action) {
+  void whenCancelled(Cancellable action) {
     scope.add(action);
   }
 
@@ -168,7 +172,7 @@ void whenCancelled(Cancellable action) {
       return;
     }
     responder.onUpdate(_ -> {});
-    
+
     long block = context.loop().random().nextLong();
     Destination to = Destination.newBuilder().setSite(aggregator()).setStore(store).build();
     scope.add(
@@ -178,14 +182,18 @@ void whenCancelled(Cancellable action) {
                 query,
                 Precedence.of(query) + (isGiant ? GIANTS_DELAY_MILLIS : 0),
                 aggregator(),
-                to, this::mayBeReadBy, block, rows(),
+                to,
+                this::mayBeReadBy,
+                block,
+                rows(),
                 1,
                 () -> replyWithBlock(block),
                 _ -> responder.reply(Contributor.absent(MissingSite.Reason.FAILED))));
   }
 
   /**
-   * Sends once the site's policy lets that peer, if there is one, read the rows. The way to the aggregator may change while the site logs the copy.
+   * Sends once the site's policy lets that peer, if there is one, read the rows. The way to the
+   * aggregator may change while the site logs the copy.
    */
   private void whenReleasedTo(Supplier<Optional<String>> reader, Runnable send) {
     Optional<String> peer = reader.get();

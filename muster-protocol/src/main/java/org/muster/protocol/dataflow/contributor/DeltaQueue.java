@@ -132,7 +132,9 @@ final class DeltaQueue {
     Delivery first = group.getFirst();
     Cancellable call =
         context
-            .dht().readableBy(relay -> group.stream().allMatch(each -> each.mayBeReadBy(relay))).call(
+            .dht()
+            .readableBy(relay -> group.stream().allMatch(each -> each.mayBeReadBy(relay)))
+            .call(
                 first.aggregator(),
                 Procedures.DELTAS,
                 message,

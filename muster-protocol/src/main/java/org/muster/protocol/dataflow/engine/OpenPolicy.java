@@ -43,9 +43,13 @@ public record OpenPolicy(SitePolicy.Permit permit) implements SitePolicy {
     };
   }
 
-  @Override public void forwarding(Query query, List<String> recipients, Consumer<Boolean> done) { done.accept(true); }
+  @Override
+  public void forwarding(Query query, List<String> recipients, Consumer<Boolean> done) {
+    done.accept(true);
+  }
 
-@Override public <T> Computed<T> redacted(Computed<T> computed) {
+  @Override
+  public <T> Computed<T> redacted(Computed<T> computed) {
     return computed;
   }
 }

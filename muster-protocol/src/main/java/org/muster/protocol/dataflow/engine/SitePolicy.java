@@ -21,10 +21,13 @@ public interface SitePolicy {
    */
   Check check(Query query, Runnable admitted, Consumer<Contribution> declined);
 
-  /** Logs that a role is about to send rows to these peers, and tells {@code done} whether that is on the disk. */
-void forwarding(Query query, List<String> recipients, Consumer<Boolean> done);
+  /**
+   * Logs that a role is about to send rows to these peers, and tells {@code done} whether that is
+   * on the disk.
+   */
+  void forwarding(Query query, List<String> recipients, Consumer<Boolean> done);
 
-/** A role's result, without any words in a fault's message that may quote other sites' rows. */
+  /** A role's result, without any words in a fault's message that may quote other sites' rows. */
   <T> Computed<T> redacted(Computed<T> computed);
 
   /** One query on its way past the policy. Cancelling it before its end is logged as such. */
@@ -55,7 +58,8 @@ void forwarding(Query query, List<String> recipients, Consumer<Boolean> done);
 
     /**
      * Tells {@code done} true once this copy is paid for and logged, which may be at once. The
-     * recipient is an aggregator, which may be this site, or a relay that could read them on the way to one.
+     * recipient is an aggregator, which may be this site, or a relay that could read them on the
+     * way to one.
      */
     void copyTo(String recipient, Consumer<Boolean> done);
   }

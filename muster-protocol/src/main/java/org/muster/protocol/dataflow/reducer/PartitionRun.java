@@ -108,7 +108,7 @@ final class PartitionRun implements Cancellable {
   }
 
   void advance() {
-outputs.forEach(output -> output.pushTo(round.getReducersList()));
+    outputs.forEach(output -> output.pushTo(round.getReducersList()));
     if (state != State.AWAITING_BLOCKS
         || !inputs.stream().allMatch(input -> store.has(input.sender(), input.name()))) {
       return;

@@ -35,7 +35,7 @@ public final class Job implements Cancellable {
   private final Query query;
   private final Dht dht;
   private final Recipients recipients;
-private final Runnable review;
+  private final Runnable review;
   private final Consumer<Ending> onFault;
   private final Scope scope = new Scope();
   private boolean reviewIsDue;
@@ -47,7 +47,7 @@ private final Runnable review;
     this.query = query;
     this.dht = context.dht().confinedTo(query);
     this.recipients = new Recipients(this, context.self());
-this.review = review;
+    this.review = review;
     this.onFault = onFault;
     scope.add(() -> alarm.cancel());
   }
@@ -122,11 +122,14 @@ this.review = review;
   }
 
   /**
- * Whether these peers may be sent rows, which they may once the audit log names them, and the asker never. This has them logged, and the role is reviewed when that is done.
- */
-public boolean mayShowRowsTo(List<String> sites) { return recipients.admit(sites); }
+   * Whether these peers may be sent rows, which they may once the audit log names them, and the
+   * asker never. This has them logged, and the role is reviewed when that is done.
+   */
+  public boolean mayShowRowsTo(List<String> sites) {
+    return recipients.admit(sites);
+  }
 
-/** Has the engine do some work, gives {@code done} the result, and then reviews the role. */
+  /** Has the engine do some work, gives {@code done} the result, and then reviews the role. */
   public <T> Cancellable compute(
       Function<Consumer<Computed<T>>, Cancellable> work, Consumer<T> done) {
     return own(

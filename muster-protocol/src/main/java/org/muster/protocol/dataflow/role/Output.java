@@ -1,6 +1,6 @@
 package org.muster.protocol.dataflow.role;
-import com.google.common.collect.Lists;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
@@ -37,8 +37,15 @@ public final class Output {
         .toList();
   }
 
-  /** Pushes each block to its partition's reducer, unless that has been done. Call it in each review, since the reducers must be logged first. */ public void pushTo(List<Destination> reducers) {
-if (!job.mayShowRowsTo(Lists.transform(reducers.subList(0, blocks.size()), Destination::getSite))) { return; }
+  /**
+   * Pushes each block to its partition's reducer, unless that has been done. Call it in each
+   * review, since the reducers must be logged first.
+   */
+  public void pushTo(List<Destination> reducers) {
+    if (!job.mayShowRowsTo(
+        Lists.transform(reducers.subList(0, blocks.size()), Destination::getSite))) {
+      return;
+    }
     for (int partition = 0; partition < blocks.size(); partition++) {
       Destination reducer = reducers.get(partition);
       if (pushed.add(reducer)) {
@@ -56,7 +63,9 @@ if (!job.mayShowRowsTo(Lists.transform(reducers.subList(0, blocks.size()), Desti
                     job.query(),
                     Precedence.of(job.query()),
                     root,
-                    reducer, relay -> job.mayShowRowsTo(List.of(relay)), name,
+                    reducer,
+                    relay -> job.mayShowRowsTo(List.of(relay)),
+                    name,
                     blocks.get(partition),
                     blocks.size(),
                     done,

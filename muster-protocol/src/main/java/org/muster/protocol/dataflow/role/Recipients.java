@@ -22,7 +22,8 @@ final class Recipients {
     if (sites.stream().anyMatch(site -> job.context().appointments().isBarred(site, job.query()))) {
       return false;
     }
-    List<String> others = sites.stream().distinct().filter(site -> !proposed.contains(site)).toList();
+    List<String> others =
+        sites.stream().distinct().filter(site -> !proposed.contains(site)).toList();
     if (proposed.addAll(others)) {
       log(others);
     }
@@ -31,16 +32,22 @@ final class Recipients {
 
   private void log(List<String> sites) {
     Context context = job.context();
-    Cancellable limit = job.own(context.loop().schedule(Timetable.longestLogging(job.query()), this::resign));
-    context.policy().forwarding(job.query(), sites, isLogged -> {
-      limit.cancel();
-      if (isLogged) {
-        logged.addAll(sites);
-        job.reviewSoon();
-      } else {
-        context.loop().execute(this::resign);
-      }
-    });
+    Cancellable limit =
+        job.own(context.loop().schedule(Timetable.longestLogging(job.query()), this::resign));
+    context
+        .policy()
+        .forwarding(
+            job.query(),
+            sites,
+            isLogged -> {
+              limit.cancel();
+              if (isLogged) {
+                logged.addAll(sites);
+                job.reviewSoon();
+              } else {
+                context.loop().execute(this::resign);
+              }
+            });
   }
 
   private void resign() {

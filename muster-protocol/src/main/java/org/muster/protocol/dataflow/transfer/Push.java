@@ -1,5 +1,4 @@
 package org.muster.protocol.dataflow.transfer;
-import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.muster.core.query.Bundle;
 import org.muster.core.query.Query;
@@ -43,7 +43,9 @@ final class Push implements Cancellable {
    */
   record Means(
       Loop loop, Dht dht, Spills spills, MemoryBudget firstChunks, MemoryBudget furtherChunks) {
-    Means confinedTo(Query query, Predicate<String> mayRead) { return new Means(loop, dht.confinedTo(query).readableBy(mayRead), spills, firstChunks, furtherChunks);
+    Means confinedTo(Query query, Predicate<String> mayRead) {
+      return new Means(
+          loop, dht.confinedTo(query).readableBy(mayRead), spills, firstChunks, furtherChunks);
     }
   }
 

@@ -1,5 +1,4 @@
 package org.muster.protocol.dataflow.transfer;
-import java.util.function.Predicate;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.attestation.Claim;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -139,7 +139,9 @@ public final class Transfers {
       Query query,
       long order,
       String creator,
-      Destination to, Predicate<String> mayRead, long block,
+      Destination to,
+      Predicate<String> mayRead,
+      long block,
       Bundle rows,
       int fellows,
       Runnable delivered,
@@ -153,7 +155,14 @@ public final class Transfers {
             .setCount(chunks.size())
             .build();
     Push push =
-        new Push(means.confinedTo(query, mayRead), to.getSite(), header, chunks, order, delivered, failed);
+        new Push(
+            means.confinedTo(query, mayRead),
+            to.getSite(),
+            header,
+            chunks,
+            order,
+            delivered,
+            failed);
     push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
     return push;
   }
