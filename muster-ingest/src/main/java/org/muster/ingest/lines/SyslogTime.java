@@ -48,7 +48,7 @@ final class SyslogTime {
               + TIME
               + ")"
               + ZONE
-              + "(?: (?<lastYear>(?:19|20)\\d\\d)(?=[: ]))?");
+              + "(?: (?<lastYear>(?:19|20)\\d\\d)(?= |:(?![\\p{XDigit}:]*:)))?");
 
   private static final List<String> MONTHS =
       List.of("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec");

@@ -1,4 +1,5 @@
 package org.muster.protocol.recovery;
+import org.muster.peer.enrolment.SiteFolder;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,6 +73,24 @@ class TwinPeersIT {
       assertStopsWhileAnswersHold(old, last);
     }
     site.process().kill();
+    pact.get().start(List.of(site));
+    assertCovered(last);
+  }
+
+  @Test
+  void aMachineThatWasLeftBehindStopsEvenWhileTheSiteIsDown(@TempDir Path machine) throws Exception {
+    PactSite site = pact.site(1);
+    site.process().kill();
+    SiteProcess old = copyOf(site, machine);
+    new SiteFolder(Path.of(site.command().getLast(), site.site() + ".toml")).move(site.peerAddress(), 0);
+    pact.get().start(List.of(site));
+    Receipt last = ingest(site, 1);
+    site.process().kill();
+
+    Process twin = old.start();
+    twins.add(twin);
+    assertThat(twin.waitFor(60, SECONDS)).isTrue();
+    assertThat(twin.exitValue()).isEqualTo(4);
     pact.get().start(List.of(site));
     assertCovered(last);
   }

@@ -128,7 +128,7 @@ final class ClientServices {
         parts.engine(),
         parts.networks(),
         parts.statistics(),
-        () -> parts.store().hasLostLogs() || stack.recovery().standing() == Standing.RECOVERING,
+        () -> parts.store().hasLostLogs() || stack.recovery().standing() != Standing.INTACT,
         parts.ledger()::recordLocal);
   }
 

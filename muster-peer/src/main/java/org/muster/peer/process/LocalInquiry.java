@@ -39,7 +39,7 @@ final class LocalInquiry implements Lanes.Work {
   private static final Warning RECOVERING =
       Warnings.of(
           "recovering",
-          "This site has lost some of its logs. The rows are of those that it still has.");
+          "This site has lost some of its logs, or cannot yet tell. The rows are of those that it has.");
 
   /**
    * What all the local questions of a site use.

@@ -17,7 +17,7 @@ import org.muster.runtime.files.FileDisk;
  */
 final class StateFormat {
   /** The format that this release writes. CONTRIBUTING.md says when to raise it. */
-  static final int CURRENT = 4;
+  static final int CURRENT = 5;
 
   private static final String FILE = "format";
 

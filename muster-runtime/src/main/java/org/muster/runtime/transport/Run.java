@@ -15,8 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * This start of a site's peer, and its side of a contest with a twin, which is another process with
  * the same key. A member that reaches both summons them ({@link Fence}), and each signs the other's
- * challenge. One that knows that it lacks logs yields to one that has them all. Otherwise a copy
- * yields to its original, or else the one that fewer neighbours keep to, or else the younger. A
+ * challenge. A copy yields to its original. Otherwise one that knows that it lacks logs yields to one that has them all, or else the one that fewer neighbours keep to, or else the younger. A
  * machine that lacks the site's latest move gets no link, and so enters no contest.
  *
  * <p>The member only carries the messages. It cannot make a claim, use one twice, or choose the
@@ -112,14 +111,14 @@ final class Run {
   }
 
   private static boolean beats(Claim one, Claim other) {
-    if (EnumSet.of(one.getLogs(), other.getLogs())
-        .equals(EnumSet.of(Claim.Logs.LOGS_WHOLE, Claim.Logs.LOGS_LACKING))) {
-      return one.getLogs() == Claim.Logs.LOGS_WHOLE;
-    }
     if (one.hasTimesCopied()
         && other.hasTimesCopied()
         && one.getTimesCopied() != other.getTimesCopied()) {
       return one.getTimesCopied() < other.getTimesCopied();
+    }
+    if (EnumSet.of(one.getLogs(), other.getLogs())
+        .equals(EnumSet.of(Claim.Logs.LOGS_WHOLE, Claim.Logs.LOGS_LACKING))) {
+      return one.getLogs() == Claim.Logs.LOGS_WHOLE;
     }
     return STRENGTH.compare(one, other) > 0;
   }
