@@ -6,7 +6,7 @@
 
 **Cause.** A site is taken for mute after two misses. After the first it was tried with the same heavy question, which supplied the second. Nothing tried it again until a question had gone on without it.
 
-**Fix.** The trial is an empty group of deltas, which passes through the site's engine and costs nothing. It is repeated until the site replies. A peer of 0.2.0 replies to it too, though without asking its engine.
+**Fix.** The trial is an empty group of deltas, which passes through the site's engine and costs nothing. It stays open until the site replies. A first version cancelled and repeated it, which kept a very slow engine busy with trials for ever. A peer of 0.2.0 replies to it too, though without asking its engine.
 
 **Test.** `MuteMemberTest.aSiteThatMissedHeavyQuestionsIsAwaitedByTheNextLightOne`.
 

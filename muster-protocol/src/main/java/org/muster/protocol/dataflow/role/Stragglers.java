@@ -106,18 +106,25 @@ public final class Stragglers {
   }
 
 /**
- * Gives the engine of a site that has missed a collection a job that costs nothing, and counts a further miss if that too takes so long. It is tried again until it replies. The queries that go on without the site cancel their requests, so it could not otherwise show that it works.
+ * Gives the engine of a site that has missed a collection a job that costs nothing, and counts a further miss if that too takes so long. The request stays open until the site replies. The queries that go on without the site cancel their requests, so it could not otherwise show that it works.
  */
 public void keepOnTrial(String site, long millis) {
  Misses record = misses.computeIfAbsent(site, _ -> new Misses(overlay.loop().now()));
  if (record.onTrial) { return; }
  record.onTrial = true;
  Cancellable call = overlay.calls().call(site, Procedures.DELTAS, DeltaGroup.getDefaultInstance(), Calls.BACKGROUND, _ -> replied(site));
+ awaitTrial(site, record, call, millis);
+}
+
+private void awaitTrial(String site, Misses record, Cancellable call, long millis) {
  overlay.loop().schedule(millis, () -> {
-   call.cancel();
-   record.onTrial = false;
-   record.add(millis);
-   if (record.equals(misses.get(site)) && overlay.roster().find(site).isPresent()) { keepOnTrial(site, millis); }
+   if (record.equals(misses.get(site)) && overlay.roster().find(site).isPresent()) {
+     record.add(millis);
+     awaitTrial(site, record, call, millis);
+   } else {
+     call.cancel();
+     misses.remove(site, record);
+   }
  });
 }
 
