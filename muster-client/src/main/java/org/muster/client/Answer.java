@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.muster.client.Addressees.Sites;
 import org.muster.core.query.MissingSite;
 import org.muster.core.query.MissingSites;
+import org.muster.core.runtime.StoppableReader;
 
 /**
  * An answer, as docs/api.md describes it.
@@ -125,6 +126,6 @@ public record Answer(
     return Json.MAPPER
         .readerFor(Answer.class)
         .with(new InjectableValues.Std().addValue("json", json))
-        .readValue(json);
+        .readValue(new StoppableReader(json));
   }
 }

@@ -79,10 +79,14 @@ final class Contributions {
       if (Snapshots.isStale(snapshot.head().newestTimelyRecord(), query)) {
         return absent(MissingSite.Reason.STALE);
       }
-      CoveredSite covered =
-          query.getFullManifest()
-              ? snapshot.covered(() -> ScanPeriods.of(query.getPlan()))
-              : snapshot.covered();
+      CoveredSite covered = snapshot.covered(() -> ScanPeriods.of(query.getPlan()));
+      if (!query.getFullManifest()) {
+        // That asker cannot show gaps, so its answer would look complete.
+        if (covered.getGapsCount() > 0) {
+          return absent(MissingSite.Reason.OUTDATED);
+        }
+        covered = snapshot.covered();
+      }
       Contribution.Rows rows =
           rows(view(snapshot, profile.pseudonyms(), memory, mayMoveOn), computation);
       return Contribution.newBuilder().setRows(rows.toBuilder().mergeSnapshot(covered)).build();
@@ -104,14 +108,12 @@ final class Contributions {
       throws SQLException, IOException {
     try (Snapshot snapshot =
         store.pin(earlier).orElseThrow(() -> new QueryException(SNAPSHOT_GONE))) {
-      if (earlier.getMasked() == profile.pseudonyms().masks()) {
-        return rows(view(snapshot, profile.pseudonyms(), memory, false), computation);
-      }
-      if (earlier.getMasked()) {
+      if (earlier.getMasked() && !profile.pseudonyms().masks()) {
         throw new QueryException(NO_LONGER_MASKED);
       }
-      // The site began to mask after that answer, so the rows in memory are of no use.
-      return rows(view(snapshot, Pseudonyms.NONE, noMemory(), false), computation);
+      Pseudonyms pseudonyms = earlier.getMasked() ? profile.pseudonyms() : Pseudonyms.NONE;
+      // Old batches less later withdrawals are no state from which the shared copy can go on.
+      return rows(view(snapshot, pseudonyms, noMemory(), false), computation);
     }
   }
 

@@ -3,6 +3,8 @@ package org.muster.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.memory.MemoryAccount;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.sql.explain.EngineChoice;
 
@@ -91,6 +94,20 @@ final class PlanningLimitsTest {
   }
 
   @Test
+  void theDigitsOfNestedDeviationsAreChargedAsTheyAreMade() {
+    String sql = "SELECT bytes AS a, src_ip AS ip FROM flows";
+    for (int level = 0; level < 18; level++) {
+      sql = "SELECT stddev(a) AS a, ip FROM (" + sql + ") t GROUP BY ip";
+    }
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    aTreeMustFitThePlannersMemory(sql);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200 << 20);
+  }
+
+  @Test
   void aPlanThatNoPeerWouldReadIsRejectedWithAdvice() {
     String sql =
         IntStream.range(0, 30)
@@ -123,7 +140,7 @@ final class PlanningLimitsTest {
     try (PlanningMemory.Share other = memory.share()) {
       other.add(8 << 20);
       assertThatThrownBy(() -> planner.plan(sql, Instant.EPOCH))
-          .isInstanceOf(PlannerBusyException.class);
+          .isInstanceOf(NoRoomException.class);
       assertThat(planner.plan("SELECT 1", Instant.EPOCH).getColumnsList()).hasSize(1);
     }
     assertThat(planner.plan(sql, Instant.EPOCH)).isEqualTo(planner.plan(sql, Instant.EPOCH));

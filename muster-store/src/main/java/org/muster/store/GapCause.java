@@ -20,6 +20,9 @@ public enum GapCause {
   /** A file was rotated away before it had been read. */
   MISSED_FILE,
 
+  /** The site's disk has lost batches. Nothing is left to say how their records were dated. */
+  LOST_LOGS,
+
   /** Records were in doubt, and there was no room to hold them. */
   HELD_AREA_FULL,
 
@@ -27,5 +30,9 @@ public enum GapCause {
   NOT_STORED,
 
   /** A peer with listeners was down, or ended before it had stored what they had received. */
-  NOT_LISTENING
+  NOT_LISTENING,
+  /** Records came that could not be read. */
+  MALFORMED,
+  /** Records are held, since they are in doubt. This ends once they are stored or dropped. */
+  HELD
 }

@@ -1,6 +1,7 @@
 package org.muster.store;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -222,7 +223,31 @@ final class Ledger {
         }
       }
     }
+    String intact =
+        """
+        SELECT position FROM ledger WHERE source = $1 AND sequence < ALL
+          (SELECT sequence FROM ledger WHERE source = $1 AND withdrawn_by IS NOT NULL)
+        ORDER BY sequence DESC LIMIT 1""";
+    for (String name : sources) {
+      if (name.startsWith(Bookmark.INTACT)) {
+        Sql.list(
+                connection,
+                intact,
+                line -> line.getString(1),
+                name.substring(Bookmark.INTACT.length()))
+            .forEach(position -> positions.put(name, position));
+      }
+    }
     return positions;
+  }
+
+  Map<String, Long> earliestBookmarks(String prefix) throws SQLException {
+    return ImmutableMap.copyOf(
+        Sql.list(
+            connection,
+            "SELECT source, min(committed_at) FROM ledger WHERE starts_with(source, ?) GROUP BY 1",
+            line -> Map.entry(line.getString(1), line.getLong(2)),
+            prefix));
   }
 
   void checkReplaced(@Nullable Bookmark bookmark) throws SQLException {

@@ -209,7 +209,7 @@ public final class RecordHashes {
     List<String> positions =
         Sql.list(
             connection,
-            "SELECT arg_max(position, sequence) FROM ledger WHERE starts_with(source, ?) AND sequence <= ? GROUP BY source",
+            "SELECT arg_max(position, sequence) FROM ledger WHERE starts_with(source, ?) AND sequence <= ? AND withdrawn_by IS NULL GROUP BY source",
             row -> row.getString(1),
             prefix,
             upgrade.get().lastSequence());
@@ -249,7 +249,7 @@ public final class RecordHashes {
                     .formatted(column, range.lowerEndpoint(), range.upperEndpoint()));
   }
 
-  private static RecordHash record(ResultSet row) throws SQLException {
+  static RecordHash record(ResultSet row) throws SQLException {
     return new RecordHash(
         row.getLong(1),
         row.getLong(2),
@@ -263,7 +263,7 @@ public final class RecordHashes {
         row.getLong(10));
   }
 
-  private static byte code(Fate fate) {
+  static byte code(Fate fate) {
     return (byte) FATES.indexOf(fate);
   }
 

@@ -40,6 +40,7 @@ public final class SiteStore implements Closeable {
   private final ReopeningDatabase storage;
   private final Reorganiser reorganiser;
   private final WithdrawalJournal withdrawals = new WithdrawalJournal(this);
+  private final RecentErasures recentErasures = new RecentErasures();
   private final UnstoredGaps unstoredGaps;
 
   /** A batch had a record that far ahead of the clock, at that {@link System#nanoTime}. */
@@ -116,6 +117,10 @@ public final class SiteStore implements Closeable {
     return commit(null, false, transaction -> transaction.repeat(saved));
   }
 
+  public RecentErasures recentErasures() {
+    return recentErasures;
+  }
+
   public WithdrawalJournal withdrawals() {
     return withdrawals;
   }
@@ -157,42 +162,49 @@ public final class SiteStore implements Closeable {
   private Receipt commit(@Nullable RequestKey key, boolean addsRows, Transaction.Change change)
       throws StoreException {
     AtomicReference<Receipt> attempted = new AtomicReference<>();
-    List<SavedWithdrawal> withdrawn = new ArrayList<>();
-    Receipt committed =
-        storage.exclusively(
-            open -> {
-              Receipt first = attempted.get();
-              if (first != null && head().sequence() >= first.sequence()) {
-                // The first attempt failed only after its commit had reached the disk.
-                return first;
-              }
-              Optional<Receipt> earlier =
-                  key == null
-                      ? Optional.empty()
-                      : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
-              if (earlier.isPresent()) {
-                return earlier.get();
-              }
-              if (addsRows) {
-                storage.checkRoom(open, 0);
-              }
-              deleteReplacedBlocklists(open);
-              Transaction transaction = new Transaction(open, head(), networks);
-              Receipt receipt = transaction.prepare(key, change);
-              withdrawn.clear();
-              withdrawn.addAll(transaction.withdrawals());
-              if (receipt.sequence() > head().sequence()) {
-                attempted.set(receipt);
-              }
-              pins.publish(transaction.commit());
-              transaction
-                  .farAhead()
-                  .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
-              return receipt;
-            });
-    // The journal is on another disk, for which other batches must not wait.
-    withdrawn.forEach(withdrawals::add);
-    return committed;
+    return storage.exclusively(
+        open -> {
+          Receipt first = attempted.get();
+          if (first != null && head().sequence() >= first.sequence()) {
+            // The first attempt failed only after its commit had reached the disk.
+            withdrawals.settle(open.database().writer());
+            return first;
+          }
+          Optional<Receipt> earlier =
+              key == null
+                  ? Optional.empty()
+                  : open.ledger().receiptFor(key, Head.empty(site), rehearsalOf(change, open));
+          if (earlier.isPresent()) {
+            return earlier.get();
+          }
+          if (addsRows) {
+            storage.checkRoom(open, 0);
+          }
+          deleteReplacedBlocklists(open);
+          withdrawals.settle(open.database().writer());
+          Transaction transaction = new Transaction(open, head(), networks);
+          Receipt receipt = transaction.prepare(key, change);
+          try {
+            withdrawals.draft(transaction.withdrawals());
+          } catch (StoreException noRoom) {
+            open.database().execute("ROLLBACK");
+            throw noRoom;
+          }
+          if (receipt.sequence() > head().sequence()) {
+            attempted.set(receipt);
+          }
+          Head after = transaction.commit();
+          transaction.withdrawals().forEach(recentErasures::note);
+          try {
+            withdrawals.settle(open.database().writer());
+          } finally {
+            pins.publish(after);
+          }
+          transaction
+              .farAhead()
+              .ifPresent(by -> datedAhead = new DatedAhead(by, System.nanoTime()));
+          return receipt;
+        });
   }
 
   /** Rows are hashed with their directions, and the site may have named its networks since. */
@@ -380,6 +392,11 @@ public final class SiteStore implements Closeable {
   /** The {@link #position} of each of the sources that has one. */
   public Map<String, String> positions(Collection<String> sources) throws StoreException {
     return storage.exclusively(open -> open.ledger().positions(sources));
+  }
+
+  /** The sources whose names begin so, each with the time of its oldest remaining bookmark. */
+  public Map<String, Long> earliestBookmarks(String prefix) throws StoreException {
+    return storage.exclusively(open -> open.ledger().earliestBookmarks(prefix));
   }
 
   /** To be called about once a minute. The system's own cache keeps what this lets go of. */

@@ -8,17 +8,23 @@ import static org.muster.store.SampleRows.flows;
 
 import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.muster.core.plan.Table;
 import org.muster.core.query.CoveredSite;
+import org.muster.core.schema.Flow;
 import org.muster.core.schema.IpAddress;
+import org.muster.store.WithdrawalMessages.SavedWithdrawals;
 
 class WithdrawalTest {
   @TempDir Path folder;
@@ -233,6 +239,98 @@ class WithdrawalTest {
       restarted.withdrawals().open(journal);
       assertThat(count(restarted, Table.FLOWS)).isEqualTo(1_000);
     }
+  }
+
+  @ParameterizedTest(name = "saved by release 0.2.0: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRepeatedErasureSparesLaterBatches(boolean isOld, @TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    IpAddress address = ((Flow) flows(0, 1).rows().iterator().next()).source();
+    try (SiteStore copy = SiteStore.open(outside.resolve("copy"), "site")) {
+      copy.append(flows(0, 1));
+      Thread.sleep(20);
+      store.withdrawals().open(journal);
+      store.withdraw(Withdrawal.ofAddress(address));
+      if (isOld) {
+        var saved = SavedWithdrawals.parseFrom(Files.readAllBytes(journal)).toBuilder();
+        saved.getWithdrawalsBuilder(0).clearAtMillis().clearBars();
+        Files.write(journal, saved.build().toByteArray());
+      }
+      Thread.sleep(20);
+      copy.append(flows(0, 1));
+
+      copy.withdrawals().open(journal);
+      assertThat(count(copy, Table.FLOWS)).isOne();
+    }
+  }
+
+  @Test
+  void aWithdrawalThatTheJournalCannotTakeIsRefused(@TempDir Path outside) throws Exception {
+    store.withdrawals().open(outside.resolve("marks/withdrawals"));
+    store.append(flows(0, 3));
+    assertThatThrownBy(() -> withdraw(1)).hasMessageContaining("Nothing was withdrawn");
+    assertThat(store.append(flows(3, 1)).sequence()).isEqualTo(2);
+
+    Files.createDirectory(outside.resolve("marks"));
+    assertThat(withdraw(1)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDraftThatACrashLeftCountsIfItWasCommitted(boolean committed, @TempDir Path outside)
+      throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    withdraw(store.append(flows(0, 3)).sequence());
+    Files.move(journal, outside.resolve("withdrawals.next"));
+    if (committed) {
+      close();
+      open();
+      store.withdrawals().open(journal);
+    }
+
+    try (SiteStore copy = SiteStore.open(outside.resolve("copy"), "site")) {
+      copy.append(flows(0, 3));
+      copy.withdrawals().open(journal);
+      assertThat(count(copy, Table.FLOWS)).isEqualTo(committed ? 0 : 3);
+    }
+  }
+
+  @Test
+  void aRepeatIsNotRefusedForWantOfAnEarlierBlocklist(@TempDir Path outside) throws Exception {
+    Path journal = outside.resolve("withdrawals");
+    store.withdrawals().open(journal);
+    LogBatch mistake = blocklist("11.0.0.0/8").withBookmark(new Bookmark("lists", "second"));
+    try (SiteStore copy = SiteStore.open(outside.resolve("copy"), "site")) {
+      for (SiteStore each : List.of(store, copy)) {
+        each.append(blocklist("10.0.0.0/8"));
+        each.append(mistake);
+      }
+      withdraw(2);
+      copy.forgetBatchesBefore(2, Long.MAX_VALUE);
+
+      copy.withdrawals().open(journal);
+      copy.append(mistake);
+      assertThat(count(copy, Table.BLOCKLIST)).as("though its file was loaded again").isZero();
+    }
+  }
+
+  @Test
+  void everyRowOfABusyAddressStaysErased() throws Exception {
+    IpAddress busy = IpAddress.parse("2001:db8::ffff:0:0:7");
+    long ahead = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    List<Flow> rows =
+        LongStream.concat(
+                LongStream.range(0, 30_000), LongStream.of(ahead, 30_000, ahead - 900_000))
+            .mapToObj(time -> new Flow(time, 5, busy, busy, null, null, 1, 1, 1, null))
+            .toList();
+    store.append(LogBatch.of(Table.FLOWS, rows.subList(0, 30_001)));
+    store.withdraw(Withdrawal.ofAddress(busy));
+
+    LogBatch again = LogBatch.of(Table.FLOWS, rows);
+    store.transact(
+        null, transaction -> transaction.append(ErasedRows.leftOutOf(again, transaction)));
+    assertThat(count(store, Table.FLOWS)).isEqualTo(2);
   }
 
   private void openOnAFullDisk() throws StoreException {

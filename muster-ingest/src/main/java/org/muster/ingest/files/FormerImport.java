@@ -1,7 +1,12 @@
 package org.muster.ingest.files;
 
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,6 +17,7 @@ import org.muster.ingest.RecordSink;
 import org.muster.ingest.progress.FormerLog;
 import org.muster.ingest.progress.KnownLog;
 import org.muster.ingest.totals.RunningTotal;
+import org.muster.store.Bookmark;
 import org.muster.store.HeldRecord;
 import org.muster.store.Remark;
 
@@ -24,7 +30,7 @@ final class FormerImport implements RecordSink {
 
   private final KnownLog.Finder site;
   private final String kind;
-  private Supplier<String> record = () -> "";
+  private String record = "";
   private @Nullable FormerLog log;
 
   private FormerImport(KnownLog.Finder site, String kind) {
@@ -45,7 +51,7 @@ final class FormerImport implements RecordSink {
 
   @Override
   public void begin(Supplier<String> text) {
-    record = text;
+    record = text.get();
   }
 
   @Override
@@ -55,13 +61,23 @@ final class FormerImport implements RecordSink {
     }
   }
 
+  /** An import brings withdrawn rows back, where a follower goes on after them. */
+  private Map<String, String> intactParts(Collection<String> names) throws IOException {
+    Map<String, String> asked = Maps.uniqueIndex(names, Bookmark::intactPartOf);
+    return site.positions(asked.keySet()).entrySet().stream()
+        .collect(toMap(found -> asked.get(found.getKey()), Map.Entry::getValue));
+  }
+
   private void add(Row row) {
     try {
-      log = log != null ? log : FormerLog.find(site, kind, record.get()).orElseThrow(Enough::new);
+      log =
+          log != null
+              ? log
+              : FormerLog.find(this::intactParts, kind, record).orElseThrow(Enough::new);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    log.add(record.get(), row);
+    log.add(record, row);
     if (log.isAtItsEnd()) {
       throw new Enough();
     }

@@ -29,13 +29,23 @@ public abstract class LineParser {
   private static final Pattern REPEATS =
       Pattern.compile("message repeated (\\d{1,9}) times: \\[ ?");
 
-  private static final Pattern BARE_REPEATS = Pattern.compile("last message repeated \\d");
+  private static final Pattern BARE_REPEATS = Pattern.compile("last message repeated (\\d{1,9})");
 
   /** One line gives no more rows than this, so that a sender cannot fill the site with a few. */
-  private static final int MOST_REPEATS = 1_000;
+  private static final int MOST_REPEATS = 100_000;
 
-  private final Relays relays = new Relays();
+  private SenderMemory memory = new SenderMemory();
   private volatile boolean lastWasAMessage;
+
+  /** Has a new parser go on from what earlier ones have learned of the sender, and returns it. */
+  public final LineParser knowing(SenderMemory learned) {
+    memory = learned;
+    return this;
+  }
+
+  final SenderMemory memory() {
+    return memory;
+  }
 
   /** Gives the sink the line's rows, or its problem. Never throws on account of the line. */
   public final void accept(String line, Supplier<String> place, RecordSink sink) {
@@ -64,7 +74,7 @@ public abstract class LineParser {
    * it is.
    */
   private String withoutPiece(String line) {
-    int zeros = mayHaveZeros() ? line.lastIndexOf("\0\0") : -1;
+    int zeros = mayHaveZeros(line) ? line.lastIndexOf("\0\0") : -1;
     if (zeros >= 0 && zeros + 2 < line.length()) {
       return line.substring(zeros + 2);
     }
@@ -116,7 +126,7 @@ public abstract class LineParser {
     Matcher mark = pattern.matcher(line);
     boolean isMessage = findMark(mark, line, 0);
     int second = SyslogHeaders.next(line, 1, isMessage ? mark.end() : line.length());
-    boolean mayBeJoined = second > 0 && !relays.isRelayed(line, second, parsed);
+    boolean mayBeJoined = second > 0 && !memory.relays.isRelayed(line, second, hashCode(), parsed);
     if (isMessage) {
       unwrap(line, mark.end(), parsed);
     } else {
@@ -130,9 +140,12 @@ public abstract class LineParser {
 
   /** Parses a line that lacks the mark of a firewall's message. */
   private void readOther(String line, ParsedRecord parsed) {
-    if (lastWasAMessage && BARE_REPEATS.matcher(line).find()) {
+    Matcher repeats = BARE_REPEATS.matcher(line);
+    if (lastWasAMessage && repeats.find()) {
       throw new MalformedException(
-          DropReason.AMBIGUOUS, "repeats without their text; have the daemon write each message");
+          DropReason.AMBIGUOUS,
+          "repeats without their text; have the daemon write each message",
+          Long.parseLong(repeats.group(1)));
     }
     lastWasAMessage = false;
     parse(line, parsed);
@@ -157,12 +170,15 @@ public abstract class LineParser {
     if (message > 0) {
       bare.replace(data.start(1), message, "-");
     }
-    for (int i = 0; i < Math.min(times, MOST_REPEATS); i++) {
+    if (times > 0) {
+      parsed.repeat(Math.min(times, MOST_REPEATS));
       parse(bare.toString(), parsed);
     }
     if (times > MOST_REPEATS) {
       throw new MalformedException(
-          DropReason.TOO_LONG, "of " + times + " repeats, " + MOST_REPEATS + " were stored");
+          DropReason.TOO_LONG,
+          "of " + times + " repeats, " + MOST_REPEATS + " were stored",
+          times - MOST_REPEATS);
     }
   }
 
@@ -183,7 +199,7 @@ public abstract class LineParser {
   }
 
   /** Returns whether zeros in a line may be a power cut's, and not just undecodable bytes. */
-  boolean mayHaveZeros() {
+  boolean mayHaveZeros(String line) {
     return true;
   }
 

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.muster.ingest.DropReason;
 import org.muster.ingest.MalformedException;
 import org.muster.ingest.RecordSink;
@@ -20,16 +19,16 @@ final class WaitingSets {
   private static final long MOST_BYTES = 8 << 20;
   private static final int OVERHEAD_BYTES = 256;
 
-  record Waiting(Message message, int templateId, ByteString set, String place, long arrivedAt) {}
+  record Waiting(
+      Message message, int templateId, ByteString set, String place, long arrivedAt, long era) {}
 
   private final LinkedListMultimap<ExporterTemplates.Key, Waiting> sets =
       LinkedListMultimap.create();
   private final RecordSink sink;
-  private final Consumer<Gap> gaps;
+
   private long bytes;
 
-  WaitingSets(RecordSink sink, Consumer<Gap> gaps) {
-    this.gaps = gaps;
+  WaitingSets(RecordSink sink) {
     this.sink = sink;
   }
 
@@ -55,12 +54,17 @@ final class WaitingSets {
       }
       oldestFirst.remove();
       bytes -= weight(waiting);
-      gaps.accept(gapOf(waiting));
-      sink.malformed(
-          waiting.place(),
-          new MalformedException(
-              DropReason.NO_TEMPLATE, "a set of template " + waiting.templateId()));
+      giveUp(waiting);
     }
+  }
+
+  /** Reports a set that has been taken, and cannot be read. */
+  void giveUp(Waiting waiting) {
+    sink.missing(gapOf(waiting));
+    sink.malformed(
+        waiting.place(),
+        new MalformedException(
+            DropReason.NO_TEMPLATE, "a set of template " + waiting.templateId()));
   }
 
   /** Spans all the sets that wait. */

@@ -6,7 +6,6 @@ import com.google.common.collect.TreeRangeMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.muster.core.plan.Table;
 import org.muster.ingest.SequenceLoss;
 import org.muster.store.Gap;
 import org.muster.store.GapCause;
@@ -20,10 +19,10 @@ public final class SequenceGaps {
   public static final long PATIENCE_MILLIS = 2_000;
 
   /** A message whose clock is further behind was not overtaken: the clock has begun again. */
-  private static final long LONGEST_DELAY_MILLIS = 60_000;
+  public static final long LONGEST_DELAY_MILLIS = 60_000;
 
   /** A longer step that passes zero is a restart from a high number, and no loss. */
-  private static final int LONGEST_STEP_PAST_ZERO = 1 << 24;
+  public static final int LONGEST_STEP_PAST_ZERO = 1 << 24;
 
   private static final int MOST_AWAITED = 64;
 
@@ -48,6 +47,7 @@ public final class SequenceGaps {
   private Message last;
   private long lastFirst;
   private long oldestRowMillis;
+  private boolean isInterrupted;
 
   /**
    * @param numbersRecords the numbers count records, and not messages
@@ -98,7 +98,7 @@ public final class SequenceGaps {
       }
       return;
     }
-    if (last.count() >= 0 && step > last.count()) {
+    if (!isInterrupted && last.count() >= 0 && step > last.count()) {
       holes.put(
           Range.closedOpen(lastFirst + last.count(), first),
           new Hole(oldestRowMillis, message.timeMillis(), nowMillis));
@@ -108,6 +108,7 @@ public final class SequenceGaps {
     }
     // A message without records shares its number with the next, which may have overtaken it.
     if (step > 0 || message.count() != 0) {
+      isInterrupted = false;
       last = message;
       lastFirst = first;
       oldestRowMillis = message.timeMillis();
@@ -122,6 +123,12 @@ public final class SequenceGaps {
     oldestRowMillis = Math.min(oldestRowMillis, timeMillis);
   }
 
+  /** Reports all that is missing. What lies between this file and the next may be in a third. */
+  public void endFile() {
+    giveUpBefore(Long.MAX_VALUE);
+    isInterrupted = true;
+  }
+
   /** Reports the numbers that were passed over before this time, and are still missing. */
   public void giveUpBefore(long millis) {
     for (Iterator<Map.Entry<Range<Long>, Hole>> each = holes.asMapOfRanges().entrySet().iterator();
@@ -132,7 +139,7 @@ public final class SequenceGaps {
         long count = missing.getKey().upperEndpoint() - missing.getKey().lowerEndpoint();
         Gap gap =
             new Gap(
-                Table.FLOWS,
+                null,
                 hole.fromMillis(),
                 hole.toMillis(),
                 GapCause.SEQUENCE_GAP,

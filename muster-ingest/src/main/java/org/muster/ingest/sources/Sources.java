@@ -40,8 +40,10 @@ public final class Sources implements Closeable {
   private final SiteStore store;
   private final Disk exporters;
   private final Followers followers;
-  private final Map<LogFormat, SourceStatus> shippers = new ConcurrentHashMap<>();
+  private final Map<LogFormat, SourceStatus> shipped = new ConcurrentHashMap<>();
+  private final SenderMemories memories;
   private final Downtime downtime;
+  private final ClosedPorts closedPorts;
   private final Map<Integer, NetflowCollector> collectors = new HashMap<>();
   private final Closer closer = Closer.create();
 
@@ -56,6 +58,8 @@ public final class Sources implements Closeable {
   public Sources(SiteStore store, Disk exporters) {
     this.exporters = exporters;
     this.store = store;
+    closedPorts = new ClosedPorts(exporters);
+    memories = closer.register(new SenderMemories(exporters));
     downtime = closer.register(new Downtime(store));
     followers = closer.register(new Followers(store, statuses));
   }
@@ -79,9 +83,10 @@ public final class Sources implements Closeable {
     return removable(status, new Poller(status, FEEDS_TRIED_EVERY, feed::step));
   }
 
-  /** Returns the status that all shippers of a format share. Thread-safe. */
-  public SourceStatus statusOfShippers(LogFormat format) {
-    return shippers.computeIfAbsent(format, _ -> add(format + " over HTTP", false));
+  /** Returns the shipper that sends this format with the token of this name. Thread-safe. */
+  public Shipper shipper(String name, LogFormat format) {
+    SourceStatus status = shipped.computeIfAbsent(format, _ -> add(format + " over HTTP", true));
+    return new Shipper(name, format, status, memories.of(format + " from " + name));
   }
 
   /**
@@ -102,6 +107,7 @@ public final class Sources implements Closeable {
             listener.address().getPort(), port -> new NetflowCollector(templates, "port-" + port));
     return listen(
         "netflow " + listener,
+        listener,
         (queue, name) -> {
           DatagramReceiver.Handler handler = collector.handlerFor(queue);
           try {
@@ -118,6 +124,7 @@ public final class Sources implements Closeable {
   public Listener collectSamples(ListeningAddress listener, Clock clock) throws IOException {
     return listen(
         "sflow " + listener,
+        listener,
         (queue, name) ->
             new DatagramReceiver(listener, name, queue, new SflowCollector(queue, clock)),
         (receiver, address, _) -> receiver.allow(address));
@@ -127,13 +134,16 @@ public final class Sources implements Closeable {
       throws IOException {
     return listen(
         format + " " + listener,
-        (queue, name) -> new SyslogServer(listener, name, format, options, queue),
+        listener,
+        (queue, name) ->
+            new SyslogServer(listener, name, format, options, memories.of(name), queue),
         SyslogServer::reconfigure);
   }
 
   /** Call it once all of the site's sources have been added. */
   public void started() throws IOException {
     downtime.settleIfNoneListens();
+    closedPorts.closeOthers();
   }
 
   /** Returns the status of each source, in a thread-safe list that follows later changes. */
@@ -148,7 +158,8 @@ public final class Sources implements Closeable {
     closer.close();
   }
 
-  private <T extends Closeable> Listener listen(String name, Binding<T> binding, Change<T> change)
+  private <T extends Closeable> Listener listen(
+      String name, ListeningAddress listener, Binding<T> binding, Change<T> change)
       throws IOException {
     SourceStatus status = add(name, true);
     Closer parts = Closer.create();
@@ -165,6 +176,8 @@ public final class Sources implements Closeable {
               .formatted(name, taken.getMessage()),
           taken);
     }
+    int port = listener.address().getPort();
+    closedPorts.opened(port).ifPresent(queue::remark);
     downtime.endsFor(queue);
     return new Listener() {
       @Override
@@ -176,6 +189,7 @@ public final class Sources implements Closeable {
       public void close() throws IOException {
         queue.retire();
         removal.close();
+        closedPorts.closed(port, queue.atRisk(System.currentTimeMillis()));
         downtime.forget(queue);
       }
     };

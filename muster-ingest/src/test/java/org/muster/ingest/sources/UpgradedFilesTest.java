@@ -133,6 +133,48 @@ class UpgradedFilesTest {
   }
 
   @Test
+  void namingADeviceStoresNoOldLineAgain() throws Exception {
+    List<String> old = Files.readAllLines(file("imported.log"));
+    Files.write(file("piece"), old.subList(40, 60));
+    append("imported.log", 2_100, 2_110);
+    for (String name : List.of("imported.log", "imported.log", "piece")) {
+      Importer importer = new Importer(LogFormat.NETFILTER, new LocalSite(store), _ -> {});
+      importer.nameDevice("east");
+      importer.read(file(name), Findings.OPTIONS);
+      importer.finish();
+    }
+
+    assertThat(stored(store)).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(store.held()).map(HeldGroup::cause).containsExactly(HoldCause.BEFORE_UPGRADE);
+    assertThat(store.head().heldRecords()).isEqualTo(20);
+  }
+
+  @Test
+  void aFollowersOldBatchStaysWithdrawn() throws Exception {
+    withdrawBatchOf(150);
+    expected.removeIf(line -> line / 100 == 1);
+    append("fw.log", 200, 210);
+    follow("fw.log");
+    assertEachLineOnce();
+  }
+
+  @Test
+  void theRowsOfAWithdrawnFirstBatchDoNotPassForStored() throws Exception {
+    withdrawBatchOf(1_000);
+    load(LogFormat.NETFILTER, "ahead.log");
+    assertThat(held(store)).isEqualTo(100);
+  }
+
+  private void withdrawBatchOf(int line) throws Exception {
+    try (Snapshot snapshot = store.pin()) {
+      String batch =
+          SampleRows.select(snapshot, "max(batch) FILTER (src_port = " + line + ")", Table.FIREWALL)
+              .getFirst();
+      store.withdraw(Withdrawal.ofBatches(List.of(Long.valueOf(batch))));
+    }
+  }
+
+  @Test
   void anOldImportWhoseBatchIsWithdrawnCanBeRunAgain() throws Exception {
     store.withdraw(Withdrawal.ofBatches(List.of(store.head().sequence())));
     assertThat(stored(store)).doesNotContain(3_000);

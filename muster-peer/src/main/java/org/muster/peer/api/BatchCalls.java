@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.List;
@@ -46,6 +47,9 @@ public final class BatchCalls {
 
     /** Completes when the change may be acknowledged. */
     <T> CompletableFuture<T> change(Work<T> work);
+
+    /** Whether a withdrawal that a restore has lost may have meant another batch by this number. */
+    CompletableFuture<Boolean> mayHaveReused(long sequence);
   }
 
   private final Logs logs;
@@ -105,17 +109,36 @@ public final class BatchCalls {
     if (sequence == null) {
       throw new HttpException(404, "not_found", "That is not a batch's number.");
     }
-    withdraw(call, Withdrawal.ofBatches(List.of(sequence)));
+    Withdrawal withdrawal =
+        new Withdrawal.OfBatches(ImmutableSortedSet.of(sequence), withShared(call));
+    whenDone(
+        call.exchange(),
+        logs.mayHaveReused(sequence),
+        isReused -> {
+          if (isReused) {
+            call.exchange()
+                .reply(
+                    new HttpException(
+                        409,
+                        "conflict",
+                        "Nothing was withdrawn: the backup ends before this number, so the batch that had it"
+                            + " is gone already. To withdraw a new batch, first accept the loss."));
+          } else {
+            withdraw(call, withdrawal);
+          }
+        });
   }
 
   private void undoImport(Call call) throws HttpException {
-    withdraw(
-        call,
-        switch (call.exchange().parameter("with_shared").orElse("false")) {
-          case "false" -> Withdrawal.ofImport(call.name());
-          case "true" -> new Withdrawal.OfImport(call.name(), true);
-          default -> throw HttpException.badRequest("with_shared must be true or false.");
-        });
+    withdraw(call, new Withdrawal.OfImport(call.name(), withShared(call)));
+  }
+
+  private static boolean withShared(Call call) throws HttpException {
+    return switch (call.exchange().parameter("with_shared").orElse("false")) {
+      case "false" -> false;
+      case "true" -> true;
+      default -> throw HttpException.badRequest("with_shared must be true or false.");
+    };
   }
 
   private void replace(Call call) {

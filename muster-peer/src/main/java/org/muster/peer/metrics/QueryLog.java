@@ -9,7 +9,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +73,9 @@ final class QueryLog implements Questions {
   }
 
   @Override
-  public CompletableFuture<Optional<ByteString>> fetch(String id) {
-    return questions.fetch(id);
+  public <T> CompletableFuture<Optional<T>> fetch(
+      String id, Executor threads, Function<ByteString, T> reader) {
+    return questions.fetch(id, threads, reader);
   }
 
   /** Returns the very future that it was given, so that cancelling it still cancels the query. */
@@ -108,7 +111,7 @@ final class QueryLog implements Questions {
       case Verdict.Local _ -> new Ending("local", "");
       case Verdict.Unstored _ -> new Ending("unchanged", "");
       case Verdict.Invalid _ -> new Ending("invalid", "");
-      case Verdict.Failed _ -> new Ending("failed", "");
+      case Verdict.Failed _, Verdict.Unavailable _ -> new Ending("failed", "");
       case Verdict.TurnedAway _ -> new Ending("too_expensive", "");
       case Verdict.Overloaded _ -> new Ending("overloaded", "");
     };

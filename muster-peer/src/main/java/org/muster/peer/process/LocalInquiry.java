@@ -1,6 +1,7 @@
 package org.muster.peer.process;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -9,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.plan.Plan;
 import org.muster.core.query.Precedence;
 import org.muster.core.query.Query;
@@ -21,11 +23,12 @@ import org.muster.engine.LocalEngine;
 import org.muster.engine.OwnRows;
 import org.muster.engine.lanes.Lanes;
 import org.muster.peer.api.LocalAnswer;
+import org.muster.peer.api.OpenQuestions;
 import org.muster.peer.api.Questions.Question;
 import org.muster.peer.api.Verdict;
 import org.muster.protocol.dataflow.engine.Computed;
+import org.muster.protocol.dataflow.role.HeldQueries;
 import org.muster.sql.InvalidQueryException;
-import org.muster.sql.PlannerBusyException;
 import org.muster.sql.cost.CostEstimator;
 import org.muster.sql.cost.SiteStatistics;
 import org.muster.sql.lists.Attachments;
@@ -119,11 +122,12 @@ final class LocalInquiry implements Lanes.Work {
               .setCautions(cautioner.about(plan, question.asOfMillis()))
               .addAllListContents(plan.getListsList().stream().map(attachments::contentOf).toList())
               .build();
+      OpenQuestions.OF_THIS_PROCESS.hold(List.of(), HeldQueries.countedBytesOf(planned), verdict);
       site.loop().execute(() -> logAndCompute(planned));
     } catch (InvalidQueryException problem) {
       verdict.complete(new Verdict.Invalid(problem));
-    } catch (PlannerBusyException busy) {
-      shed();
+    } catch (NoRoomException busy) {
+      verdict.complete(new Verdict.Overloaded(String.valueOf(busy.getMessage())));
     } catch (CancellationException stopped) {
       throw stopped;
     } catch (RuntimeException | StackOverflowError bug) {

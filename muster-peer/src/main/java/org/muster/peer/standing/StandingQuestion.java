@@ -8,16 +8,19 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.muster.client.Answer;
+import org.muster.core.memory.NoRoomException;
 import org.muster.core.query.Outcome.Refusal;
 import org.muster.core.schema.Timestamps;
 import org.muster.peer.api.AnswerSummary;
 import org.muster.peer.api.Questions.Question;
+import org.muster.peer.api.ReadingRoom;
 import org.muster.peer.api.Verdict;
 import org.muster.peer.http.HttpException;
 import org.muster.peer.saved.JsonFiles;
@@ -218,8 +221,11 @@ final class StandingQuestion {
     try {
       String name = tick.terms.name();
       String asker = "%s (standing: %s)".formatted(tick.terms.analyst(), name);
-      Question question = services.saved().read(name).asOf(tick.asOf).askedBy(asker);
+      Question question = services.saved().askedBy(asker, name, tick.asOf);
       endTick(tick, services.pact().ask(question, json -> tick.isWorthStoring(question, json)));
+    } catch (NoRoomException full) {
+      endTick(
+          tick, new Pact.Result(new Verdict.Overloaded(String.valueOf(full.getMessage())), 0, 0));
     } catch (HttpException | IOException | ExecutionException | RuntimeException trouble) {
       LOG.warn("A standing question could not be asked", trouble);
       fail(tick, events().unanswered("internal", "The peer failed; its log says why."));
@@ -276,7 +282,9 @@ final class StandingQuestion {
         return false;
       }
       try {
-        Answer answer = Answer.parse(json.toStringUtf8());
+        Answer answer =
+            ReadingRoom.read(
+                ReadingRoom.bytesOfTree(json), () -> Answer.parse(json.toStringUtf8()));
         Set<Integer> grouped =
             GroupedColumns.of(answer.sql(), question.lists(), Instant.ofEpochMilli(asOf));
         ReportedRows.News found = reported.compare(answer, grouped, terms, now());
@@ -320,6 +328,8 @@ final class StandingQuestion {
       case Verdict.Refused(Refusal refusal) -> fail(tick, events().refused(refusal));
       case Verdict.Invalid(var problem) ->
           fail(tick, events().unanswered("invalid_query", String.valueOf(problem.getMessage())));
+      case Verdict.Unavailable(String message) ->
+          fail(tick, events().unanswered("unavailable", message));
       case Verdict.Failed(String message) ->
           fail(tick, events().unanswered("query_failed", message));
       case Verdict.TurnedAway(var why) ->
@@ -360,7 +370,8 @@ final class StandingQuestion {
             id == null ? "unchanged" : "reported",
             draft.rows().size(),
             draft.manifest().covered().size(),
-            draft.manifest().members());
+            draft.manifest().members(),
+            draft.warnings());
     save();
   }
 
@@ -373,7 +384,8 @@ final class StandingQuestion {
             "unanswered",
             0,
             event.path("reached").asInt(),
-            event.path("members").asInt());
+            event.path("members").asInt(),
+            List.of());
     if (!state.hasReportedOutage && !isBrieflyOverloaded()) {
       state.hasReportedOutage = true;
       state.outbox.add(event);

@@ -405,6 +405,11 @@ paths:
   /v1/recovery/accept:
     post:
       summary: Accept the loss of this site's own logs. Harmless when nothing was lost.
+      parameters:
+        - name: withdrawals
+          in: query
+          description: Which lost withdrawals to give up. With `none`, a site that knows of any gives a 409.
+          schema: {type: string, enum: [none, known, any], default: known}
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -458,10 +463,11 @@ paths:
   /v1/logs/{format}:
     post:
       summary: Store a log shipper's batch, in the format that the devices wrote.
-      description: A batch with the token, format, Idempotency-Key and content of an earlier one is not stored again. Records that may be either repeats or new are held. If some records are malformed, the others are stored, and the reply is a 400 with the code bad_record.
+      description: A batch with the token, format, Idempotency-Key and content of an earlier one is not stored again. Records that may be either repeats or new are held. If some records are malformed, the others are stored, and the reply counts them. A full disk gives 503.
       parameters:
         - {name: format, in: path, required: true, schema: {type: string}, description: "jsonl, zeek, suricata, netfilter, pf, asa, fortigate, mikrotik, proxmox or paloalto."}
         - {name: field, in: query, schema: {type: string}, description: The member of each JSON object that holds the log's line.}
+        - {name: time_field, in: query, schema: {type: string}, description: The member that dates a wrapped line without a time.}
         - {name: map, in: query, schema: {type: string}, description: "For jsonl, as in ts=time,src_ip=source.ip."}
         - {name: time_zone, in: query, schema: {type: string}, description: For times that have none.}
         - {name: default_action, in: query, schema: {type: string}, description: For firewall lines that name no verdict.}
@@ -557,13 +563,15 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Error"}
         "503":
-          description: Refused. There are no rows, and no ID.
+          description: Refused, or an earlier answer that it reads is `unavailable`. There are no rows, and no ID.
           content:
             application/json:
               schema:
                 $ref: "#/components/schemas/Error"
                 properties:
-                  error: {required: [members, reached, missing]}
+                  error:
+                    if: {properties: {code: {const: refused}}}
+                    then: {required: [members, reached, missing]}
         default: {$ref: "#/components/responses/Error"}
   /v1/pages/{page}:
     get:
@@ -1034,6 +1042,8 @@ components:
           description: How many of the rows are older than the site's retention by age allows, and so in no answer. Absent if none is.
         held_records: {type: integer, minimum: 1, description: How many of its records are held in doubt.}
         withdrawn_rows: {type: integer, minimum: 1, description: How many earlier rows it took away.}
+        malformed_records: {type: integer, description: "How many of a shipper's records cannot be read. Absent if none."}
+        problems: {type: array, items: {type: string}, description: The place and the fault of the first ten of those.}
         unmatched_mappings: {type: array, items: {type: string}, description: "Each column=field of a shipper's map whose field no record of this batch has. Absent if there is none."}
     Grant:
       type: object
@@ -1101,14 +1111,7 @@ components:
               sha256: {type: string}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         rows: {type: array, maxItems: 100000, items: {type: array}}
-        warnings:
-          type: array
-          items:
-            type: object
-            required: [code, message]
-            properties:
-              code: {type: string, description: "Such as `never_matches`, `withheld`, `partial_window`, `gaps` or `masked`."}
-              message: {type: string}
+        warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
         manifest:
           type: object
           description: Every member is in exactly one of the lists.
@@ -1179,10 +1182,17 @@ components:
             rows: {type: integer}
             covered: {type: integer}
             members: {type: integer}
+            warnings: {type: [array, "null"], items: {$ref: "#/components/schemas/Warning"}}
         last_answer: {type: [string, "null"], description: The ID that was last reported.}
         undelivered: {type: integer, description: Events that wait for the webhook.}
         webhook_problem: {type: [string, "null"]}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: Newest first.}
+    Warning:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, description: "Such as `never_matches`, `withheld`, `partial_window`, `gaps` or `masked`."}
+        message: {type: string}
     Event:
       description: What a standing question posts to its webhook.
       type: object
@@ -1204,7 +1214,10 @@ components:
         changed_count: {type: integer}
         covered: {type: integer}
         members: {type: integer}
-        code: {type: string, description: The error that a client would have got.}
+        warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
+        code: {type: string, description: "The error that a client would have got, or `skipped`."}
+        from: {type: string, format: date-time, description: The start of the time that was skipped.}
+        until: {type: string, format: date-time}
         message: {type: string}
         reached: {type: integer}
         missing: {$ref: "#/components/schemas/Missing"}

@@ -8,9 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Procedures;
-import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Overlay;
 
 /**
