@@ -148,13 +148,13 @@ class SortedMinutesTest {
       appendFlows(15_000, 2500);
       earlier.add(inMemory.contribute(0, query).getRows());
     }
+    assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
     for (Contribution.Rows rows : earlier) {
       assertThat(
               LocalPact.<Contribution.Rows>value(
                   done -> inMemory.engine(0).replay(query, rows.getSnapshot(), done)))
           .isEqualTo(rows);
     }
-    assertThat(inMemory.engine(0).planCounts().fallbacks(Fallback.Reason.ROWS_ON_DISK)).isZero();
   }
 
   @Test

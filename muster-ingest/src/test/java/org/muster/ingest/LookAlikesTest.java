@@ -44,6 +44,17 @@ class LookAlikesTest {
     assertThat(IpPacket.ofEthernet(ByteBuffer.wrap(frame)).isPresent()).isEqualTo(isIp);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2001:db8::1", "2003::1"})
+  void anIpv6HostIsNoYear(String host, @TempDir Path folder) throws IOException {
+    String line =
+        "Jan  8 23:30:00 %s kernel: [UFW BLOCK] IN=eth0 OUT= SRC=192.0.2.1 DST=192.0.2.2 LEN=40 TTL=50 ID=1 PROTO=UDP SPT=1 DPT=2 LEN=20\n";
+    Path file =
+        Files.writeString(folder.resolve("a.log"), line.formatted("gate") + line.formatted(host));
+    Findings read = Findings.of(LogFormat.NETFILTER, file.toString());
+    assertThat(read.rows).hasSize(2).containsOnly(read.rows.getFirst());
+  }
+
   @Test
   void anEmptyCountOfBytesBackNamesNoInitiator() {
     collect(Map.of(1, 900, 2, 9, 232, 0));

@@ -207,6 +207,16 @@ class ShippersIT {
     assertThat(count(2)).isEqualTo(2);
   }
 
+  @Test
+  void aParameterThatWouldBeIgnoredIsRefused() throws Exception {
+    for (String slip : List.of("map=rule=policy", "time-zone=UTC")) {
+      assertThat(
+              post("logs/jsonl?map=ts=@timestamp,src_ip=source.ip&" + slip, event(2, 4))
+                  .statusCode())
+          .isEqualTo(400);
+    }
+  }
+
   /** See journal/bugs/misspelt-mapping-gave-null.md. */
   @Test
   void aShippersMappingThatFindsNothingIsReportedAndItsRecordsAreStored() throws Exception {

@@ -94,7 +94,7 @@ final class StixIndicators {
   /** A revocation is final, whatever its date. Objects with one ID and one date all count. */
   private static List<Entry> latestVersions(List<Entry> all) {
     Comparator<Entry> byVersion =
-        Comparator.comparing(Entry::revoked).thenComparing(Entry::modifiedAt);
+        Comparator.comparing(Entry::revoked).thenComparingLong(Entry::modifiedAt);
     Map<String, Entry> latest =
         all.stream()
             .collect(Collectors.toMap(Entry::id, entry -> entry, BinaryOperator.maxBy(byVersion)));

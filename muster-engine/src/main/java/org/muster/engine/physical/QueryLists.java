@@ -64,6 +64,7 @@ public final class QueryLists {
 
   private final Query query;
   private final ListCache cache;
+  private long slightBytesLeft = 1 << 20;
   private final Map<Record, Object> held = new HashMap<>();
   private final Set<ListReference> scanned = new HashSet<>();
   private long furtherScansBytes;
@@ -104,7 +105,7 @@ public final class QueryLists {
         bytes ->
             relation.hasList()
                 ? insistOn(relation.getList(), bytes, place)
-                : place.reserveSpareHeap(bytes, 0));
+                : (isSlight(bytes) || place.reserveSpareHeap(bytes, 0)));
   }
 
   /** Neither engine can do without a list's own rows. Its first scan does not wait for the pool. */
@@ -132,7 +133,14 @@ public final class QueryLists {
                           new NetworkIndex(Arrays.stream(fields).mapToObj(rows::vector).toList()));
                     }),
         made -> made.rows.bytes() + made.index.bytes(),
-        bytes -> place.reserveSpareHeap(bytes, 0));
+        bytes -> isSlight(bytes) || place.reserveSpareHeap(bytes, 0));
+  }
+
+  /** Takes so many bytes from the little that a job's lists may have while the pool is empty. */
+  private boolean isSlight(long bytes) {
+    boolean fits = bytes <= slightBytesLeft;
+    slightBytesLeft -= fits ? bytes : 0;
+    return fits;
   }
 
   private <T> Optional<T> hold(
@@ -162,7 +170,11 @@ public final class QueryLists {
           run -> {
             // Vectors grow by doubling.
             long bytes = 2 * run.usedBytes() + (long) moreBytesPerRow * run.size();
-            if (isWhole.get() && all.bytes() <= MOST_COMPUTED_BYTES && heap.reserveHeap(bytes, 1)) {
+            if (isWhole.get() && isSlight(bytes)) {
+              all.append(run);
+            } else if (isWhole.get()
+                && all.bytes() <= MOST_COMPUTED_BYTES
+                && heap.reserveHeap(bytes, 1)) {
               reserved.addAndGet(bytes);
               all.append(run);
             } else {

@@ -42,7 +42,9 @@ class LostDiskIT {
     assertCounted(site, meanwhile, 7);
     restart(site);
     assertCounted(site, meanwhile, 7);
-    assertThat(ask(site).warnings()).anyMatch(warning -> warning.code().equals("gaps") && warning.message().contains("lost_logs"));
+    assertThat(ask(site).warnings())
+        .anyMatch(
+            warning -> warning.code().equals("gaps") && warning.message().contains("lost_logs"));
   }
 
   @Test

@@ -1,5 +1,4 @@
 package org.muster.protocol.recovery;
-import org.muster.peer.enrolment.SiteFolder;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
 import org.muster.lab.testpact.RunningPact;
 import org.muster.lab.testpact.SiteProcess;
+import org.muster.peer.enrolment.SiteFolder;
 
 /** A second process with a site's key and files, on another address, beside the real one. */
 class TwinPeersIT {
@@ -78,11 +78,13 @@ class TwinPeersIT {
   }
 
   @Test
-  void aMachineThatWasLeftBehindStopsEvenWhileTheSiteIsDown(@TempDir Path machine) throws Exception {
+  void aMachineThatWasLeftBehindStopsEvenWhileTheSiteIsDown(@TempDir Path machine)
+      throws Exception {
     PactSite site = pact.site(1);
     site.process().kill();
     SiteProcess old = copyOf(site, machine);
-    new SiteFolder(Path.of(site.command().getLast(), site.site() + ".toml")).move(site.peerAddress(), 0);
+    new SiteFolder(Path.of(site.command().getLast(), site.site() + ".toml"))
+        .move(site.peerAddress(), 0);
     pact.get().start(List.of(site));
     Receipt last = ingest(site, 1);
     site.process().kill();

@@ -20,7 +20,7 @@ public final class ReadingRoom {
 
   private static final long BYTES_OF_A_TOKEN = 64;
   private static final long HEAP_BYTES = HeapAccounts.OF_THIS_PROCESS.bytes();
-  private static final int MEGABYTES = (int) (HEAP_BYTES / 3 >> 20);
+  private static final int MEGABYTES = (int) ((HEAP_BYTES / 3) >> 20);
 
   /** Work of up to this size never waits. */
   private static final long SHORT_BYTES = HEAP_BYTES / 64;

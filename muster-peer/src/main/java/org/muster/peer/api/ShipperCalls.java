@@ -58,6 +58,7 @@ public final class ShipperCalls implements Routes.Endpoint {
   @Override
   public void serve(Call call) throws HttpException {
     Exchange exchange = call.exchange();
+    exchange.allowOnly(List.of("field", "time_field", "map", "time_zone", "default_action"));
     LogFormat format;
     LineOptions options;
     try {

@@ -59,7 +59,7 @@ public final class SiteCalls {
               new HttpException(
                   409,
                   "conflict",
-                  "Nothing was accepted. Withdrawals are among what this disk has lost. Repeat them as"
+                  "Nothing was accepted. Rows that were withdrawn or erased are back. Repeat those commands as"
                       + " `muster status` says, and then run `muster site accept-loss --withdrawals-too`."));
     }
   }

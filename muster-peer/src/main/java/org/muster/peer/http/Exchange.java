@@ -94,9 +94,23 @@ public final class Exchange {
 
   /** The first value of a parameter in the URL's query string. */
   public Optional<String> parameter(String name) throws HttpException {
+    return parameters().getOrDefault(name, List.of()).stream().findFirst();
+  }
+
+  /** Throws a 400 if the query string has any other parameter than these, or has one twice. */
+  public void allowOnly(List<String> names) throws HttpException {
+    for (Map.Entry<String, List<String>> given : parameters().entrySet()) {
+      if (!names.contains(given.getKey()) || given.getValue().size() > 1) {
+        throw HttpException.badRequest(
+            "Check the URL's \"%s\": it may have each of %s once."
+                .formatted(given.getKey(), names));
+      }
+    }
+  }
+
+  private Map<String, List<String>> parameters() throws HttpException {
     try {
-      return new QueryStringDecoder(head.uri())
-          .parameters().getOrDefault(name, List.of()).stream().findFirst();
+      return new QueryStringDecoder(head.uri()).parameters();
     } catch (IllegalArgumentException malformed) {
       throw HttpException.badRequest("The URL is malformed: " + malformed.getMessage());
     }

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * This start of a site's peer, and its side of a contest with a twin, which is another process with
  * the same key. A member that reaches both summons them ({@link Fence}), and each signs the other's
- * challenge. A copy yields to its original. Otherwise one that knows that it lacks logs yields to one that has them all, or else the one that fewer neighbours keep to, or else the younger. A
+ * challenge. A copy yields to its original. Otherwise one that knows that it lacks logs yields to
+ * one that has them all, or else the one that fewer neighbours keep to, or else the younger. A
  * machine that lacks the site's latest move gets no link, and so enters no contest.
  *
  * <p>The member only carries the messages. It cannot make a claim, use one twice, or choose the

@@ -103,6 +103,7 @@ class FenceTest {
     timesCopied.put(copy, 1);
     link(copy, member);
     Endpoint real = startRun();
+    logs.put(real, Claim.Logs.LOGS_LACKING);
 
     real.send(member.site(), frame(1, 10), 0);
 

@@ -323,8 +323,8 @@ first -> job.<List<Bundle>>compute(
                 "the asker chooses its place in the queues",
                 "hostile member",
                 "dataflow/root/Roots.java",
-                "Precedence.assign(query, place)",
-                "query"))
+                "Precedence.assign(admitted.get(), place)",
+                "admitted.get()"))
         .map(bug -> bug.under(Scenario.HOSTILE_MEMBER));
   }
 

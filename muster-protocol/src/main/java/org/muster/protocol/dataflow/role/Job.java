@@ -125,7 +125,7 @@ public final class Job implements Cancellable {
    * Whether these peers may be sent rows, which they may once the audit log names them, and the
    * asker never. This has them logged, and the role is reviewed when that is done.
    */
-  public boolean mayShowRowsTo(List<String> sites) {
+  boolean mayShowRowsTo(List<String> sites) {
     return recipients.admit(sites);
   }
 

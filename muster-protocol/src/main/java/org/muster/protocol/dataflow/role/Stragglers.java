@@ -8,6 +8,7 @@ import java.util.Map;
 import org.muster.core.runtime.Cancellable;
 import org.muster.protocol.dataflow.wire.DeltaGroup;
 import org.muster.protocol.dataflow.wire.Procedures;
+import org.muster.protocol.dht.Dht;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
@@ -110,21 +111,19 @@ public final class Stragglers {
    * queries that go on without the site cancel their requests, so it could not otherwise show that
    * it works.
    */
-  public void keepOnTrial(String site, long millis) {
+  public void keepOnTrial(Dht dht, String site, long millis) {
     Misses record = misses.computeIfAbsent(site, _ -> new Misses(overlay.loop().now()));
     if (record.onTrial) {
       return;
     }
     record.onTrial = true;
     Cancellable call =
-        overlay
-            .calls()
-            .call(
-                site,
-                Procedures.DELTAS,
-                DeltaGroup.getDefaultInstance(),
-                Calls.BACKGROUND,
-                _ -> replied(site));
+        dht.call(
+            site,
+            Procedures.DELTAS,
+            DeltaGroup.getDefaultInstance(),
+            Calls.BACKGROUND,
+            _ -> replied(site));
     awaitTrial(site, record, call, millis);
   }
 
