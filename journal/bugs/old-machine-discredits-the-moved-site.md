@@ -1,6 +1,6 @@
 # The old machine of a moved site can put the real site out of answers, just before it stops
 
-**Known limit.** Owed answer. It was found by an independent tester of the store, as a gap in the fix of [two-peers-with-one-key](two-peers-with-one-key.md). Before that fix, the old peer did the same harm and did not stop.
+**Fixed.** Owed answer. It was found by an independent tester of the store, as a gap in the fix of [two-peers-with-one-key](two-peers-with-one-key.md). Before that fix, the old peer did the same harm and did not stop.
 
 **How it showed.** A site that follows a firewall's log moved by backup, restore and `muster site move`. The old machine rebooted, and its peer stored a few new lines at once. It then found the real site and exited, as it should.
 But the real site reported that its disk had lost a batch, and every answer named it as `recovering`.
@@ -13,11 +13,9 @@ A batch that a client waits for is noted all the same, since its loss must show.
 
 **Fix.** That left an old machine that could not dial the real site, or had a client. Now [the members fence it](../twins.md), so none of its notes is taken, and no start has to hold its notes back.
 
-**Test.** `TwinPeersIT.anOldMachineWithBatchesOfItsOwnDoesNotDiscreditTheSite` and `FenceTest.aSecondPeerWithASitesKeyYieldsAndNoFrameOfItIsTaken`. `RecoveryTest.aSiteFindsOutThatATwinHasTakenABatchInItsPlace` pins the limit.
+**Test.** `TwinPeersIT.anOldMachineWithBatchesOfItsOwnDoesNotDiscreditTheSite` and `FenceTest.aSecondPeerWithASitesKeyYieldsAndNoFrameOfItIsTaken`. `RecoveryTest.aSiteFindsOutThatATwinHasTakenABatchInItsPlace` has a twin without a move.
 
-**The limit.** An old machine that starts while the real site is down or cut off becomes the site. If it takes a batch then, the real site is later `recovering`.
-
-**The two histories.** In one, the operator moves the site back to the old machine. In the other, that machine boots by accident while the new one is down. The members hear the same. Its batches were confirmed in the site's name, and the other machine does lack them, so to overlook their notes would lose them silently.
+**What remained.** An old machine that started while the real site was down became the site. That was called impossible to fix, and [was not](machine-left-behind-confirmed-a-batch.md).
 
 **Attempt to break the first fix**, by an independent tester of the witnesses. The old machine of a site that had moved by `cp -a` was started five times with its old
 roster and a growing firewall log, also while one member, both members or the real site were paused for a few seconds. It stopped each time, and the real site

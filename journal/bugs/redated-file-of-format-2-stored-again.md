@@ -17,3 +17,16 @@ Asking that of a whole batch still holds a small export of polls, and misses a f
 **Cost.** 3acf31bf refused such an import, by how alike the first rows were. Keep files' times when copying them, or undo the second import.
 
 **Test.** `OverlappingImportsTest.aRawSflowFileOfFormat2IsKnownUnderAMuchLaterDate`, which is expected to fail.
+
+## A raw sFlow file that 0.1.0 had imported is stored again
+
+An independent model tester of the operator's tools found it, at 6c7137c4.
+
+**How it shows.** A growing file gives 210 rows of 110 samples after the upgrade.
+
+**Cause.** The file is not recognised, and its later time escapes `before_upgrade`. Only a part of the reason is known.
+
+**What was tried.** `FormerImport` asked for a record's text at its first row, when the buffer had moved on. It now takes the text when the record begins,
+but real peers still give 210 rows. Next, compare the kind of log and the hash of each row with those of 0.1.0.
+
+**Test.** `OverlappingImportsTest.aRawSflowFileOfFormat3IsLookedUpByItsFirstBytes` covers that part.

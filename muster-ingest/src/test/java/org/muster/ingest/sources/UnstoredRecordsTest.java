@@ -1,4 +1,6 @@
 package org.muster.ingest.sources;
+import java.util.concurrent.ThreadLocalRandom;
+import com.google.common.net.InetAddresses;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -55,7 +57,9 @@ class UnstoredRecordsTest {
   @BeforeEach
   void start() throws IOException {
     open(folder, StoreLimits.DEFAULT);
-    try (DatagramSocket free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+    // Syslog takes the port for TCP too, and at 127.0.0.1 any connection may be using it.
+    InetAddress host = InetAddresses.fromInteger(0x7fcb0001 + ThreadLocalRandom.current().nextInt(0xfffe));
+    try (DatagramSocket free = new DatagramSocket(0, host)) {
       address = (InetSocketAddress) free.getLocalSocketAddress();
     }
   }
