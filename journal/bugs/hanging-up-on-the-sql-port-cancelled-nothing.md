@@ -11,3 +11,5 @@
 **Test.** `PostgresServerTest.hangingUpCancelsTheQuestion`.
 
 **Cost.** 16 kB more for each connection. A client that closes only its sending half counts as gone. One that has sent over 16 kB ahead is seen to have gone only once those are read.
+
+**Attempt to break it.** A request of 900 kB and 3,000 pipelined ones were answered without delay.

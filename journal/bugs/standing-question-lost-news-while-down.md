@@ -12,3 +12,5 @@ Stepping by the window's length would take fewer ticks, but a threshold over a s
 **Test.** `StandingQuestionTest.newsThatCameAndWentWhileThePeerWasDownOrStalledIsReported`, and `ticksThatAreNotMadeUpAreReportedAsSkipped`.
 
 **Cost.** Up to 30 questions after an outage, which the present tick waits for. They use budget that the outage left unused.
+
+**Attempt to break it.** A question that began to fail during the downtime [reported only `skipped`](skipped-ticks-hid-a-failure.md).

@@ -67,14 +67,18 @@ public record AuditEntry(
     CANCELLED,
     /** As an aggregator, this site merged other sites' rows. */
     SEALED,
-/** As an aggregator or a reducer, this site sent rows on. Its own may be among them. */
-FORWARDED,
-/** One of this site's own analysts asked a local question. Nothing left the site. */
+    /** As an aggregator or a reducer, this site sent rows on. Its own may be among them. */
+    FORWARDED,
+    /** One of this site's own analysts asked a local question. Nothing left the site. */
     LOCAL;
 
     /** Returns whether this outcome begins or ends a question that the site had admitted. */
     public boolean wasAdmitted() {
-      return this != COPIED && this != TURNED_AWAY && this != SEALED && this != FORWARDED && this != LOCAL;
+      return this != COPIED
+          && this != TURNED_AWAY
+          && this != SEALED
+          && this != FORWARDED
+          && this != LOCAL;
     }
   }
 

@@ -1,6 +1,6 @@
 package org.muster.peer.policy;
-import java.util.List;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -29,9 +29,12 @@ public record AuditedPolicy(
     return new PolicyCheck(this, query, admitted, declined);
   }
 
-  @Override public void forwarding(Query query, List<String> recipients, Consumer<Boolean> done) { ledger.recordForwarding(query, recipients, done); }
+  @Override
+  public void forwarding(Query query, List<String> recipients, Consumer<Boolean> done) {
+    ledger.recordForwarding(query, recipients, done);
+  }
 
-/** Sites release their rows on the understanding that the asker gets only the plan's result. */
+  /** Sites release their rows on the understanding that the asker gets only the plan's result. */
   @Override
   public <T> Computed<T> redacted(Computed<T> computed) {
     Policy policy = ledger.policy();

@@ -335,14 +335,22 @@ public final class PolicyLedger implements AutoCloseable {
   }
 
   /** Logs where a role sends rows. Like a seal, this may overdraw the asker's budget. */
-void recordForwarding(Query query, List<String> recipients, Consumer<Boolean> done) {
- if (!log.hasRoom() || exceedsShare(query.getAskingSite())) { done.accept(false); return; }
- Map<Resource, Long> cost = Map.of(Resource.AUDIT_BYTES, ENTRY_BYTES + AuditFiles.bytesOf(String.join(" , ", recipients)));
- charge(query, cost);
- log.add(new AuditEntry(now(), briefly(query), Outcome.FORWARDED, null, keys(cost), null, recipients, null), done);
-}
+  void recordForwarding(Query query, List<String> recipients, Consumer<Boolean> done) {
+    if (!log.hasRoom() || exceedsShare(query.getAskingSite())) {
+      done.accept(false);
+      return;
+    }
+    Map<Resource, Long> cost =
+        Map.of(
+            Resource.AUDIT_BYTES, ENTRY_BYTES + AuditFiles.bytesOf(String.join(" , ", recipients)));
+    charge(query, cost);
+    log.add(
+        new AuditEntry(
+            now(), briefly(query), Outcome.FORWARDED, null, keys(cost), null, recipients, null),
+        done);
+  }
 
-private boolean exceedsShare(String asker) {
+  private boolean exceedsShare(String asker) {
     return policy.limits(Resource.AUDIT_BYTES) && log.isFullFor(asker);
   }
 

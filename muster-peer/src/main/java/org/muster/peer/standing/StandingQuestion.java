@@ -79,6 +79,7 @@ final class StandingQuestion {
   private Settings settings;
   private double allowedLoad = 1;
   private boolean isDeleted;
+  private boolean hasReportedOnlySkips;
 
   private long lastSaveMillis;
   private @Nullable String webhookProblem;
@@ -240,6 +241,7 @@ final class StandingQuestion {
   }
 
   private void reportSkipped(long fromMillis) {
+    hasReportedOnlySkips |= !state.hasReportedOutage;
     state.hasReportedOutage = true;
     state.outbox.add(events().skipped(fromMillis));
   }
@@ -386,7 +388,8 @@ final class StandingQuestion {
             event.path("reached").asInt(),
             event.path("members").asInt(),
             List.of());
-    if (!state.hasReportedOutage && !isBrieflyOverloaded()) {
+    if ((!state.hasReportedOutage || hasReportedOnlySkips) && !isBrieflyOverloaded()) {
+      hasReportedOnlySkips = false;
       state.hasReportedOutage = true;
       state.outbox.add(event);
     }

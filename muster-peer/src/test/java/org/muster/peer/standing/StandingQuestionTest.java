@@ -424,6 +424,18 @@ class StandingQuestionTest {
     assertThat(posted.getFirst().at("/warnings/0/code").asText()).isEqualTo("never_matches");
   }
 
+  @Test
+  void skippedTicksDoNotHideAFailure() throws Exception {
+    pass(1);
+    now += 5 * MINUTE;
+    restart();
+    pact.failure = new Verdict.Failed("Out of range.");
+    pass(3);
+    catchUp();
+
+    assertThat(values("code")).containsExactly("skipped", "query_failed");
+  }
+
   private void catchUp() throws InterruptedException {
     while (question.isTickDue(1)) {
       question.tick();
