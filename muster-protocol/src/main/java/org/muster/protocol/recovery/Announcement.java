@@ -16,7 +16,8 @@ import org.muster.protocol.overlay.ReplyListener;
 final class Announcement {
   /**
    * How long the slowest witnesses are awaited. One that has replied is then asked to pass the note
-   * on to them. If there is no quorum, all are, and the rest of the site's vicinity is told too.
+   * on to those that it has not reached. If it has reached no quorum, all are, and the rest of the
+   * site's vicinity is told too.
    */
   private static final long GRACE_MILLIS = 400;
 
@@ -33,6 +34,10 @@ final class Announcement {
   private final Set<String> witnesses = new LinkedHashSet<>();
   private final Set<String> awaited = new HashSet<>();
   private final Set<String> holders = new LinkedHashSet<>();
+
+  /** The holders, and those that have the note and are still writing it. */
+  private final Set<String> reached = new HashSet<>();
+
   private final List<Cancellable> calls = new ArrayList<>();
   private final List<Runnable> awaitingQuorum = new ArrayList<>();
   private final List<Runnable> awaitingAll = new ArrayList<>();
@@ -56,6 +61,7 @@ final class Announcement {
     witnesses.addAll(sites);
     awaited.addAll(sites);
     sites.forEach(this::tell);
+    overlay.loop().schedule(GRACE_MILLIS / 2, this::askForReceipts);
     overlay.loop().schedule(GRACE_MILLIS, this::endGrace);
     overlay.loop().schedule(LIFETIME_MILLIS, this::expire);
   }
@@ -86,7 +92,7 @@ final class Announcement {
    * note that shows a loss.
    */
   boolean followUp(List<String> named, Note later) {
-    if (later.getRevision() != note.getRevision() || !holders.containsAll(named)) {
+    if (later.getRevision() != note.getRevision() || !reached.containsAll(named)) {
       return false;
     }
     NoteRequest request = NoteRequest.newBuilder().setNote(later).build();
@@ -99,12 +105,37 @@ final class Announcement {
     calls.add(overlay.calls().call(site, Witness.NOTE, request, Calls.URGENT, listener(site)));
   }
 
+  /**
+   * Tells a slow disk from a cut link, by a request that waits for no disk. Sending the note round
+   * a witness that has it would only add writes, and their disks may be the same one.
+   */
+  private void askForReceipts() {
+    if (!isQuorum.test(holders)) {
+      witnesses.stream().filter(awaited::contains).forEach(this::askForReceipt);
+    }
+  }
+
+  private void askForReceipt(String site) {
+    NoteRequest request = NoteRequest.newBuilder().setNote(note).build();
+    ReplyListener<NoteReply> receipt =
+        reply -> {
+          replies.accept(reply.toBuilder().setUnsaved(true).build());
+          if (awaited.contains(site)) {
+            reached.add(site);
+          }
+        };
+    calls.add(overlay.calls().call(site, Witness.NOTE, request, Calls.URGENT, receipt));
+  }
+
   private ReplyListener<NoteReply> listener(String site) {
     return new ReplyListener<>() {
       @Override
       public void replied(NoteReply reply) {
         replies.accept(reply);
-        if (!reply.getUnsaved()) {
+        if (reply.getUnsaved()) {
+          reached.remove(site);
+        } else {
+          reached.add(site);
           holders.add(site);
         }
         awaited.remove(site);
@@ -125,7 +156,7 @@ final class Announcement {
   private void endGrace() {
     graceIsOver = true;
     holders.forEach(this::askToPassOn);
-    if (!isQuorum.test(holders)) {
+    if (!isQuorum.test(reached)) {
       Witnesses.vicinityOf(overlay.self(), overlay).stream()
           .filter(site -> !witnesses.contains(site) && !overlay.detector().suspects(site))
           .forEach(this::tell);
@@ -138,10 +169,10 @@ final class Announcement {
    * that outlasts the quorum's disks.
    */
   private void askToPassOn(String witness) {
-    if (!isQuorum.test(holders) || !(hasAskedToPassOn || holders.containsAll(witnesses))) {
+    if (!isQuorum.test(reached) || !(hasAskedToPassOn || reached.containsAll(witnesses))) {
       hasAskedToPassOn = true;
       NoteRequest.Builder request = NoteRequest.newBuilder();
-      witnesses.stream().filter(site -> !holders.contains(site)).forEach(request::addPassTo);
+      witnesses.stream().filter(site -> !reached.contains(site)).forEach(request::addPassTo);
       overlay.calls().notice(witness, Witness.NOTE, request.build());
     }
   }

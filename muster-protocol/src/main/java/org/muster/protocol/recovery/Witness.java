@@ -19,6 +19,7 @@ import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
+import org.muster.core.runtime.GroupCommit;
 import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 import org.muster.protocol.overlay.Procedure;
@@ -45,6 +46,7 @@ final class Witness {
 
   private final Overlay overlay;
   private final SavedFile file;
+  private final GroupCommit<Consumer<Boolean>> saves = new GroupCommit<>(this::saveFor);
   private final BiConsumer<String, Boolean> starts;
   private final Map<String, Note> notes;
   private final Map<String, Note> provisional;
@@ -324,21 +326,31 @@ final class Witness {
   }
 
   private void save(Consumer<Boolean> done) {
+    if (savedChanges == changes) {
+      done.accept(true);
+    } else {
+      saves.join(done);
+    }
+  }
+
+  /** Writes nothing if the write that they have waited behind held every change. */
+  private void saveFor(List<Consumer<Boolean>> served, Runnable finished) {
     long wanted = changes;
     long newsWanted = news;
-    if (savedChanges == wanted) {
-      done.accept(true);
-      return;
-    }
-    file.save(
-        this::notebook,
+    Consumer<Boolean> done =
         saved -> {
           if (saved) {
-            savedChanges = Math.max(savedChanges, wanted);
-            savedNews = Math.max(savedNews, newsWanted);
+            savedChanges = wanted;
+            savedNews = newsWanted;
           }
-          done.accept(saved);
-        });
+          served.forEach(each -> each.accept(saved));
+          finished.run();
+        };
+    if (savedChanges == wanted) {
+      done.accept(true);
+    } else {
+      file.save(this::notebook, done);
+    }
   }
 
   private ByteString notebook() {

@@ -95,6 +95,55 @@ class RecoveryTest {
     assertThat(site.restart()).isEqualTo(RECOVERING);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300, 600, 2_000, 6_000})
+  void aNoteIsWrittenOnceByEachWitnessHoweverSlowTheDisks(long diskMillis) {
+    roster = SeededPact.of(48).roster();
+    Site site = startPact();
+    world.runFor(120_000);
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(diskMillis));
+    long before = writes();
+
+    site.ingest();
+    world.runFor(diskMillis + 1_000);
+    assertThat(sites.values().stream().filter(other -> other.hasOnDiskABatchOf(site)))
+        .containsExactlyInAnyOrderElementsOf(site.witnesses());
+    // A notebook and an edition each.
+    assertThat(writes() - before).isLessThanOrEqualTo(2 * Witnesses.COUNT);
+  }
+
+  @Test
+  void slowerDisksAreGivenFewerWrites() {
+    roster = SeededPact.of(48).roster();
+    startPact();
+    List<Long> counts = new ArrayList<>();
+    for (long diskMillis : List.of(0L, 500L, 1_000L, 4_000L)) {
+      world.runFor(60_000);
+      long before = writes();
+      for (Site site : sites.values()) {
+        site.host.loop().slowDisk(diskMillis);
+        for (long at = site.host.loop().random().nextLong(10_000); at < 60_000; at += 10_000) {
+          site.host.loop().schedule(at, site::beginToIngest);
+        }
+      }
+      world.runFor(60_000);
+      counts.add(writes() - before);
+    }
+    assertThat(counts.reversed()).isSorted();
+  }
+
+  @Test
+  void aNoteThatIsStillBeingWrittenConfirmsNothing() {
+    Site site = startPact();
+    site.witnesses().forEach(witness -> witness.host.loop().slowDisk(2_000));
+    site.batches.add(++contents);
+    site.recovery.announce();
+    world.runFor(1_900);
+    assertThat(site.recovery.confirmedSequence()).isZero();
+    world.runFor(60_000);
+    assertThat(site.recovery.confirmedSequence()).isEqualTo(1);
+  }
+
   @Test
   void aBatchIsConfirmedOnceItIsNotedOrAcknowledged() {
     Site site = startPact();
@@ -1680,6 +1729,10 @@ class RecoveryTest {
     cut.cancel();
   }
 
+  private long writes() {
+    return sites.values().stream().mapToLong(site -> site.host.disk().writes()).sum();
+  }
+
   private static List<String> names(List<Site> some) {
     return some.stream().map(site -> site.name).toList();
   }
@@ -1765,6 +1818,20 @@ class RecoveryTest {
       long start = world.now();
       return world.<Long>await(
           5_000, done -> recovery.whenNoted(() -> done.accept(world.now() - start)));
+    }
+
+    void beginToIngest() {
+      batches.add(++contents);
+      recovery.whenNoted(() -> {});
+    }
+
+    boolean hasOnDiskABatchOf(Site site) {
+      try {
+        Notebook notebook = Notebook.parseFrom(host.disk().read("notebook").orElseThrow());
+        return notebook.getNotesOrDefault(site.name, Note.getDefaultInstance()).getSequence() > 0;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     boolean accept() {
