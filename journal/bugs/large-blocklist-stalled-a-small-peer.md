@@ -8,6 +8,6 @@ A blocklist of 4.4 million entries stalled a peer with 700m, which reported no p
 
 **Fix.** The reading is a job that [the heap's alarm](../heap-alarm.md) stops. The source then reports that the file is too large for `MUSTER_MEMORY`, and the last list stays in force until the file changes.
 
-**Test.** `InterruptionTest` has the alarm.
+**Test.** `InterruptionTest` has the alarm. The refusal has no test of its own, and has not been tried on a real peer.
 
 **Cost.** Questions that are being computed at that moment are shed too.

@@ -163,8 +163,12 @@ public final class Transaction {
   public void appendNewGaps(List<Gap> gaps, Origin origin) throws SQLException, StoreException {
     List<Gap> fresh = new ArrayList<>(gaps);
     fresh.removeAll(Gaps.of(connection(), origin));
-    if (!fresh.isEmpty()) {
-      append(LogBatch.of(Table.FLOWS, List.of()).withRemarks(fresh).from(origin));
+    appendGaps(fresh, origin);
+  }
+
+  public void appendGaps(List<Gap> gaps, Origin origin) throws SQLException, StoreException {
+    if (!gaps.isEmpty()) {
+      append(LogBatch.of(Table.FLOWS, List.of()).withRemarks(gaps).from(origin));
     }
   }
 

@@ -14,6 +14,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.muster.core.runtime.StoppableReader;
 import org.muster.core.schema.Timestamps;
 
 /** Reads the addresses and networks of a STIX 2 bundle's indicators and observables. */
@@ -113,13 +115,15 @@ final class StixIndicators {
           new ObjectMapper()
               .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-              .readValue(text, Bundle.class);
+              .readValue(new StoppableReader(text), Bundle.class);
       return requireNonNullElse(bundle.objects(), List.<Entry>of()).stream()
           .filter(Objects::nonNull)
           .toList();
     } catch (JacksonException malformed) {
       throw new IllegalArgumentException(
           "The file is not a STIX bundle: " + malformed.getOriginalMessage(), malformed);
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
     }
   }
 

@@ -58,6 +58,7 @@ class ShipmentTest {
     }
     try (Snapshot snapshot = store.pin()) {
       assertThat(snapshot.covered(() -> Map.of(Table.FIREWALL, Period.ALWAYS)).getGapsList())
+          .filteredOn(gap -> gap.getCause().equals("malformed"))
           .singleElement()
           .matches(gap -> gap.getRecords() == 3);
     }

@@ -1,5 +1,6 @@
 package org.muster.peer.policy;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -26,6 +27,11 @@ public record AuditedPolicy(
   @Override
   public SitePolicy.Check check(Query query, Runnable admitted, Consumer<Contribution> declined) {
     return new PolicyCheck(this, query, admitted, declined);
+  }
+
+  @Override
+  public void forwarding(Query query, List<String> recipients, Consumer<Boolean> done) {
+    ledger.recordForwarding(query, recipients, done);
   }
 
   /** Sites release their rows on the understanding that the asker gets only the plan's result. */

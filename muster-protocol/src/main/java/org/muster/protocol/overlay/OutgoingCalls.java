@@ -101,7 +101,7 @@ final class OutgoingCalls {
   void reconnected() {
     for (Call<?, ?> call : List.copyOf(calls.values())) {
       if (call.hasForbiddenRoute()) {
-        call.setSilent(true);
+        call.seekAnotherWay();
         continue;
       }
       call.setSilent(false);
@@ -144,8 +144,11 @@ final class OutgoingCalls {
       gap = Math.min(gap, call.gapMillis(usualMillis));
       if (call.hasForbiddenRoute()) {
         // The callee would send its reply back by the way that a renewal came.
-        loop.execute(call::reviewSilence);
+        loop.execute(call::seekAnotherWay);
         continue;
+      }
+      if (probing && (call.stage == Stage.HELD_BACK || call.silent)) {
+        loop.execute(call::resume);
       }
       // A probe would overtake a request that is still queued, and find it unknown.
       call.probed |= probing && call.stage == Stage.SENT;
@@ -170,7 +173,7 @@ final class OutgoingCalls {
 
   /** Where the newest version of a call's request is. */
   private enum Stage {
-    /** Not sent, because the callee is suspected. */
+    /** Not sent, because the callee is suspected, or the route is forbidden. */
     HELD_BACK,
     QUEUED,
     SENT
@@ -192,6 +195,10 @@ final class OutgoingCalls {
     int sendings;
     int newestReport;
     long sentAt;
+
+    /** When a forbidden route begins to count as silence. */
+    long patientUntil = Long.MAX_VALUE;
+
     boolean probed;
     boolean silent;
 
@@ -303,12 +310,41 @@ final class OutgoingCalls {
     }
 
     boolean hasForbiddenRoute() {
-      String relay = detector.routeTo(site).relay();
-      return relay != null && !mayRelay.test(relay);
+      Route now = detector.routeTo(site);
+      return links.secrecy().awaitsIntroduction(now)
+          || links.secrecy().readerOn(now).filter(mayRelay.negate()).isPresent();
+    }
+
+    /**
+     * A probe brings the callee's key, and has an outbound-only callee dial this peer. A dial finds
+     * that a cut has healed. They are given time before the callee counts as silent.
+     */
+    void seekAnotherWay() {
+      if (!isOpen() || !hasForbiddenRoute()) {
+        return;
+      }
+      if (links.secrecy().awaitsIntroduction(detector.routeTo(site))) {
+        detector.check(site, -1);
+      } else if (patientUntil == Long.MAX_VALUE) {
+        patientUntil = loop.now() + FailureDetector.FRESH_LOOK_MILLIS;
+        detector.dialAfresh(site);
+        loop.schedule(FailureDetector.FRESH_LOOK_MILLIS, this::reviewSilence);
+      }
+      reviewSilence();
+    }
+
+    /** Goes on if the relay has been allowed meanwhile. */
+    void resume() {
+      reviewSilence();
+      if (isOpen() && stage == Stage.HELD_BACK && !detector.suspects(site)) {
+        send();
+      }
     }
 
     void reviewSilence() {
-      setSilent(isOpen() && (detector.suspects(site) || hasForbiddenRoute()));
+      setSilent(
+          isOpen()
+              && (detector.suspects(site) || (loop.now() >= patientUntil && hasForbiddenRoute())));
     }
 
     private void holdBack() {
@@ -321,7 +357,7 @@ final class OutgoingCalls {
     void send() {
       if (hasForbiddenRoute()) {
         holdBack();
-        loop.execute(this::reviewSilence);
+        loop.execute(this::seekAnotherWay);
         return;
       }
       queued.cancel();

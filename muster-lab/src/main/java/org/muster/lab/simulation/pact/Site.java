@@ -2,6 +2,7 @@ package org.muster.lab.simulation.pact;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -24,8 +25,11 @@ import org.muster.lab.simulation.model.ModelSite;
 import org.muster.protocol.ProtocolStack;
 import org.muster.protocol.Readiness;
 import org.muster.protocol.answers.AnswerLimits;
+import org.muster.protocol.dataflow.engine.OpenPolicy;
+import org.muster.protocol.dataflow.engine.SitePolicy;
 import org.muster.protocol.membership.StoredRoster;
 import org.muster.protocol.recovery.Standing;
+import org.muster.protocol.recovery.Waiver;
 import org.muster.testkit.ModelNotary;
 import org.muster.testkit.world.Host;
 import org.muster.testkit.world.SimulatedDisk;
@@ -52,6 +56,9 @@ public final class Site {
   private Set<Misconduct> misconduct = Set.of();
   private boolean wasEverHostile;
   private long dismissedByEarlierProcesses;
+  private long starts;
+  private SitePolicy policy = new OpenPolicy();
+  private boolean encrypts = true;
   private Cancellable downtime;
   private AnswerLimits answerLimits = AnswerLimits.DEFAULT;
   private long firstReadyAt = NEVER;
@@ -177,7 +184,7 @@ public final class Site {
   /** Does what an operator does with {@code muster site accept-loss}. */
   public void acceptLoss() {
     pact.tell("the operator of " + name() + " accepts a loss");
-    stack().acceptLoss(_ -> {});
+    stack().acceptLoss(Waiver.KNOWN_WITHDRAWALS, _ -> {});
   }
 
   public SortedMap<String, Long> counters() {
@@ -273,7 +280,11 @@ public final class Site {
     model.padBatchesTo(pact.paddedBytes());
     ModelEngine engine = new ModelEngine(model, host.loop());
     Notary notary =
-        new SiteNotary(ModelNotary.of(directory.get(), name()), () -> pact.keys().key(name()));
+        new SiteNotary(
+            ModelNotary.of(directory.get(), name()),
+            () -> pact.keys().key(name()),
+            new ModelEnvelopes(
+                encrypts ? ModelEnvelopes.keyOf(name(), ++starts) : ByteString.EMPTY));
     try {
       var storage =
           new ProtocolStack.Storage(
@@ -287,7 +298,8 @@ public final class Site {
       HostileMember hostile =
           misconduct.isEmpty() ? null : new HostileMember(host.transport(), misconduct);
       Transport transport = hostile == null ? host.transport() : hostile;
-      var stack = new ProtocolStack(host.loop(), transport, directory, notary, engine, storage);
+      var stack =
+          new ProtocolStack(host.loop(), transport, directory, notary, engine, policy, storage);
       process = new Running(directory, engine, stack, hostile);
       if (hostile != null) {
         hostile.takeOver(stack.overlay());
@@ -333,6 +345,16 @@ public final class Site {
   /** Sets the limits on stored answers, from the next start on. */
   void limitAnswers(AnswerLimits limits) {
     answerLimits = limits;
+  }
+
+  /** Sets the policy, from the next start on. */
+  void enforce(SitePolicy changed) {
+    policy = changed;
+  }
+
+  /** From the next start on, it has no key for relayed frames, like a peer of release 0.2.0. */
+  void stopEncrypting() {
+    encrypts = false;
   }
 
   SimulatedDisk answersDisk() {
