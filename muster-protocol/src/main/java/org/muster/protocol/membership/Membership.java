@@ -14,6 +14,7 @@ import org.muster.core.roster.Directory;
 import org.muster.core.roster.Member;
 import org.muster.core.roster.Roster;
 import org.muster.core.roster.SiteRecords;
+import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Disk;
 import org.muster.core.runtime.Scope;
 import org.muster.protocol.overlay.Overlay;
@@ -235,6 +236,34 @@ public final class Membership implements RosterSync {
   @Override
   public void learnFrom(String site, Consumer<Boolean> done) {
     gossip.learnFrom(site, done);
+  }
+
+  @Override
+  public Cancellable learnOfReadySites(Runnable done) {
+    Scope scope = new Scope();
+    readRosters(1, scope, done);
+    return scope;
+  }
+
+  private void readRosters(int attempt, Scope scope, Runnable done) {
+    rollCalls.hold(
+        List.of(),
+        caughtUp ? Quorum::isReachedForReading : Quorum::isReached,
+        _ -> {},
+        reached -> {
+          if (scope.isCancelled()) {
+            return;
+          }
+          if (reached) {
+            done.run();
+          } else {
+            scope.add(
+                overlay
+                    .loop()
+                    .schedule(
+                        retryGapMillis(attempt), () -> readRosters(attempt + 1, scope, done)));
+          }
+        });
   }
 
   /** Runs the task when the peer first becomes ready, or now if it has. */

@@ -3,6 +3,7 @@ package org.muster.protocol.overlay;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.muster.core.identity.Notary;
 import org.muster.core.runtime.Cancellable;
 import org.muster.core.runtime.Loop;
 import org.muster.core.transport.Frame;
@@ -26,6 +27,7 @@ public final class Links {
   private final Transport transport;
   private final Listener listener;
   private final Inbound inbound = new Inbound();
+  private final RelaySecrecy secrecy;
   private final Router router;
   private final FailureDetector detector;
   private final Starvation starvation;
@@ -38,6 +40,7 @@ public final class Links {
       Loop loop,
       Transport transport,
       OriginProofs proofs,
+      Notary notary,
       Listener listener,
       Supplier<List<String>> neighbours,
       Relays relays) {
@@ -45,7 +48,8 @@ public final class Links {
 
     this.transport = transport;
     this.listener = listener;
-    this.router = new Router(self, loop, transport, inbound, proofs);
+    this.secrecy = new RelaySecrecy(notary, site -> loop.execute(() -> introduced(site)));
+    this.router = new Router(self, loop, transport, inbound, proofs, secrecy);
     this.detector =
         new FailureDetector(
             self,
@@ -104,6 +108,16 @@ public final class Links {
 
   private void tellOfStarvation(String site) {
     send(site, Frame.newBuilder().setStarved(true).build(), Transport.URGENT);
+  }
+
+  private void introduced(String site) {
+    if (!detector.suspects(site)) {
+      listener.reconnected(site);
+    }
+  }
+
+  RelaySecrecy secrecy() {
+    return secrecy;
   }
 
   FailureDetector detector() {

@@ -55,6 +55,7 @@ public final class Overlay {
             transport,
             new OriginProofs(
                 self, notary, roster, transport.run().orElseGet(loop.random()::nextLong)),
+            notary,
             this::neighbours,
             relays);
     this.firstDials = new FirstDials(loop, calls.links().detector());

@@ -39,6 +39,7 @@ public final class ModelSite implements OwnBatches {
   private long computingUntil;
   private double meanSlowdown = 1;
   private boolean flooded;
+  private long scanDelayMillis;
   private boolean failing;
   private long delayMillis;
   private long slowUntil;
@@ -64,6 +65,14 @@ public final class ModelSite implements OwnBatches {
   /** Its engine takes work from now on, and finishes none. */
   public void hang() {
     delayEachJob(HANG_MILLIS);
+  }
+
+  public void delayEachScan(long millis) {
+    scanDelayMillis = millis;
+  }
+
+  long scanDelayMillis() {
+    return scanDelayMillis;
   }
 
   public void delayEachJob(long millis) {

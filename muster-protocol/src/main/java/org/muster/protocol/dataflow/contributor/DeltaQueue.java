@@ -133,6 +133,7 @@ final class DeltaQueue {
     Cancellable call =
         context
             .dht()
+            .readableBy(relay -> group.stream().allMatch(each -> each.mayBeReadBy(relay)))
             .call(
                 first.aggregator(),
                 Procedures.DELTAS,

@@ -34,6 +34,7 @@ public final class Job implements Cancellable {
   private final Context context;
   private final Query query;
   private final Dht dht;
+  private final Recipients recipients;
   private final Runnable review;
   private final Consumer<Ending> onFault;
   private final Scope scope = new Scope();
@@ -45,6 +46,7 @@ public final class Job implements Cancellable {
     this.context = context;
     this.query = query;
     this.dht = context.dht().confinedTo(query);
+    this.recipients = new Recipients(this, context.self());
     this.review = review;
     this.onFault = onFault;
     scope.add(() -> alarm.cancel());
@@ -117,6 +119,14 @@ public final class Job implements Cancellable {
   public boolean mayBeBusy(String site, long collectingFrom, long collectingUntil) {
     long limit = collectingUntil - (collectingUntil - collectingFrom) / 3;
     return !hasReached(Math.min(limit, context.overlay().detector().mayBeBusyUntil(site)));
+  }
+
+  /**
+   * Whether these peers may be sent rows, which they may once the audit log names them, and the
+   * asker never. This has them logged, and the role is reviewed when that is done.
+   */
+  public boolean mayShowRowsTo(List<String> sites) {
+    return recipients.admit(sites);
   }
 
   /** Has the engine do some work, gives {@code done} the result, and then reviews the role. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.muster.core.attestation.Claim;
 import org.muster.core.memory.HeapUse;
 import org.muster.core.memory.MemoryAccount;
@@ -130,6 +131,7 @@ public final class Transfers {
    * Pushes one block, and runs {@code delivered} when the consumer holds all of it.
    *
    * @param order its place in the queue for the link
+   * @param mayRead asked about any relay that could read a chunk, each time that one is to be sent
    * @param fellows how many blocks share the window with this one, itself included
    * @param failed told why, if the rows had been spilled and cannot be read back
    */
@@ -138,6 +140,7 @@ public final class Transfers {
       long order,
       String creator,
       Destination to,
+      Predicate<String> mayRead,
       long block,
       Bundle rows,
       int fellows,
@@ -152,7 +155,14 @@ public final class Transfers {
             .setCount(chunks.size())
             .build();
     Push push =
-        new Push(means.confinedTo(query), to.getSite(), header, chunks, order, delivered, failed);
+        new Push(
+            means.confinedTo(query, mayRead),
+            to.getSite(),
+            header,
+            chunks,
+            order,
+            delivered,
+            failed);
     push.start(Math.ceilDiv(WINDOW, fellows), Spills.isSpilled(rows));
     return push;
   }
@@ -255,7 +265,7 @@ public final class Transfers {
 
   /**
    * Stores the group's blocks that an aggregator here still wants. The sender puts any others in
-   * its replies.
+   * its replies. An empty group passes through the engine too, and so shows that it works.
    */
   private void receivedGroup(DeltaGroup group, Responder<DeltaGroupReply> responder) {
     String sender = responder.caller();
@@ -266,7 +276,7 @@ public final class Transfers {
         wanted.add(part);
       }
     }
-    if (wanted.isEmpty()) {
+    if (wanted.isEmpty() && group.getSerializedSize() > 0) {
       responder.reply(DeltaGroupReply.getDefaultInstance());
       return;
     }
