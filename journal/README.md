@@ -67,6 +67,8 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [starting-together.md](starting-together.md): why 3,000 sites could not start at once
 - [arriving-under-load.md](arriving-under-load.md): where a newcomer's 23 seconds went
 - [founding.md](founding.md): founding is an act, and not a file
+- [encrypting-relayed-frames.md](encrypting-relayed-frames.md): hiding rows from relays
+- [heap-alarm.md](heap-alarm.md): failing jobs when the heap is nearly full
 - [twins.md](twins.md): two peers with one key
 - [one-electorate.md](one-electorate.md): readers and writers of an answer count the same 64 members
 - [signed-attendance.md](signed-attendance.md): a roll call that its coordinator cannot make up
@@ -152,6 +154,9 @@ The bugs have [a journal of their own](bugs/README.md), with one file for each.
 - [memory-accounts.md](memory-accounts.md): one tree of accounts for a peer's memory
 - [undoing-and-replacing.md](undoing-and-replacing.md): undoing and replacing an import
 - [incident-policy.md](incident-policy.md): warnings, and a policy that lasts through an incident
+- [standing-removals.md](standing-removals.md): removals as standing rules
+- [patterns.md](patterns.md): a pattern as one source
+- [losses-are-gaps.md](losses-are-gaps.md): a gap for every loss
 - [shippers.md](shippers.md): taking batches from log shippers
 - [watching-exporters.md](watching-exporters.md): watching each exporter
 - [reloading.md](reloading.md): reloading without a restart

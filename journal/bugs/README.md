@@ -10,11 +10,34 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Lost data
 
+- [Withdrawing a batch took another source's lines](withdrawn-batch-took-shared-lines.md)
+- [A Latin-1 letter in an unread field dropped an imported record](unread-latin-1-dropped-a-json-record.md)
+- [A sender over TLS 1.3 lost its last messages](tls-sender-lost-its-last-messages.md)
+- [One stray byte lost the rest of a shipper's array](stray-byte-lost-the-rest-of-an-array.md)
+- [A standing question lost the news from its peer's downtime](standing-question-lost-news-while-down.md)
+- [A shipper that stored nothing looked healthy](shipper-without-rows-looked-healthy.md)
+- [A restore drill made the real site exit for good](restore-drill-stopped-the-real-site.md)
+- [Repeating a lost withdrawal, as advised, took another batch](repeated-withdrawal-took-another-batch.md)
+- [A repeated erasure took batches that came after it](repeated-erasure-took-later-batches.md)
+- [Relayed Palo Alto lines were skipped](relayed-palo-alto-lines-were-skipped.md)
+- [The `pid_file` went before the store had closed](pid-file-went-before-the-store-closed.md)
+- [A peer that was set back with its memory was counted without its later batches](peer-set-back-with-its-memory.md)
+- [A pattern lost the files that were rotated while the peer was down](pattern-forgot-its-files.md)
+- [One unreadable line stopped syslog-ng for good](one-bad-line-stopped-syslog-ng.md)
+- [A moved site's old machine confirmed a batch, which was then lost](machine-left-behind-confirmed-a-batch.md)
+- [Logstash dropped its batches while the disk was full](logstash-dropped-batches-on-a-full-disk.md)
+- [A line end after a counted frame ended the connection](line-end-after-a-frame-ended-the-connection.md)
+- [A finished file's last record was never stored without its newline](last-line-of-a-finished-file-was-never-stored.md)
+- [An import called withdrawn rows "already stored"](import-called-withdrawn-rows-stored.md)
+- [A pattern never read a host whose name ends in a number](host-named-like-a-rotation-was-never-read.md)
+- [A file that was renamed without its stem was missed in silence](file-renamed-without-its-stem-was-missed.md)
+- [Changing a standing question's interval discarded its waiting alerts](changing-an-interval-discarded-alerts.md)
+- [One `accept-loss` hid a later loss of that run](acceptance-hid-a-twins-later-loss.md)
 - **Known limit:** [Sites that joined together vouched for each other, and were ready without their answers](newcomers-vouched-for-each-other.md)
 - **Known limit:** [An absent site's notes died with disks that were lost one at a time](notes-died-one-disk-at-a-time.md)
 - **Known limit:** [An older or empty disk was counted without its acknowledged batches](older-disk-counted-without-its-batches.md)
 - **Known limit:** [Sites that were all restored from backups were counted without their batches](sites-restored-together-were-counted.md)
-- **Known limit:** [A reply of its request's size was taken for a repeat, and a smaller one was dropped](equal-reply-taken-for-a-repeat.md)
+- **Open:** [A reply of its request's size was taken for a repeat, and a smaller one was dropped](equal-reply-taken-for-a-repeat.md)
 - [After an upgrade, a row was dropped if it merely equalled one that the earlier build had stored](equal-rows-taken-for-old-ones.md)
 - [An ordinary rotation lost the first lines of the new file if packets were retried across it](retried-packets-taken-for-a-copy.md)
 - [Under a wrong clock, the limit on size spared the newest logs, or hid those that were yet to come](size-limit-waits-under-a-slow-clock.md)
@@ -83,14 +106,61 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Wrong answers
 
+- [A withdrawn blocklist stayed in force](withdrawn-blocklist-stayed-in-force.md)
+- [A window far beyond the logs got no warning](window-beyond-the-logs-got-no-warning.md)
+- [Records that waited in a collector outlasted an erasure](waiting-records-outlasted-an-erasure.md)
+- [`muster verify` passed terms that an earlier answer had missed](verify-passed-terms-that-an-earlier-answer-missed.md)
+- [An upgrade from 0.1.0 hid what a collector lost](upgrade-hid-a-collectors-downtime.md)
+- **Open:** [One stray old row silences the warning about a window](stray-old-row-silences-the-warning-about-a-window.md)
+- [A STIX bundle lost addresses without a note](stix-bundle-lost-addresses.md)
+- [A standing question hid the warnings of its empty answers](standing-question-hid-its-warnings.md)
+- [Skipped ticks hid a standing question's failure](skipped-ticks-hid-a-failure.md)
+- [The limit on size forgot an erasure](size-limit-forgot-an-erasure.md)
+- [A shipper's misspelt or repeated parameter was dropped in silence](shippers-parameters-dropped-in-silence.md)
+- [A shipper's backlog was dated by its arrival](shippers-backlog-was-dated-now.md)
+- [An ASA's outbound connections were stored as inbound ones](shipped-asa-connections-were-reversed.md)
+- [A scoped answer did not name a ready site](scoped-answer-omitted-a-newcomer.md)
+- [A restore brought back rows that had been replaced](restore-brought-back-replaced-rows.md)
+- [Two replays put erased rows back into later answers](replays-brought-back-erased-rows.md)
+- [Withdrawn rows came back when their file got another name](renamed-file-brought-back-withdrawn-rows.md)
+- [A rotation to another name of the pattern left a false gap](rename-within-a-pattern-left-a-false-gap.md)
+- [Sampled pseudowires gave invented addresses](pseudowires-gave-invented-addresses.md)
+- [A pooled connection stayed local, and claimed full coverage](pooled-connection-stayed-local.md)
+- [A Palo Alto's stated offset was ignored](palo-altos-offset-was-ignored.md)
+- [An older answer's manifest passed for the fetched one's](older-manifest-passed-for-the-fetched-one.md)
+- [Templates from before a router's reboot gave flows that never were](old-templates-gave-false-flows.md)
+- [A withdrawn batch from before the upgrade was back after a restart](old-batch-came-back-after-a-restart.md)
+- [A new file of a pattern made every follower forget its firewall's connections](new-file-restarted-all-followers.md)
+- [Naming a device after the upgrade stored whole files twice](naming-a-device-stored-files-twice.md)
+- [A misspelt mapping of the action turned denials into flows](missing-action-made-a-denial-a-flow.md)
+- [Losses that a site had counted left no gap](malformed-records-left-no-gap.md)
+- [Lost denials left no gap in `firewall`](lost-denials-left-no-gap-in-firewall.md)
+- [A listener that was removed and put back left no gap](listener-that-was-put-back-left-no-gap.md)
+- [A backlog from the repeated hour was stored an hour off](late-lines-of-the-repeated-hour-were-guessed.md)
+- [A top ten by `bytes::int` lacked six of the ten largest flows](largest-flows-wrong-after-a-cast.md)
+- [A syslog host in 2001::/16 was read as the year](ipv6-host-read-as-the-year.md)
+- [A Huawei's replies were stored as requests](huaweis-replies-were-stored-as-requests.md)
+- [Held records gave an all-clear without a warning](held-records-gave-an-all-clear.md)
+- [A gap lay beside the flows that were lost](gap-lay-beside-the-lost-flows.md)
+- [A full pattern left out its newest file](full-pattern-left-out-its-newest-file.md)
+- [After a restore, a followed file brought back erased and withdrawn rows](followed-file-brought-back-removed-rows.md)
+- **Open:** [Flows before an exporter's first options are misdated, and lack their rate](flows-before-the-first-options-are-guessed-at.md)
+- [An erasure on a full disk never reached the marks](erasure-on-a-full-disk-missed-the-marks.md)
+- [Erased bytes of a running total came back after the upgrade](erased-total-came-back-after-the-upgrade.md)
+- [`require_sites` did not hold for an earlier answer that does not name the site](earlier-answer-escaped-required-sites.md)
+- [A damaged archive left no gap](damaged-archive-left-no-gap.md)
+- [`COMMIT` undid the settings in silence](commit-undid-the-settings.md)
+- [An earlier answer's pseudonyms matched nothing in a local question, with no warning](brought-pseudonyms-gave-an-all-clear.md)
+- [An accepted loss left no gap](accepted-loss-left-no-gap.md)
+- [A restored site that was cut off showed erased rows, and its acceptance hid that](acceptance-behind-a-cut-hid-lost-erasures.md)
 - **Known limit:** [A site with an older disk forgot a newcomer, and an answer over more than half did not name it](restored-site-forgot-a-newcomer.md)
 - **Known limit:** [A followed file was stored again after its first lines had been removed](shortened-file-stored-again.md)
 - **Known limit:** [A restored copy that ran beside the real site took that site out of answers, and could give a wrong answer](two-peers-with-one-key.md)
 - **Known limit:** [A few damaged lines are, byte for byte, sound ones](well-formed-lines-with-two-meanings.md)
 - **Known limit:** [A running total that follows a flow of no duration is taken for a new flow](flow-of-no-duration-counted-again.md)
-- **Known limit:** [A file that state format 2 imported is stored again if it now gives much later times](redated-file-of-format-2-stored-again.md)
+- **Open:** [A file that state format 2 imported is stored again if it now gives much later times](redated-file-of-format-2-stored-again.md)
 - **Known limit:** [A line without a year was stored again under another year](lines-in-another-year-stored-again.md)
-- **Known limit:** [A shipper's equal batches counted once, and its records twice if it cut them anew](shipped-records-counted-wrongly.md)
+- [A shipper's equal batches counted once, and its records twice if it read them again](shipped-records-counted-wrongly.md)
 - **Known limit:** [An exporter that has sent only options lends its sampling rate to a neighbour](idle-exporter-lends-its-rate.md)
 - **Known limit:** [A misspelt mapping of an optional column gave NULL in silence](misspelt-mapping-gave-null.md)
 - [A wiped founder that had contacts could vote, or be the whole pact, before it had caught up](contacts-let-a-wiped-founder-vote.md)
@@ -204,6 +274,25 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Crashes and hangs
 
+- [One grouping with many measures ended every site](wide-grouping-ended-every-site.md)
+- [Questions that waited kept their lists in no account](waiting-questions-kept-uncounted-lists.md)
+- [Exports that waited filled the heap](waiting-exports-filled-the-heap.md)
+- [Four standing questions with large lists ended the peer at each start](standing-questions-lists-ended-each-start.md)
+- [The shell crashed on a terminal that had no size](shell-crashed-on-a-terminal-without-a-size.md)
+- [A restored peer could not start if a repeated withdrawal was refused](refused-repeat-kept-the-peer-down.md)
+- [A peer went on computing after an internal error](peer-went-on-after-an-internal-error.md)
+- [Open questions with long plans ended other members' peers](open-questions-plans-ended-other-peers.md)
+- [A question of 914 bytes ended the asked peer](nested-deviations-ended-the-asked-peer.md)
+- [One body of nested arrays ended the peer](nested-arrays-ended-the-peer.md)
+- [Masking a long text could not be stopped](masking-could-not-be-stopped.md)
+- [Listing the saved questions ended a small peer](listing-saved-questions-ended-a-small-peer.md)
+- [A large blocklist stalled a small peer](large-blocklist-stalled-a-small-peer.md)
+- [Many joins with one list ended every site](joins-with-one-list-ended-every-site.md)
+- [Hanging up on the PostgreSQL port cancelled nothing](hanging-up-on-the-sql-port-cancelled-nothing.md)
+- [Many questions on one earlier answer ended the peer](fetched-answers-queued-in-no-account.md)
+- [A CUBE of five columns ended a small site](cube-kept-every-exchanges-last-run.md)
+- [A burst in many files of a pattern filled the heap](burst-in-many-files-filled-the-heap.md)
+- [Abandoned queries of the catalogue stalled every `SELECT 1`](abandoned-catalogue-queries-stalled-pings.md)
 - [Ruinous questions take a small peer past the memory that was set aside for it](small-peer-passes-its-memory.md)
 - [A scout's rows, and a standing question's answer, were parsed into a tree whatever their size](answer-was-parsed-without-a-bound.md)
 - [A running majority could not restart](bare-majority-could-not-restart.md)
@@ -258,6 +347,11 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Security
 
+- [`SET mustr.local = on` was accepted, and the question went to every site](misspelt-scope-went-to-every-site.md)
+- [A long local question lost its end in the audit log](long-local-question-cut-in-the-audit-log.md)
+- [Local questions went unlogged on a full disk](local-questions-unlogged-on-a-full-disk.md)
+- [The audit log did not name the member that got a site's rows](audit-log-omitted-reducers.md)
+- [The asker relayed, and could read, all of another site's rows](asker-read-rows-as-a-relay.md)
 - **Known limit:** [Expelled sites captured a newcomer whose contacts were all silent](expelled-sites-capture-a-newcomer.md)
 - **Known limit:** [Former stewards, with any one member, could admit and expel for ever](former-stewards-keep-their-power.md)
 - **Known limit:** [Two answers that differ by one missing site give its totals for widespread addresses](absence-gives-a-sites-totals.md)
@@ -287,10 +381,14 @@ A bug that is open, or only partly fixed, is among the [known issues](../../docs
 
 ## Answers that were owed
 
+- [An earlier answer that was out of reach was blamed on the data](unreachable-earlier-answer-blamed-on-the-data.md)
+- [Scoped questions called a site unreachable after its cut had healed](scoped-question-lacked-a-site-after-a-cut.md)
+- [Scoped questions called a healthy site unreachable, behind NAT](scoped-question-lacked-a-relayed-site.md)
+- **Open:** [After one heavy question, a healthy site was left out of a light one](heavy-question-made-a-site-mute.md)
 - **Known limit:** [Sites with all their batches stay `recovering` after five neighbours lose their disks](five-neighbours-lost-their-disks.md)
 - **Known limit:** [Many sites that lost their disks together wait for members that are gone for good](many-wiped-sites-wait-for-destroyed-ones.md)
 - **Known limit:** [A newcomer is not ready while all the members in reach still check their disks](newcomer-waits-for-members-that-check-their-disks.md)
-- **Known limit:** [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
+- [The old machine of a moved site can put the real site out of answers, just before it stops](old-machine-discredits-the-moved-site.md)
 - **Known limit:** [A site that has lost nothing can stay `recovering` after its witnesses are wiped](intact-site-recovers-after-its-witnesses-are-wiped.md)
 - **Known limit:** [In a few seeds a site waits for an operator who does not come](simulated-sites-wait-without-their-operator.md)
 - **Open:** [On links that keep breaking, a large contribution starts again and again](large-contribution-starts-again-on-a-breaking-link.md)

@@ -31,6 +31,7 @@ class KnownIssuesTest {
     String page = Files.readString(Path.of("docs/known-issues.md"));
 
     assertThat(linked(page, "../" + BUGS + "/")).isEqualTo(bugs(UNFIXED));
+    assertThat(linked(Files.readString(Path.of("README.md")), BUGS + "/")).isEqualTo(bugs(UNFIXED));
   }
 
   @Test

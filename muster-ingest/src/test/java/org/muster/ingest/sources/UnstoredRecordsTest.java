@@ -1,10 +1,9 @@
 package org.muster.ingest.sources;
-import java.util.concurrent.ThreadLocalRandom;
-import com.google.common.net.InetAddresses;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -18,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,8 @@ class UnstoredRecordsTest {
   void start() throws IOException {
     open(folder, StoreLimits.DEFAULT);
     // Syslog takes the port for TCP too, and at 127.0.0.1 any connection may be using it.
-    InetAddress host = InetAddresses.fromInteger(0x7fcb0001 + ThreadLocalRandom.current().nextInt(0xfffe));
+    InetAddress host =
+        InetAddresses.fromInteger(0x7fcb0001 + ThreadLocalRandom.current().nextInt(0xfffe));
     try (DatagramSocket free = new DatagramSocket(0, host)) {
       address = (InetSocketAddress) free.getLocalSocketAddress();
     }

@@ -232,7 +232,7 @@ public final class Aggregator implements BlockStore.Listener {
           && awaited.size() <= Math.ceilDiv(sites.contributed(), 8)) {
         for (String site : awaited) {
           if (stragglers.missed(site, allowedMillis)) {
-            stragglers.keepOnTrial(job.dht(), site, allowedMillis);
+            sites.keepOnTrial(site, allowedMillis);
           }
         }
       }
@@ -251,7 +251,7 @@ public final class Aggregator implements BlockStore.Listener {
         Math.min(graceEndsAt, job.now() + Math.max(GRACE_MILLIS, (job.now() - startedAt) / 2));
     boolean isOver = job.hasReached(graceEndsAt);
     if (isOver) {
-      awaited.forEach(site -> stragglers.keepOnTrial(job.dht(), site, allowedMillis));
+      awaited.forEach(site -> sites.keepOnTrial(site, allowedMillis));
     }
     return isOver;
   }

@@ -214,6 +214,11 @@ final class ContributionTracker implements Cancellable {
     return Collections.unmodifiableList(failures);
   }
 
+  /** Has the site show, outside this query, whether it still answers requests. */
+  void keepOnTrial(String site, long millis) {
+    job.context().stragglers().keepOnTrial(job.dht(), site, request, millis);
+  }
+
   boolean hasCredit(String name) {
     Site site = sites.get(name);
     return site != null && site.hasCredit;

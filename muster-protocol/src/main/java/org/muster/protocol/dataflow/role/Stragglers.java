@@ -6,10 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.muster.core.runtime.Cancellable;
-import org.muster.protocol.dataflow.wire.DeltaGroup;
+import org.muster.protocol.dataflow.wire.ContributeRequest;
 import org.muster.protocol.dataflow.wire.Procedures;
 import org.muster.protocol.dht.Dht;
-import org.muster.protocol.overlay.Calls;
 import org.muster.protocol.overlay.Overlay;
 
 /**
@@ -17,8 +16,7 @@ import org.muster.protocol.overlay.Overlay;
  * otherwise slow every query. They are still asked, and covered if they keep up with the others.
  *
  * <p>Such a site is <em>mute</em>: it answers probes, but has sat out whole collections without a
- * reply to any query, or to a request that costs nothing. One reply, however late, makes it an
- * ordinary site again.
+ * reply to any query. One reply, however late, makes it an ordinary site again.
  *
  * <p>Each peer finds that out for itself, so that no member can have a site left out of others'
  * answers. But a peer cannot aggregate its own query, and its stand-in may have had no occasion to
@@ -106,40 +104,26 @@ public final class Stragglers {
   }
 
   /**
-   * Gives the engine of a site that has missed a collection a job that costs nothing, and counts a
-   * further miss if that too takes so long. The request stays open until the site replies. The
-   * queries that go on without the site cancel their requests, so it could not otherwise show that
-   * it works.
+   * Keeps one request open for its full time at a site that has missed a collection, and counts it
+   * as a further miss if no reply comes. The queries that go on without it cancel theirs, so a site
+   * that is only slow could never show that it works.
    */
-  public void keepOnTrial(Dht dht, String site, long millis) {
+  public void keepOnTrial(Dht dht, String site, ContributeRequest request, long millis) {
     Misses record = misses.computeIfAbsent(site, _ -> new Misses(overlay.loop().now()));
     if (record.onTrial) {
       return;
     }
     record.onTrial = true;
     Cancellable call =
-        dht.call(
-            site,
-            Procedures.DELTAS,
-            DeltaGroup.getDefaultInstance(),
-            Calls.BACKGROUND,
-            _ -> replied(site));
-    awaitTrial(site, record, call, millis);
-  }
-
-  private void awaitTrial(String site, Misses record, Cancellable call, long millis) {
+        dht.call(site, Procedures.CONTRIBUTE, request, Long.MAX_VALUE, _ -> replied(site));
     overlay
         .loop()
         .schedule(
             millis,
             () -> {
-              if (record.equals(misses.get(site)) && overlay.roster().find(site).isPresent()) {
-                record.add(millis);
-                awaitTrial(site, record, call, millis);
-              } else {
-                call.cancel();
-                misses.remove(site, record);
-              }
+              call.cancel();
+              record.onTrial = false;
+              record.add(millis);
             });
   }
 

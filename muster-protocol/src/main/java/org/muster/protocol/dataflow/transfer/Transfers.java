@@ -265,7 +265,7 @@ public final class Transfers {
 
   /**
    * Stores the group's blocks that an aggregator here still wants. The sender puts any others in
-   * its replies. An empty group passes through the engine too, and so shows that it works.
+   * its replies.
    */
   private void receivedGroup(DeltaGroup group, Responder<DeltaGroupReply> responder) {
     String sender = responder.caller();
@@ -276,7 +276,7 @@ public final class Transfers {
         wanted.add(part);
       }
     }
-    if (wanted.isEmpty() && group.getSerializedSize() > 0) {
+    if (wanted.isEmpty()) {
       responder.reply(DeltaGroupReply.getDefaultInstance());
       return;
     }
