@@ -159,7 +159,6 @@ class MuteMemberTest {
   }
 
   @Test
-  @ExpectedFailure("heavy-question-made-a-site-mute")
   void aSiteWhoseEngineWorksAgainIsAwaitedAtOnce() {
     Pact pact = readyPact(20);
     Site culprit = ownerOfASlot(pact);
