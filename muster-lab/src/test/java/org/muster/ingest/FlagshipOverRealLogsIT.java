@@ -96,7 +96,7 @@ class FlagshipOverRealLogsIT {
 
   /** Returns the address of the site's collector. */
   private String addSources(PactSite site, String blocked) throws IOException {
-    String collector = "127.0.0.1:" + LoneSite.freeUdpPort();
+    String collector = "127.0.0.1:" + LoneSite.freePort();
     LoneSite.configure(
         site,
         """

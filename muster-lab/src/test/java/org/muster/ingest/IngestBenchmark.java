@@ -45,7 +45,7 @@ class IngestBenchmark {
 
   @Test
   void run(@TempDir Path folder) throws Exception {
-    int port = LoneSite.freeUdpPort();
+    int port = LoneSite.freePort();
     String source = "[[sources]]\nformat = 'netflow'\nlisten = '127.0.0.1:" + port + "'";
     try (LoneSite peer = new LoneSite(folder, source, ALL_COMPILERS);
         DatagramChannel exporter = DatagramChannel.open()) {

@@ -5,10 +5,13 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.DatagramSocket;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.muster.client.Question;
 import org.muster.lab.testpact.PactDesign;
 import org.muster.lab.testpact.PactSite;
@@ -34,9 +37,15 @@ final class LoneSite implements AutoCloseable {
     return Path.of(site.pidFile()).resolveSibling(site.site() + ".toml");
   }
 
-  static int freeUdpPort() throws IOException {
-    try (DatagramSocket socket = new DatagramSocket(0)) {
-      return socket.getLocalPort();
+  /** It is free for UDP and TCP, and lies below those of test pacts and of outgoing connections. */
+  static int freePort() throws IOException {
+    while (true) {
+      try (ServerSocket tcp = new ServerSocket(ThreadLocalRandom.current().nextInt(1_100, 10_000));
+          DatagramSocket udp = new DatagramSocket(tcp.getLocalPort())) {
+        return udp.getLocalPort();
+      } catch (BindException _) {
+        // Another is tried.
+      }
     }
   }
 

@@ -58,8 +58,8 @@ class RealLogsIT {
 
   @Test
   void takesInSflowAndFirewallsLiveAndImportsAMappedTable() throws Exception {
-    int sflow = LoneSite.freeUdpPort();
-    int syslog = LoneSite.freeUdpPort();
+    int sflow = LoneSite.freePort();
+    int syslog = LoneSite.freePort();
     String sources =
         """
         [[sources]]
@@ -218,7 +218,7 @@ class RealLogsIT {
 
   @Test
   void softflowdsFlowsGiveTheTotalsThatNfdumpReads() throws Exception {
-    int port = LoneSite.freeUdpPort();
+    int port = LoneSite.freePort();
     Path capture = PacketCapture.write(folder.resolve("traffic.pcap"));
     Path archive = Files.createDirectory(folder.resolve("nfcapd"));
     try (LoneSite peer =
@@ -249,7 +249,7 @@ class RealLogsIT {
 
   /** Sends the capture's flows in each version, to the peer and to nfcapd alike. */
   private void export(Path capture, int peerPort, Path archive) throws Exception {
-    int port = LoneSite.freeUdpPort();
+    int port = LoneSite.freePort();
     Path output = folder.resolve("nfcapd.log");
     Process collector =
         new ProcessBuilder(

@@ -34,8 +34,8 @@ class ReloadIT {
 
   @Test
   void sourcesAndPolicyChangeWithNoDatagramLostAndWrongOnesChangeNothing() throws Exception {
-    int port = LoneSite.freeUdpPort();
-    int added = LoneSite.freeUdpPort();
+    int port = LoneSite.freePort();
+    int added = LoneSite.freePort();
     String dropping = SOURCE.formatted(port) + "default_action = 'drop'\n";
     try (LoneSite peer = new LoneSite(folder, dropping);
         DatagramSocket exporter = new DatagramSocket();

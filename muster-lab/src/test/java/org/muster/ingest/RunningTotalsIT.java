@@ -24,7 +24,7 @@ class RunningTotalsIT {
 
   @Test
   void neitherAKillNorTheOrderOfImportsChangesTheSum() throws Exception {
-    int port = LoneSite.freeUdpPort();
+    int port = LoneSite.freePort();
     try (LoneSite peer =
             new LoneSite(
                 folder, "[[sources]]\nformat = 'netflow'\nlisten = '127.0.0.1:" + port + "'");

@@ -51,8 +51,8 @@ class ShippersIT {
     feed.start();
     shell(
         "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=peer -out tls.pem -keyout tls.key; mkdir logs");
-    tlsPort = LoneSite.freeUdpPort();
-    plainPort = LoneSite.freeUdpPort();
+    tlsPort = LoneSite.freePort();
+    plainPort = LoneSite.freePort();
     peer =
         new LoneSite(
             folder,
